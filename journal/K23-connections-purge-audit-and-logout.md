@@ -16,4 +16,6 @@ The administrator's cookie needs the lease of the request's database, or a metad
 
 **Test.** `ResourceIsolationTest.newConnectionReplacesAnAnonymousOneAtTheLimit` and `oneAccountCannotTakeEveryConnection`; `AccessControlTest.auditLogHasPurgesWithExactUserNamesAndNoDocumentId` and `logoutVoidsCopiesOfItsCookieAndNoOtherSession`; `AuthorizerTest.isolatedNodeGivesAnEndedSessionNoDatabaseAndNoChange`; `RevocationsTest.logoutOfTheAdministratorNeedsAMajorityOfEveryShard`.
 
-**Remains.** A node that is cut off answers a `GET` outside any database, such as its status, for an ended session of the administrator: `AuthorizerTest.expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession`. It cannot tell that session from a valid one, and refusing both would disable the status page during an outage. Several accounts together can still reach the connection limit.
+**Regression.** An independent test, run by a model, found that `HEAD /` with that cookie got 503 without a majority, because only `GET` was exempt from the lease. Both are now: `AuthorizerTest.isolatedNodeAdmitsHeadLikeGet`.
+
+**Remains.** A node that is cut off answers a `GET` or `HEAD` outside any database, such as its status, for an ended session of the administrator: `AuthorizerTest.expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession`. It cannot tell that session from a valid one, and refusing both would disable the status page during an outage. The other way out, a logout that waits for every node, would fail whenever one is down. Several accounts together can still reach the connection limit.

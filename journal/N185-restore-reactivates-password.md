@@ -6,6 +6,9 @@
 
 **Cause.** The restore keeps the purge, but discards the loser's [final tombstone](N141-purge-reactivates-password.md) as a later write.
 
-**Open.** No fix was attempted, for lack of time. The restore could write that tombstone itself.
+**Fix.** After its last merge of the registry, a restore of `_users` visits each user that has several leaves in the backup. If the winner or a final tombstone is gone,
+`UserDeletions` writes the tombstones that the purge wrote, before the database gets its name.
 
-**Test.** `AuthenticatorTest.expectedFailureRestoredPurgeOfTheWinnerDoesNotReactivateAnOldPassword`, which builds the restored state without a restore.
+**Cost** (reasoned, not measured). One more request for each such user, whose backup state the command keeps in memory. The user is also deleted if the backup's winner had become a loser before its purge.
+
+**Tests.** `RestoreContentTest.purgeOfTheWinningLeafOfAUserStillEndsItsAccount` and `AuthenticatorTest.restoredPurgeEndsTheAccountOnlyIfItNamesTheWinner`.

@@ -14,4 +14,10 @@
 
 **Remains.** An unmarked tombstone, and a late edit that branches before the tombstone's parent. That tree, and the order in which its revisions arrive, equal those of a conflict that an administrator resolved, so no rule can refuse only one of them. `AuthenticatorTest.expectedFailureEditOfAnEarlierRevisionDoesNotReviveAUserWithAnUnmarkedTombstone` shows it.
 
-A deleted user's unexpired cookie is also valid again if the administrator creates the user again with the same stored hash and salt. A new `password` member voids it. No fix was attempted: `AuthenticatorTest.expectedFailureCookieStaysVoidIfTheUserIsRecreatedWithItsHash`.
+## The cookie of a re-created user
+
+A deleted user's unexpired cookie was valid again if the administrator created the user again with the same stored hash and salt, because the signature covered nothing else of the user.
+It now covers the leaf's epoch, which a purge raises, and the member `account_generation`, which such a re-creation sets and later edits inherit.
+`AuthenticatorTest.cookieStaysVoidIfTheUserIsRecreatedWithItsHash` shows it.
+
+A re-creation that CouchDB replicates lacks the member, because a replicated body must not change. Its history does not mark the deleted ancestor, so it equals an ordinary edit.

@@ -269,11 +269,10 @@ final class RestoreCommand implements Callable<Integer> {
           .forEach(id -> pathsByUnfinishedOrderId.put(id, Objects.requireNonNull(registryPath)));
     }
     RegistryObserver backupObserver = new RegistryObserver();
-    BackupInventory inventory = new BackupInventory();
+    BackupInventory inventory = new BackupInventory(targetName);
     if (!replacesSurvivor) {
       long entryCount = staging.loadBackup(backup, backupObserver, inventory);
-      staging.coverErasedIds(inventory);
-      staging.createIndexes(inventory.listDesignIds());
+      staging.completeDocuments(inventory);
       return entryCount;
     }
     DatabaseScanner survivor = new DatabaseScanner(staging.client(), targetName);
@@ -293,8 +292,7 @@ final class RestoreCommand implements Callable<Integer> {
       System.err.println("Applying the selector orders that arrived during the restore");
       staging.recheckBackup(secondPass);
     }
-    staging.coverErasedIds(inventory);
-    staging.createIndexes(inventory.listDesignIds());
+    staging.completeDocuments(inventory);
     return entryCount;
   }
 

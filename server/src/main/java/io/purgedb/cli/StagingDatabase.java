@@ -98,8 +98,17 @@ record StagingDatabase(
     sendStates(reader, "recheck", "Entries rechecked", UnaryOperator.identity());
   }
 
+  /** Runs the steps that need the final registry. */
+  void completeDocuments(BackupInventory inventory) throws IOException, InterruptedException {
+    coverErasedIds(inventory);
+    for (Document user : inventory.listBranchedUsers()) {
+      sendStep("user", encodeBody(BackupProtocol.DOCUMENT, user));
+    }
+    createIndexes(inventory.listDesignIds());
+  }
+
   /** Covers the re-created documents whose ids were purged after the backup, loaded or not. */
-  void coverErasedIds(BackupInventory inventory) throws IOException, InterruptedException {
+  private void coverErasedIds(BackupInventory inventory) throws IOException, InterruptedException {
     StagingDatabase atEnd =
         new StagingDatabase(
             client, id, Math.max(backupNumber, inventory.getEndNumber()), hasDroppedLeaves);
@@ -112,7 +121,7 @@ record StagingDatabase(
   }
 
   /** Defines the indexes of loaded design documents, and names those that the metadata refuses. */
-  void createIndexes(List<String> designIds) throws IOException, InterruptedException {
+  private void createIndexes(List<String> designIds) throws IOException, InterruptedException {
     for (String designId : designIds) {
       try {
         sendStep("indexes", designId.getBytes(StandardCharsets.UTF_8));

@@ -209,7 +209,9 @@ public final class Authorizer {
    * without a database needs no lease, so that the status page works on a node that is cut off.
    */
   private CompletableFuture<Caller> confirmAdminSession(Request request) {
-    boolean needsLease = request.database != null || !request.getMethod().equals(HttpMethod.GET);
+    HttpMethod method = request.getMethod();
+    boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    boolean needsLease = request.database != null || !isRead;
     return (needsLease ? leases.awaitLease(request.database) : completedFuture(null))
         .thenCompose(_ -> authenticator.refreshCaller(request.caller));
   }

@@ -149,6 +149,17 @@ final class AuthorizerTest {
   }
 
   @Test
+  void isolatedNodeAdmitsHeadLikeGet() {
+    isIsolated = true;
+    String cookie = authenticator.getCookies().formatLoginHeader(admin);
+
+    assertThat(authorizer.admit(createRequest(HttpMethod.HEAD, "/_cluster/status", cookie)))
+        .isCompleted();
+    assertThat(authorizer.admit(createRequest(HttpMethod.HEAD, "/db", cookie)))
+        .isCompletedExceptionally();
+  }
+
+  @Test
   void expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession() {
     String cookie = createEndedSession();
     isIsolated = true;

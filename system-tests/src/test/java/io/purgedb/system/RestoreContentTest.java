@@ -41,6 +41,26 @@ class RestoreContentTest extends BackupTestBase {
   }
 
   @Test
+  void purgeOfTheWinningLeafOfAUserStillEndsItsAccount() {
+    String id = "org.couchdb.user:ann";
+    String winner = "1-" + "f".repeat(32);
+    node.sendUntilDefinite("PUT", "/_users?q=1", null);
+    for (String revision : List.of(CONFLICT_REVISION, winner)) {
+      Object user = Map.of("_rev", revision, "type", "user", "name", "ann", "roles", List.of());
+      node.sendUntilDefinite("PUT", "/_users/" + id + "?new_edits=false", user).expectStatus(201);
+    }
+    node.runCommand(0, "backup", "_users", backup);
+    node.sendUntilDefinite("POST", "/_users/_purge", Map.of(id, List.of(winner))).expectStatus(201);
+
+    node.runCommand(0, "restore", backup, "--replace");
+
+    JsonNode leaves =
+        node.sendUntilDefinite("GET", "/_users/" + id + "?open_revs=all", null).expectStatus(200);
+    assertThat(leaves).hasSize(1);
+    assertThat(leaves.findValuesAsString("account_deleted")).containsExactly("true");
+  }
+
+  @Test
   void possibleAncestorOfAPurgedRevisionStopsTheRestoreUntilItMayBeDropped() {
     sendRequest("PUT", "_revs_limit", 2, 200);
     String revision = createDocument("chart");

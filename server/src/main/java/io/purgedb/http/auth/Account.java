@@ -9,21 +9,31 @@ import java.util.Objects;
  * The server administrator from {@code node.yaml}, or a user from {@code _users}.
  *
  * @param databaseInstance identifies the {@code _users} that holds its logouts, or is 0
+ * @param creationId changes when a deleted or purged user is created again with a stored hash
  */
 public record Account(
-    String name, List<String> roles, PasswordHash passwordHash, long databaseInstance) {
+    String name,
+    List<String> roles,
+    PasswordHash passwordHash,
+    long databaseInstance,
+    long creationId) {
   public static final String METRICS_ROLE = "_metrics";
 
   static final String SERVER_ADMIN_ROLE = "_admin";
 
   public Account(String name, List<String> roles, PasswordHash passwordHash) {
-    this(name, roles, passwordHash, 0);
+    this(name, roles, passwordHash, 0, 0);
   }
 
   /** A restored database may have the id of its original, so its random value counts too. */
   Account withDatabase(DatabaseInfo database) {
     int restoreHash = Objects.hashCode(database.properties().get(RestoreRules.INSTANCE_PROPERTY));
-    return new Account(name, roles, passwordHash, (database.id() << Integer.SIZE) + restoreHash);
+    return new Account(
+        name, roles, passwordHash, (database.id() << Integer.SIZE) + restoreHash, creationId);
+  }
+
+  boolean hasSameCredentials(Account other) {
+    return passwordHash.equals(other.passwordHash) && creationId == other.creationId;
   }
 
   public static Account createServerAdmin(String name, PasswordHash passwordHash) {

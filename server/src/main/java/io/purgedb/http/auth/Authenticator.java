@@ -179,9 +179,7 @@ public final class Authenticator {
   /** Returns the current state of {@code account}, unless it was removed or has a new password. */
   private CompletableFuture<Optional<Account>> findUnchangedAccount(Account account) {
     return findAccount(account.name())
-        .thenApply(
-            found ->
-                found.filter(current -> current.passwordHash().equals(account.passwordHash())));
+        .thenApply(found -> found.filter(account::hasSameCredentials));
   }
 
   /**

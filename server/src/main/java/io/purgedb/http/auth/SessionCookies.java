@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * expiry time in epoch seconds, an 8-byte session id, a 32-byte signature, and the account's name
  * in UTF-8. The signature is an HMAC-SHA256 of the time, the id, the name and the password hash
  * under the cluster secret, so every node can verify it and a new password voids it. It also covers
- * {@link Account#databaseInstance}, because a restored {@code _users} lacks the later logouts.
+ * {@link Account#creationId}, and {@link Account#databaseInstance} because a restored {@code
+ * _users} lacks the later logouts.
  */
 public final class SessionCookies {
   static final Duration LIFETIME = Duration.ofHours(1);
@@ -152,6 +153,8 @@ public final class SessionCookies {
             + sessionId
             + ":"
             + account.databaseInstance()
+            + ":"
+            + account.creationId()
             + ":"
             + account.name()
             + ":"

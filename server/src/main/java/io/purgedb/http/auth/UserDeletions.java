@@ -1,5 +1,6 @@
 package io.purgedb.http.auth;
 
+import static io.purgedb.http.auth.UserDocuments.GENERATION_MEMBER;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -13,6 +14,7 @@ import io.purgedb.model.Leaf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -20,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
  * the winning leaf is final, unlike that of a losing one: the user has no account while it is a
  * leaf. So is a tombstone whose parent a live leaf descends from, which resolves no conflict.
  */
-final class UserDeletions {
+public final class UserDeletions {
   private static final String FINAL_MEMBER = "account_deleted";
   private static final Content FINAL_TOMBSTONE =
       UserDocuments.replaceBody(
@@ -28,7 +30,7 @@ final class UserDeletions {
 
   private final DocumentService documents;
 
-  UserDeletions(DocumentService documents) {
+  public UserDeletions(DocumentService documents) {
     this.documents = documents;
   }
 
@@ -44,14 +46,16 @@ final class UserDeletions {
     return tombstone.getAncestorCount() > 0 && leaf.contains(tombstone.getAncestor(1));
   }
 
-  CompletableFuture<EditResult> saveUpdate(DatabaseInfo database, Edit.Update update) {
+  /** With {@code hasNewSalt}, no earlier cookie matches the hash of {@code update}. */
+  CompletableFuture<EditResult> saveUpdate(
+      DatabaseInfo database, Edit.Update update, boolean hasNewSalt) {
     return documents
         .read(database, update.id(), true)
         .thenCompose(
             document ->
                 update.content().isDeleted()
                     ? saveTombstone(database, document, update)
-                    : saveUser(database, document, update));
+                    : saveUser(database, document, update, hasNewSalt));
   }
 
   /** A purge of the winner or of a final tombstone first deletes the live leaves that it spares. */
@@ -60,23 +64,52 @@ final class UserDeletions {
         .read(database, purge.id(), true)
         .thenCompose(
             document -> {
-              boolean endsAccount =
-                  document.leaves().stream()
-                      .filter(leaf -> purge.revisions().contains(leaf.revision()))
-                      .anyMatch(
-                          leaf ->
-                              leaf.equals(document.getWinner())
-                                  || isFinalTombstone(document, leaf));
-              List<Edit> deletions = new ArrayList<>();
-              for (Leaf leaf : document.leaves()) {
-                if (endsAccount
-                    && !leaf.isDeleted()
-                    && !purge.revisions().contains(leaf.revision())) {
-                  deletions.add(new Edit.Update(purge.id(), leaf.revision(), FINAL_TOMBSTONE));
-                }
-              }
+              Predicate<Leaf> isPurged = leaf -> purge.revisions().contains(leaf.revision());
+              List<Edit> deletions =
+                  endsAccount(document, isPurged)
+                      ? createFinalDeletions(document, isPurged)
+                      : List.of();
               return editAfterDeletions(database, deletions, purge);
             });
+  }
+
+  /**
+   * Repeats the deletions of {@link #savePurge} for the leaves of {@code backupState} that a
+   * restore has omitted. Call it once {@code staging} holds every purge.
+   */
+  public CompletableFuture<?> applyRestoredPurges(DatabaseInfo staging, Document backupState) {
+    return documents
+        .read(staging, backupState.id(), true)
+        .thenCompose(
+            restored -> {
+              Predicate<Leaf> isPurged = leaf -> restored.findLeaf(leaf.revision()) == null;
+              return saveInSequence(
+                  staging,
+                  endsAccount(backupState, isPurged)
+                      ? createFinalDeletions(restored, isPurged)
+                      : List.of());
+            });
+  }
+
+  private static boolean endsAccount(Document document, Predicate<Leaf> isPurged) {
+    return document.leaves().stream()
+        .filter(isPurged)
+        .anyMatch(leaf -> leaf.equals(document.getWinner()) || isFinalTombstone(document, leaf));
+  }
+
+  private static List<Edit> createFinalDeletions(Document document, Predicate<Leaf> isPurged) {
+    return document.leaves().stream()
+        .filter(leaf -> !leaf.isDeleted() && !isPurged.test(leaf))
+        .<Edit>map(leaf -> new Edit.Update(document.id(), leaf.revision(), FINAL_TOMBSTONE))
+        .toList();
+  }
+
+  private CompletableFuture<?> saveInSequence(DatabaseInfo database, List<Edit> edits) {
+    CompletableFuture<?> result = completedFuture(null);
+    for (Edit edit : edits) {
+      result = result.thenCompose(_ -> documents.edit(database, edit));
+    }
+    return result;
   }
 
   private CompletableFuture<EditResult> saveTombstone(
@@ -98,7 +131,7 @@ final class UserDeletions {
 
   /** A re-creation extends a final tombstone last, so that a failure before it revives no leaf. */
   private CompletableFuture<EditResult> saveUser(
-      DatabaseInfo database, Document document, Edit.Update update) {
+      DatabaseInfo database, Document document, Edit.Update update, boolean hasNewSalt) {
     List<Leaf> tombstones =
         document.leaves().stream().filter(leaf -> isFinalTombstone(document, leaf)).toList();
     Leaf winner = document.getWinner();
@@ -107,7 +140,8 @@ final class UserDeletions {
             ? document.findLeaf(update.parent())
             : tombstones.isEmpty() ? winner : tombstones.getFirst();
     if (tombstones.isEmpty() && (parent == null || winner == null || !winner.isDeleted())) {
-      return documents.edit(database, update);
+      return documents.edit(
+          database, parent == null ? update : setAccountGeneration(update, parent, hasNewSalt));
     }
     if (parent == null || (!tombstones.isEmpty() && !isFinalTombstone(document, parent))) {
       throw new DatabaseException(
@@ -122,9 +156,28 @@ final class UserDeletions {
         deletions.add(new Edit.Update(update.id(), leaf.revision(), Content.TOMBSTONE));
       }
     }
-    Edit creation =
-        new Edit.Update(update.id(), parent.revision(), update.content(), update.arrivalNanos());
-    return editAfterDeletions(database, deletions, creation);
+    return editAfterDeletions(
+        database, deletions, setAccountGeneration(update, parent, hasNewSalt));
+  }
+
+  /**
+   * Returns {@code update} as an edit of {@code parent}. A re-creation takes a new {@link
+   * UserDocuments#GENERATION_MEMBER}, and any other edit inherits it.
+   */
+  private static Edit.Update setAccountGeneration(
+      Edit.Update update, Leaf parent, boolean hasNewSalt) {
+    ObjectNode body = UserDocuments.parseBody(update.content());
+    ObjectNode expectedBody = body.deepCopy().without(GENERATION_MEMBER);
+    if (!parent.isDeleted()) {
+      expectedBody.setAll(UserDocuments.parseBody(parent.content()).retain(GENERATION_MEMBER));
+    } else if (!hasNewSalt) {
+      expectedBody.put(GENERATION_MEMBER, parent.revision().generation() + 1);
+    }
+    Content content =
+        body.equals(expectedBody)
+            ? update.content()
+            : UserDocuments.replaceBody(update.content(), expectedBody);
+    return new Edit.Update(update.id(), parent.revision(), content, update.arrivalNanos());
   }
 
   /** A status of 4xx means that nothing was stored, so a refusal after a deletion becomes 503. */
@@ -133,11 +186,7 @@ final class UserDeletions {
     if (deletions.isEmpty()) {
       return documents.edit(database, edit);
     }
-    CompletableFuture<?> cleanup = completedFuture(null);
-    for (Edit deletion : deletions) {
-      cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
-    }
-    return cleanup
+    return saveInSequence(database, deletions)
         .thenCompose(_ -> documents.edit(database, edit))
         .exceptionallyCompose(
             failure ->

@@ -25,6 +25,9 @@ public final class UserDocuments {
   public static final List<String> HASH_MEMBERS =
       List.of("password_scheme", "pbkdf2_prf", "iterations", "salt", "derived_key", "password_sha");
 
+  /** The revision generation at which a deleted user was created again with a stored hash. */
+  static final String GENERATION_MEMBER = "account_generation";
+
   static final int MAX_NAME_BYTES = 256;
   static final int MAX_PASSWORD_BYTES = 1024;
 
@@ -131,7 +134,10 @@ public final class UserDocuments {
             .map(role -> role.stringValue("_"))
             .filter(UserDocuments::isAssignableRole)
             .toList();
-    return Optional.ofNullable(findPasswordHash(body)).map(hash -> new Account(name, roles, hash));
+    long creationId =
+        ((long) leaf.epoch() << Integer.SIZE) + body.path(GENERATION_MEMBER).intValue(0);
+    return Optional.ofNullable(findPasswordHash(body))
+        .map(hash -> new Account(name, roles, hash, 0, creationId));
   }
 
   private static @Nullable PasswordHash findPasswordHash(JsonNode body) {

@@ -22,6 +22,7 @@ import io.purgedb.http.Response;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.auth.SecurityObject;
+import io.purgedb.http.auth.UserDeletions;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -115,6 +116,14 @@ public final class BackupRoutes {
             acknowledgeStep(
                 synchronizer.synchronize(
                     staging, new String(request.getBody(), StandardCharsets.UTF_8))));
+    UserDeletions userDeletions = new UserDeletions(queries.getDocumentService());
+    addStep(
+        routes,
+        "user",
+        (staging, request) ->
+            acknowledgeStep(
+                userDeletions.applyRestoredPurges(
+                    staging, decodeBody(BackupProtocol.DOCUMENT, request.getBody()))));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
     addStep(

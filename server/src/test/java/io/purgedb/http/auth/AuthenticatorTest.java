@@ -515,18 +515,33 @@ final class AuthenticatorTest {
     }
   }
 
-  @Test
-  void expectedFailureCookieStaysVoidIfTheUserIsRecreatedWithItsHash() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cookieStaysVoidIfTheUserIsRecreatedWithItsHash(boolean isPurged) {
     Revision revision = saveUser("ann", null, "old", "[]");
-    String cookie = createCookie("ann:old");
     Edit.Replicate copy = createSiblingEdit("ann");
-    writer.edit(database, new Edit.Update(copy.id(), revision, Content.TOMBSTONE)).join();
+    String body = new String(copy.content().body(), UTF_8);
+    List<String> voidCookies = new ArrayList<>();
 
-    writer.edit(database, new Edit.Update(copy.id(), null, copy.content())).join();
+    for (int recreationCount = 0; recreationCount < 2; recreationCount++) {
+      voidCookies.add(createCookie("ann:old"));
+      Caller admitted = getCookieCaller(voidCookies.getLast());
+      Edit removal =
+          isPurged
+              ? new Edit.Purge(copy.id(), List.of(revision))
+              : new Edit.Update(copy.id(), revision, Content.TOMBSTONE);
+      writer.edit(database, removal).join();
+      revision = saveBody("ann", null, body);
+      time = time.plusMinutes(1);
+      assertThat(voidCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
+      assertThat(authenticator.refreshCaller(admitted).join()).isEqualTo(Caller.ANONYMOUS);
 
-    time = time.plusMinutes(1);
-    Caller caller = getCookieCaller(cookie);
-    KnownBugs.expectFailure("S2", () -> assertThat(caller).isEqualTo(Caller.ANONYMOUS));
+      String newCookie = createCookie("ann:old");
+      revision = saveBody("ann", revision, body);
+      time = time.plusMinutes(1);
+      assertThat(voidCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
+      assertThat(getCookieCaller(newCookie).usesCookie()).isTrue();
+    }
   }
 
   @Test
@@ -544,18 +559,23 @@ final class AuthenticatorTest {
     assertThat(getCookieCaller(createCookie("ann:old")).usesCookie()).isTrue();
   }
 
-  @Test
-  void expectedFailureRestoredPurgeOfTheWinnerDoesNotReactivateAnOldPassword() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredPurgeEndsTheAccountOnlyIfItNamesTheWinner(boolean namesWinner) {
     Revision revision = saveUser("ann", null, "old", "[]");
     Edit.Replicate conflict = createSiblingEdit("ann");
     Revision winner = saveUser("ann", revision, "new", "[]");
     store.edit(database, conflict).join();
+    Document backupState = store.read(database, conflict.id(), true).join();
 
-    // A restore also applies the cover without UserWriter.
-    store.edit(database, new Edit.Purge(conflict.id(), List.of(winner))).join();
+    // A restore also applies the cover without UserWriter, and may repeat a step.
+    Revision purged = namesWinner ? winner : conflict.path().getFirst();
+    store.edit(database, new Edit.Purge(conflict.id(), List.of(purged))).join();
+    new UserDeletions(store).applyRestoredPurges(database, backupState).join();
+    new UserDeletions(store).applyRestoredPurges(database, backupState).join();
 
-    int status = getLoginStatus("ann:old");
-    KnownBugs.expectFailure("N185", () -> assertThat(status).isEqualTo(401));
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+    assertThat(getLoginStatus("ann:new")).isEqualTo(namesWinner ? 401 : 200);
   }
 
   private void replicateTombstone(Revision... path) {
