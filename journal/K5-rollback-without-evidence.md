@@ -21,7 +21,7 @@ All copies of a store that lacks this position have lost state. A rolled-back di
 **Failed attempt.** At first a store checked the position at each start. After 64 reboots without a commit, its continuity history no longer had that id, so intact copies counted as lost.
 It now checks each position once (`OperatorMistakeTest.manyRebootsWithoutTheMetadataGroupLoseNoState`).
 
-**Rejected.** A commit before each acknowledgement, or a linearizable read before each recovery: documents would then depend on the voters' majority.
+**Rejected.** A commit before each acknowledgement: every write would then depend on the voters' majority. Only copies that recover together [wait for a linearizable read](N171-rollback-serves-until-voters-start.md).
 
 **Cost** (reasoned, not measured). Under writes, each worker makes one metadata commit in 30 to 60 s. The period grows with the cluster, which limits the total to about 0.7 commits per second.
 The response to an incarnation request has 8 more bytes.
@@ -29,7 +29,9 @@ The commits pause while a [disk is full](N170-position-commit-stops-full-voters.
 
 **Tests.** `OperatorMistakeTest.metadataProvesTheRollbackOf*` and `rolledBackCopyWaitsForTheMetadataThatAPeerHasApplied`.
 
-**Still open:** two or three rebooted copies that return to states which neither an intact copy nor reachable metadata saw them pass. That is a snapshot from after the last record, or a rollback of all metadata too.
+**Still open:** two or three rebooted copies that return to states which neither an intact copy nor the metadata saw them pass. That is a snapshot from after the last record, or a rollback of all metadata too.
+No fix is possible while two disks suffice to save a change. Compare a run in which the nodes lose power at the snapshot with one in which they save a purge, tell no other node, and return to it:
+every disk, marker and message is then equal, and the first run must serve. A shorter period would only narrow the window, and nothing helps if all nodes return.
 `OperatorMistakeTest.expectedFailurePurgeSurvivesTheRollbackOfAllRebootedNodes` shows it.
 
 ## K4: an unnoticed bit flip, and a later disk loss

@@ -12,4 +12,6 @@ The removal needs `--accept-loss`; that check [missed the source of a move](L18-
 A second review, also by a model, looked for a reachable node that could tell them. There is none outside the argument: a node without a majority of the voters polls
 every member each second, so any member that it reaches, the shard's third copy included, delivers the removal. Until then that member drops its requests.
 
+The members cannot refuse the removal either: to them, the two look like destroyed machines, for which the command exists. A lease would also make safety depend on clocks.
+
 **Test.** `MoveTest.expectedFailureTwoLostNodesThatStillRunAreNoQuorum` shows that they answer a read.

@@ -4,8 +4,13 @@
 
 **Symptom.** All nodes of a shard reboot while the metadata group is unreachable, save a purge, and restart on copies of their directories from before the reboot. They serve without the purge.
 
-**Cause** (read, not traced). `LocalCopies.markStoreIfComplete` waits for the horizon, which only the metadata group reports. That run therefore leaves neither a marker nor a recorded position. It is a case of K5.
+**Cause.** `LocalCopies.markStoreIfComplete` waited for the horizon, which only the metadata group reports. That run therefore left neither a marker nor a recorded position.
 
-**Fix.** Open, with no attempt yet. A store that was complete before the reboot could renew its marker without the horizon, if that cannot make an intact directory look lost.
+**Fix.** Copies that reboot together [wait for the metadata](N171-rollback-serves-until-voters-start.md). After reboots in sequence, a store renews its marker once it holds a copy and none is recovering.
+A store without copies does not, or a failed mount would accuse the real directory. Nor does one with a preserved proof, which later metadata may still need.
 
-**Test.** `OperatorMistakeTest.expectedFailureFormerDirectoriesAreDetectedAfterARunWithoutMetadata`.
+**Cost** (reasoned, not measured). If a node recovers on a wrong directory without the metadata group, the real one then counts as having lost state, as it does with the group.
+
+**Test.** `OperatorMistakeTest.formerDirectoriesAreDetectedAfterARunWithoutMetadata`.
+
+**Remains** (part of [K5](K5-rollback-without-evidence.md)). The marker covers a worker, so it proves nothing while one of that worker's copies still recovers.

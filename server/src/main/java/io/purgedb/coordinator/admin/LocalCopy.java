@@ -47,7 +47,7 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
 
   /** Returns why the copy is not serving, or null. */
   @Nullable String findReason() {
-    String awaited = "must sync from nodes " + status.awaitedNodeIds();
+    String awaited = status.describeWait();
     return switch (status.state()) {
       case SERVING -> null;
       case CATCHING_UP -> "lacks many changes of its peers";

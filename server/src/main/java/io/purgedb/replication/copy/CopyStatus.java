@@ -7,6 +7,7 @@ import java.util.List;
  * A snapshot of one local copy for operators.
  *
  * @param awaitedNodeIds the peers that the copy must sync from before it serves
+ * @param awaitsMetadata the copy must also read from the metadata group before it serves
  * @param pendingCount an upper bound of the peers' changes and purges that it has yet to check
  * @param hasLostState the copy provably lost saved state, and has not recovered since
  * @param hasUnacceptedLoss the copy lost state that its peers cannot restore, and waits for an
@@ -17,6 +18,7 @@ public record CopyStatus(
     int copyIndex,
     State state,
     List<Integer> awaitedNodeIds,
+    boolean awaitsMetadata,
     long pendingCount,
     boolean hasLostState,
     boolean hasUnacceptedLoss) {
@@ -24,6 +26,13 @@ public record CopyStatus(
   public static final String LOSS_REASON =
       "lost saved changes that no other copy is known to hold; start the nodes on their latest data"
           + " directories, restore a backup or run accept-loss";
+
+  /** Returns what a copy that refuses service waits for, as a verb phrase. */
+  public String describeWait() {
+    return (awaitsMetadata ? "must reach a metadata leader and" : "must")
+        + " sync from nodes "
+        + awaitedNodeIds;
+  }
 
   /** See {@link ShardCopy} for the transitions. */
   public enum State {

@@ -114,9 +114,9 @@ public final class LocalCopies {
       return Refusals.createCopyUnavailable(prefix + " " + CopyStatus.LOSS_REASON + ".");
     }
     return Refusals.createCopyUnavailable(
-        "%s is %s and must sync from nodes %s."
+        "%s is %s and %s."
             .formatted(
-                prefix, status.state().name().toLowerCase(Locale.ROOT), status.awaitedNodeIds()));
+                prefix, status.state().name().toLowerCase(Locale.ROOT), status.describeWait()));
   }
 
   public @Nullable ReplicaSet findReplicaSet(ShardId shard) {
@@ -271,15 +271,30 @@ public final class LocalCopies {
 
   /** Returns whether the placement is current and no holder is recovering. */
   boolean isStoreComplete() {
-    return clusterId != null
-        && hasReachedHorizon()
-        && activity.listBusyCopies().stream()
-            .noneMatch(copy -> copy.isRecovering() && copy.role.getKind() == CopyRole.Kind.HOLDER);
+    return clusterId != null && hasReachedHorizon() && !hasRecoveringHolder();
   }
 
-  /** Calls {@link Store#markComplete} if {@link #isStoreComplete}. */
+  private boolean hasRecoveringHolder() {
+    return activity.listBusyCopies().stream()
+        .anyMatch(copy -> copy.isRecovering() && isHolder(copy));
+  }
+
+  private static boolean isHolder(ShardCopy copy) {
+    return copy.role.getKind() == CopyRole.Kind.HOLDER;
+  }
+
+  /**
+   * Calls {@link Store#markComplete} once no holder is recovering. Holders also vote below the
+   * horizon. There, an empty store proves nothing, and a loss proof must remain for the copies that
+   * later metadata assigns.
+   */
   public void markStoreIfComplete() {
-    if (clusterId != null && isStoreComplete()) {
+    if (clusterId == null || hasRecoveringHolder()) {
+      return;
+    }
+    if (hasReachedHorizon()
+        || (store.getLossProofId(clusterId) == 0
+            && copies.values().stream().anyMatch(LocalCopies::isHolder))) {
       store.markComplete(clusterId);
     }
   }

@@ -72,6 +72,9 @@ public final class ShardCopy {
   /** Whether a peer lost state or its node was declared lost, at the last incarnation request. */
   public boolean hasLostPeer;
 
+  /** Whether the recovery needed the metadata group, at the last incarnation request. */
+  public boolean awaitsHorizon;
+
   // These two belong to CopyActivity.
   boolean isBusy;
   long changeVersion;
@@ -264,6 +267,7 @@ public final class ShardCopy {
         copyIndex,
         state,
         awaitedNodeIds,
+        awaitsHorizon,
         pendingCount,
         lossGuard.hasLostState(),
         hasUnacceptedLoss());

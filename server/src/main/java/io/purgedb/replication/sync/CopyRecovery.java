@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The peers' answers also show whether the copy or a peer lost saved state. If both did, a saved
  * change may be on no disk, so the copy takes no incarnation and keeps asking.
+ *
+ * <p>Copies that recover together may have been rolled back together, with their metadata caches.
+ * They wait for the latest metadata, whose recorded positions would prove that.
  */
 public final class CopyRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRecovery.class);
@@ -153,11 +156,14 @@ public final class CopyRecovery {
     copy.hasLostPeer =
         copy.links.stream().anyMatch(link -> !link.isSyncRequired)
             || responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasLostState);
+    boolean arePeersActive =
+        responses.stream().allMatch(SyncProtocol.IncarnationResponse::isActive);
     // A peer may find its own loss before it takes an incarnation, but not before a handover ends.
-    boolean awaitsPeers =
-        copy.requiresIntactPeers()
-            && copy.role.isMember()
-            && !responses.stream().allMatch(SyncProtocol.IncarnationResponse::isActive);
+    boolean awaitsPeers = copy.requiresIntactPeers() && copy.role.isMember() && !arePeersActive;
+    copy.awaitsHorizon =
+        copy.role.getKind() == CopyRole.Kind.HOLDER
+            && !arePeersActive
+            && !copies.hasReachedHorizon();
     boolean awaitsMetadata =
         copy.role.getKind() == CopyRole.Kind.HOLDER
             && responses.stream()
@@ -166,7 +172,10 @@ public final class CopyRecovery {
       if (!wasRefusing) {
         LOGGER.error("The copy of shard {} {}", copy.getShard(), CopyStatus.LOSS_REASON);
       }
-    } else if (responses.size() == calls.size() && !awaitsPeers && !awaitsMetadata) {
+    } else if (responses.size() == calls.size()
+        && !awaitsPeers
+        && !copy.awaitsHorizon
+        && !awaitsMetadata) {
       startIncarnation(
           copy,
           responses.stream()

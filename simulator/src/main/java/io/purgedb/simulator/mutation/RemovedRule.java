@@ -80,7 +80,7 @@ public enum RemovedRule {
       new Patch("replication/sync/CopyRecovery", "!awaitsMetadata", "true")),
   CURRENT_PLACEMENT_WITHOUT_PEERS(
       "MoveTest#oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone",
-      new Patch("replication/sync/CopyRecovery", "copies.hasReachedHorizon()", "true")),
+      new Patch("replication/sync/CopyRecovery", "(copies.hasReachedHorizon()", "(true")),
   LOST_NODE_FENCE(
       "MoveTest#lostNodeThatStillRunsIsNoPartOfAQuorum",
       new Patch("transport/Rpc", "fencedNodeIds = nodeIds;", "")),

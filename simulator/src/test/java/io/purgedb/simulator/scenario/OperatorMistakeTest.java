@@ -6,7 +6,6 @@ import static io.purgedb.simulator.scenario.Scenario.getState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.MetadataCommand;
@@ -22,7 +21,6 @@ import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ReplacedDirectory;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -360,9 +358,9 @@ class OperatorMistakeTest {
     scenario.assertConvergesTo(revision);
   }
 
-  @Test
-  void expectedFailureRolledBackCopiesWaitForUnreachableMetadata() {
-    scenario = new Scenario(1);
+  @SeededTest
+  void rolledBackCopiesWaitForUnreachableMetadata(long seed) {
+    scenario = new Scenario(seed);
     SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(5);
@@ -371,46 +369,57 @@ class OperatorMistakeTest {
     scenario.saveEdit(scenario.first, createPurge(revision));
     scenario.runForSeconds(65);
 
-    Throwable violation =
-        catchThrowable(
-            () -> {
-              restartNodes(
-                  node -> {
-                    node.cutPower();
-                    node.restoreDisk(snapshots.get(node));
-                    node.metadata.rollBack(state);
-                  },
-                  nodes);
-              scenario.runForSeconds(3);
-              scenario.tryRead(scenario.first);
-            });
+    restartNodes(
+        node -> {
+          node.cutPower();
+          node.mountOtherDirectory(snapshots.get(node));
+          node.metadata.rollBack(state);
+        },
+        nodes);
+    scenario.runForSeconds(20);
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
 
-    KnownBugs.expectFailure("N171", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("I2: ");
+    Stream.of(nodes).forEach(node -> node.metadata.setConnected(true));
+    assertRefusal();
+    restartNodes(SimulatedNode::remountDirectory, nodes);
+    scenario.assertConvergesTo();
   }
 
-  @Test
-  void expectedFailureFormerDirectoriesAreDetectedAfterARunWithoutMetadata() {
-    scenario = new Scenario(1);
+  @SeededTest
+  void copiesThatRebootedTogetherServeOnceTheMetadataIsReachable(long seed) {
+    scenario = new Scenario(seed);
+    SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    Stream.of(nodes).forEach(node -> node.metadata.setConnected(false));
+    restartNodes(SimulatedNode::cutPower, nodes);
+    scenario.runForSeconds(20);
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+    assertThat(getCopy(scenario.first).status().describeWait()).contains("metadata leader");
+
+    Stream.of(nodes).forEach(node -> node.metadata.setConnected(true));
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void formerDirectoriesAreDetectedAfterARunWithoutMetadata(long seed) {
+    scenario = new Scenario(seed);
     SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
     Stream.of(nodes).forEach(node -> node.metadata.setConnected(false));
-    restartNodes(SimulatedNode::cutPower, nodes);
-    scenario.awaitEqualCopies();
+    for (SimulatedNode node : nodes) {
+      restartNodes(SimulatedNode::cutPower, node);
+      scenario.runForSeconds(3);
+    }
     scenario.saveEdit(scenario.first, createPurge(revision));
     scenario.runForSeconds(1);
 
-    Throwable violation =
-        catchThrowable(
-            () -> {
-              restartNodes(node -> node.mountOtherDirectory(snapshots.get(node)), nodes);
-              Stream.of(nodes).forEach(node -> node.metadata.setConnected(true));
-              assertRefusal();
-            });
+    restartNodes(node -> node.mountOtherDirectory(snapshots.get(node)), nodes);
+    Stream.of(nodes).forEach(node -> node.metadata.setConnected(true));
+    assertRefusal();
 
-    KnownBugs.expectFailure("N125", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("I19: ");
+    restartNodes(SimulatedNode::remountDirectory, nodes);
+    scenario.assertConvergesTo();
   }
 
   private void rollBackTwoNodesAfterAPurge(long seed, boolean includesMetadataCache) {
