@@ -29,9 +29,7 @@ public record CopyStatus(
 
   /** Returns what a copy that refuses service waits for, as a verb phrase. */
   public String describeWait() {
-    return (awaitsMetadata ? "must reach a metadata leader and" : "must")
-        + " sync from nodes "
-        + awaitedNodeIds;
+    return "must sync from nodes " + awaitedNodeIds + (awaitsMetadata ? " and reach a metadata leader" : "");
   }
 
   /** See {@link ShardCopy} for the transitions. */
