@@ -9,6 +9,8 @@
 **Fix.** After its last merge of the registry, a restore of `_users` visits each user that has several leaves in the backup. If the winner or a final tombstone is gone,
 `UserDeletions` writes the tombstones that the purge wrote, before the database gets its name.
 
+**Failed attempt.** Ordinary edits, which a staging database refuses. The tombstones are merged as a state.
+
 **Cost** (reasoned, not measured). One more request for each such user, whose backup state the command keeps in memory. The user is also deleted if the backup's winner had become a loser before its purge.
 
 **Tests.** `RestoreContentTest.purgeOfTheWinningLeafOfAUserStillEndsItsAccount` and `AuthenticatorTest.restoredPurgeEndsTheAccountOnlyIfItNamesTheWinner`.

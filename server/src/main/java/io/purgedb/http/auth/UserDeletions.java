@@ -10,7 +10,9 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,7 @@ public final class UserDeletions {
 
   private final DocumentService documents;
 
-  public UserDeletions(DocumentService documents) {
+  UserDeletions(DocumentService documents) {
     this.documents = documents;
   }
 
@@ -74,21 +76,23 @@ public final class UserDeletions {
   }
 
   /**
-   * Repeats the deletions of {@link #savePurge} for the leaves of {@code backupState} that a
-   * restore has omitted. Call it once {@code staging} holds every purge.
+   * Returns {@code restored} with the tombstones that {@link #savePurge} writes for the leaves of
+   * {@code backupState} that it lacks. Needs full history.
    */
-  public CompletableFuture<?> applyRestoredPurges(DatabaseInfo staging, Document backupState) {
-    return documents
-        .read(staging, backupState.id(), true)
-        .thenCompose(
-            restored -> {
-              Predicate<Leaf> isPurged = leaf -> restored.findLeaf(leaf.revision()) == null;
-              return saveInSequence(
-                  staging,
-                  endsAccount(backupState, isPurged)
-                      ? createFinalDeletions(restored, isPurged)
-                      : List.of());
-            });
+  public static Document applyRestoredPurges(
+      Document backupState, Document restored, int revsLimit) {
+    Predicate<Leaf> isPurged = leaf -> restored.findLeaf(leaf.revision()) == null;
+    if (!endsAccount(backupState, isPurged)) {
+      return restored;
+    }
+    Document result = restored;
+    for (Edit deletion : createFinalDeletions(restored, isPurged)) {
+      if (!(EditRules.evaluate(result, deletion, revsLimit) instanceof Verdict.Admitted admitted)) {
+        throw DatabaseException.createConflict("A leaf of a purged user cannot be deleted.");
+      }
+      result = admitted.mutation().applyTo(result);
+    }
+    return result;
   }
 
   private static boolean endsAccount(Document document, Predicate<Leaf> isPurged) {
@@ -102,14 +106,6 @@ public final class UserDeletions {
         .filter(leaf -> !leaf.isDeleted() && !isPurged.test(leaf))
         .<Edit>map(leaf -> new Edit.Update(document.id(), leaf.revision(), FINAL_TOMBSTONE))
         .toList();
-  }
-
-  private CompletableFuture<?> saveInSequence(DatabaseInfo database, List<Edit> edits) {
-    CompletableFuture<?> result = completedFuture(null);
-    for (Edit edit : edits) {
-      result = result.thenCompose(_ -> documents.edit(database, edit));
-    }
-    return result;
   }
 
   private CompletableFuture<EditResult> saveTombstone(
@@ -186,7 +182,11 @@ public final class UserDeletions {
     if (deletions.isEmpty()) {
       return documents.edit(database, edit);
     }
-    return saveInSequence(database, deletions)
+    CompletableFuture<?> cleanup = completedFuture(null);
+    for (Edit deletion : deletions) {
+      cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
+    }
+    return cleanup
         .thenCompose(_ -> documents.edit(database, edit))
         .exceptionallyCompose(
             failure ->

@@ -116,14 +116,7 @@ public final class BackupRoutes {
             acknowledgeStep(
                 synchronizer.synchronize(
                     staging, new String(request.getBody(), StandardCharsets.UTF_8))));
-    UserDeletions userDeletions = new UserDeletions(queries.getDocumentService());
-    addStep(
-        routes,
-        "user",
-        (staging, request) ->
-            acknowledgeStep(
-                userDeletions.applyRestoredPurges(
-                    staging, decodeBody(BackupProtocol.DOCUMENT, request.getBody()))));
+    addStep(routes, "user", this::applyUserPurges);
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
     addStep(
@@ -312,6 +305,21 @@ public final class BackupRoutes {
                 retention
                     .mergeRetainedRegistries(state, RestoreRules.getStagingDatabase(state, name))
                     .thenApply(_ -> describeRestores(state)));
+  }
+
+  private CompletableFuture<Response> applyUserPurges(DatabaseInfo staging, Request request) {
+    Document backupState = decodeBody(BackupProtocol.DOCUMENT, request.getBody());
+    return acknowledgeStep(
+        queries
+            .getDocumentService()
+            .read(staging, backupState.id(), true)
+            .thenCompose(
+                restored -> {
+                  Document user =
+                      UserDeletions.applyRestoredPurges(backupState, restored, staging.revsLimit());
+                  return backups.storeDocuments(
+                      staging, user.equals(restored) ? List.of() : List.of(user));
+                }));
   }
 
   private CompletableFuture<Response> findNeededChunks(DatabaseInfo staging, Request request) {

@@ -29,7 +29,9 @@ public record CopyStatus(
 
   /** Returns what a copy that refuses service waits for, as a verb phrase. */
   public String describeWait() {
-    return "must sync from nodes " + awaitedNodeIds + (awaitsMetadata ? " and reach a metadata leader" : "");
+    return "must sync from nodes "
+        + awaitedNodeIds
+        + (awaitsMetadata ? " and reach a metadata leader" : "");
   }
 
   /** See {@link ShardCopy} for the transitions. */

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -571,11 +572,15 @@ final class AuthenticatorTest {
     // A restore also applies the cover without UserWriter, and may repeat a step.
     Revision purged = namesWinner ? winner : conflict.path().getFirst();
     store.edit(database, new Edit.Purge(conflict.id(), List.of(purged))).join();
-    new UserDeletions(store).applyRestoredPurges(database, backupState).join();
-    new UserDeletions(store).applyRestoredPurges(database, backupState).join();
+    Document restored = store.read(database, conflict.id(), true).join();
+    Document user = UserDeletions.applyRestoredPurges(backupState, restored, 1000);
 
-    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
-    assertThat(getLoginStatus("ann:new")).isEqualTo(namesWinner ? 401 : 200);
+    assertThat(UserDeletions.applyRestoredPurges(backupState, user, 1000)).isSameAs(user);
+    assertThat(UserDocuments.findAccount("ann", user))
+        .isEqualTo(
+            namesWinner
+                ? Optional.empty()
+                : UserDocuments.parseAccount("ann", backupState.getWinner()));
   }
 
   private void replicateTombstone(Revision... path) {
