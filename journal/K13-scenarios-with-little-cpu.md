@@ -25,7 +25,7 @@ One run each after the fix, with the arguments of `ScenarioTest`, on cores that 
 
 After the fix of the [cut-over](K13-slow-rounds-prevent-cut-over.md), one run each on 2 cores of their own:
 
-- `faults` passed 12 faults and four changes of nodes. It then **failed**, because a node on an empty disk still recovered after 120 s. That recovery was not traced.
+- `faults` passed 12 faults and four changes of nodes. It then **failed**, because a node on an empty disk still recovered after 120 s. A trace of every round of such a recovery on 3 cores (42 s) showed no repeated work: each step advanced, and merging 2,462 registry entries took 20 s in the newly started JVM.
 - `topology` had failed requests from its third second, before any change of nodes. The JIT compilers of the JVMs took 40% of the CPU time, and the workers 27%. No fix was tried.
 
 `KnownLoadIssueTest` has both as expected failures, outside CI.
