@@ -31,6 +31,7 @@ public final class RemountedCopySearch {
   private final WorkerParts parts;
   private final QueryService queries;
   private final TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_COPY_COUNT);
+  private long searchedMetadataVersion;
 
   public RemountedCopySearch(WorkerParts parts, QueryService queries) {
     this.parts = parts;
@@ -43,7 +44,9 @@ public final class RemountedCopySearch {
   }
 
   private void searchCopies() {
-    if (!ReplacedDirectory.isRecorded(parts.store())) {
+    // The target of a move inherits unsearched changes before a new metadata version ends the move.
+    long version = parts.metadata().getCurrent().version();
+    if (version == searchedMetadataVersion && !ReplacedDirectory.isRecorded(parts.store())) {
       scheduleSearches();
       return;
     }
@@ -57,6 +60,9 @@ public final class RemountedCopySearch {
                 database ->
                     searches.add(limiter.submitTask(() -> searchCopy(database, copy, changes))));
       }
+    }
+    if (searches.isEmpty()) {
+      searchedMetadataVersion = version;
     }
     Futures.collectAll(searches).whenCompleteAsync((_, _) -> scheduleSearches(), parts.loop());
   }

@@ -283,6 +283,11 @@ public final class ShardCopy {
             store.getUpdateSequence(),
             store.getPurgeLog().getSequence());
     if (observed.isAheadOf(stored) && role.getKind() != CopyRole.Kind.INCOMING) {
+      if (role.getKind() == CopyRole.Kind.OUTGOING
+          && observed.incarnation() > stored.incarnation()) {
+        // An outgoing copy takes no incarnation, and its successor inherits the search.
+        UnsearchedChanges.requireFullSearch(store, fence.getNumber());
+      }
       rollbackListener.run();
       recordLoss();
       requireIncarnation();

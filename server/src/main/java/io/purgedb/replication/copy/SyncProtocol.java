@@ -98,6 +98,7 @@ public final class SyncProtocol {
    * @param purgeCursor the next purge cursor; in a reseed, the position of the target's checkpoint
    * @param pendingCount an upper bound of what was left out; 0 exactly if the page reaches the end
    *     of a snapshot
+   * @param unsearchedFenceNumber see {@link UnsearchedChanges#readFenceNumber}
    */
   public record Page(
       Incarnation incarnation,
@@ -110,7 +111,8 @@ public final class SyncProtocol {
       long cursor,
       long purgeCursor,
       long pendingCount,
-      int fenceNumber)
+      int fenceNumber,
+      int unsearchedFenceNumber)
       implements PullResult {}
 
   /**
@@ -261,6 +263,7 @@ public final class SyncProtocol {
         buffer.writeLong(page.cursor()).writeLong(page.purgeCursor());
         writeVarLong(buffer, page.pendingCount());
         writeVarLong(buffer, page.fenceNumber());
+        buffer.writeInt(page.unsearchedFenceNumber());
       }
     }
   }
@@ -282,7 +285,8 @@ public final class SyncProtocol {
               buffer.readLong(),
               buffer.readLong(),
               readVarLong(buffer),
-              readVarInt(buffer));
+              readVarInt(buffer),
+              buffer.readInt());
       default -> throw new IllegalArgumentException("unknown pull result tag " + tag);
     };
   }

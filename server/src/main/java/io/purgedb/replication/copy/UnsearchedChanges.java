@@ -23,6 +23,21 @@ public record UnsearchedChanges(long startSequence, int fenceNumber) {
     return new UnsearchedChanges(buffer.getLong(), buffer.getInt());
   }
 
+  /** Returns {@link Integer#MAX_VALUE} if {@code copy} has no unsearched changes. */
+  public static int readFenceNumber(ShardStore copy) {
+    UnsearchedChanges changes = readAttribute(copy);
+    return changes == null ? Integer.MAX_VALUE : changes.fenceNumber();
+  }
+
+  /**
+   * Marks every change of {@code copy}, unless {@code fenceNumber} is {@link Integer#MAX_VALUE}.
+   */
+  public static void requireFullSearch(ShardStore copy, int fenceNumber) {
+    if (fenceNumber != Integer.MAX_VALUE) {
+      new UnsearchedChanges(0, Math.min(fenceNumber, readFenceNumber(copy))).writeAttribute(copy);
+    }
+  }
+
   public static void clearAttribute(ShardStore copy) {
     copy.setAttribute(ATTRIBUTE, new byte[0]);
   }

@@ -22,6 +22,7 @@ import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
 import io.purgedb.replication.copy.SyncedState;
+import io.purgedb.replication.copy.UnsearchedChanges;
 import io.purgedb.replication.sync.ChangeMerger.ScanResult;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ColdPage;
@@ -247,7 +248,8 @@ public final class SyncSource {
         scan.cursor(),
         purgeCursor,
         pendingPurgeCount + scan.pendingCount(),
-        copy.fence.getNumber());
+        copy.fence.getNumber(),
+        UnsearchedChanges.readFenceNumber(store));
   }
 
   /** Reads a page of a reseed. The first one revives the checkpoint, before anything is read. */
@@ -281,7 +283,8 @@ public final class SyncSource {
                               scan.cursor(),
                               resumeSequence,
                               scan.pendingCount(),
-                              link.copy.fence.getNumber()));
+                              link.copy.fence.getNumber(),
+                              UnsearchedChanges.readFenceNumber(store)));
             });
   }
 

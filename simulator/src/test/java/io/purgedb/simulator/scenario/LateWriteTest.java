@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
@@ -214,6 +215,32 @@ class LateWriteTest {
     assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
     List<Leaf> leaves = fixture.readDocument(ID).leaves();
     assertThat(leaves).isEmpty();
+  }
+
+  @SeededTest
+  void unsavedMatchOnTheRemountedSourceOfAMoveStaysErased(long seed) {
+    startCluster(seed);
+    Revision saved = fixture.pushRevision("saved", CORRECTED);
+    storeOnLastHolderOnly(LATE_CREATE);
+    SimulatedNode source = holders.getLast();
+    source.unmountDirectory();
+    source.start();
+    fixture.waitForState(fixture.saveOrder(SELECTOR), Receipt.State.ERASED);
+    Revision laterMatch = fixture.pushRevision("later", MATCHING);
+
+    cluster.metadata.submit(new ChangeNodes(List.of(), List.of(source.id), false)).join();
+    if (seed % 2 == 0) {
+      scheduler.runUntil(() -> cluster.getDatabase().moves().get(0).isCutOver());
+    }
+    source.remountDirectory();
+    source.start();
+    scheduler.runUntil(() -> cluster.getDatabase().moves().isEmpty());
+    fixture.getErasures(coordinator);
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
+    assertThat(fixture.readDocument("later").findLeaf(laterMatch)).isNotNull();
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
   }
 
   @SeededTest
