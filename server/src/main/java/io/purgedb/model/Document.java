@@ -1,10 +1,13 @@
 package io.purgedb.model;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -229,6 +232,29 @@ public record Document(
     return !covers.equals(previous.covers)
         || (leaves.isEmpty() && !covers.isEmpty() && !previous.leaves.isEmpty())
         || Chunks.isChunkDocumentId(previous.id);
+  }
+
+  /**
+   * As {@link #requiresErasureOf}, if this state is the result of a merge. An update that preceded
+   * a purge can arrive after it, and drop an attachment that the purge would have erased.
+   */
+  public boolean requiresErasureAfterMerge(Document previous) {
+    return requiresErasureOf(previous)
+        || (covers.getExactCount() > 0
+            && !(Chunks.collectIds(this).containsAll(Chunks.collectIds(previous))
+                && collectInlineBytes().containsAll(previous.collectInlineBytes())));
+  }
+
+  private Set<ByteBuffer> collectInlineBytes() {
+    Set<ByteBuffer> buffers = new HashSet<>();
+    for (Leaf leaf : leaves) {
+      for (Attachment attachment : Attachment.decodeAll(leaf.content())) {
+        if (attachment.location() instanceof Attachment.Inline(byte[] bytes)) {
+          buffers.add(ByteBuffer.wrap(bytes));
+        }
+      }
+    }
+    return buffers;
   }
 
   /**

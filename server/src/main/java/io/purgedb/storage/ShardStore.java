@@ -103,7 +103,12 @@ public interface ShardStore {
    * @param id the document id for the purge record, or no bytes if it is unknown. Null omits the
    *     record, and requires {@link Document#isSecondPhaseOf}
    */
-  void put(Document previous, Document next, byte @Nullable [] id);
+  default void put(Document previous, Document next, byte @Nullable [] id) {
+    put(previous, next, id, next.requiresErasureOf(previous));
+  }
+
+  /** As the other overload, with {@code requiresErasure} decided by the caller. */
+  void put(Document previous, Document next, byte @Nullable [] id, boolean requiresErasure);
 
   /** Completes when the current state of {@code key} is durable; usually it already is. */
   CompletableFuture<Void> awaitSync(DocumentKey key);

@@ -172,8 +172,8 @@ public final class ChunkTable {
     uploadingOwners.add(owner);
   }
 
-  /** Precedes the replacement of {@code previous} by {@code next}, in the same task. */
-  void handleOwnerChange(Document previous, Document next, LongSupplier clock) {
+  /** Precedes the replacement of an owner's state by {@code next}, in the same task. */
+  void handleOwnerChange(Document next, boolean requiresErasure, LongSupplier clock) {
     if (idsByHigh.isEmpty() || !idsByHigh.containsKey(next.key().high())) {
       return;
     }
@@ -181,11 +181,10 @@ public final class ChunkTable {
     uploadingOwners.remove(next.key());
     if (!listCollidingOwners(next.key()).isEmpty()) {
       markPending(next.key(), clock.getAsLong());
-      if (next.requiresErasureOf(previous)) {
+      if (requiresErasure) {
         deferredOwners.add(next.key());
       }
-    } else if (next.requiresErasureOf(previous)
-        || findUnusedIds(next.key(), List.of(next)).length == 0) {
+    } else if (requiresErasure || findUnusedIds(next.key(), List.of(next)).length == 0) {
       eraseUnusedChunks(next.key(), List.of(next), _ -> true);
     } else {
       markPending(next.key(), clock.getAsLong());

@@ -265,15 +265,28 @@ public final class CopyWriter {
     if (!synced.leaves().isEmpty()) {
       copy.syncedStates.put(key, synced);
     }
-    put(copy, synced, next, id, () -> copy.syncedStates.remove(key));
+    put(
+        copy,
+        synced,
+        next,
+        id,
+        next.requiresErasureOf(synced),
+        () -> copy.syncedStates.remove(key));
   }
 
   /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
-  private void put(ShardCopy copy, Document previous, Document next, byte[] id, Runnable onSync) {
+  private void put(
+      ShardCopy copy,
+      Document previous,
+      Document next,
+      byte[] id,
+      boolean requiresErasure,
+      Runnable onSync) {
     recordFormerState(copy, previous);
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
-    copy.chunks.handleOwnerChange(previous, next, clock);
-    copy.unsyncedChanges.putDocument(previous, next, id.length > 0 ? id : previous.id(), onSync);
+    copy.chunks.handleOwnerChange(next, requiresErasure, clock);
+    copy.unsyncedChanges.putDocument(
+        previous, next, id.length > 0 ? id : previous.id(), requiresErasure, onSync);
   }
 
   /**
@@ -330,7 +343,13 @@ public final class CopyWriter {
                 }
                 // The merge may be a recovery's, before which the synced state was not current.
                 copy.syncedStates.remove(previous.key());
-                put(copy, previous, merged, id, () -> {});
+                put(
+                    copy,
+                    previous,
+                    merged,
+                    id,
+                    merged.requiresErasureAfterMerge(previous),
+                    () -> {});
               }
               return CompletableFuture.completedFuture(previous);
             });

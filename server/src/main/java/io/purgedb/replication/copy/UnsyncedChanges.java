@@ -24,11 +24,16 @@ public final class UnsyncedChanges {
 
   /** Calls {@link ShardStore#put}. */
   void putDocument(Document previous, Document next, byte @Nullable [] id) {
-    putDocument(previous, next, id, () -> {});
+    putDocument(previous, next, id, next.requiresErasureOf(previous), () -> {});
   }
 
   /** Waiters complete in order, so {@code onSync} runs before any acknowledgement of the change. */
-  void putDocument(Document previous, Document next, byte @Nullable [] id, Runnable onSync) {
+  void putDocument(
+      Document previous,
+      Document next,
+      byte @Nullable [] id,
+      boolean requiresErasure,
+      Runnable onSync) {
     long updateSequence = store.getUpdateSequence();
     long purgeSequence = store.getPurgeLog().getSequence();
     int ordinal = store.findOrdinal(next.key());
@@ -37,7 +42,7 @@ public final class UnsyncedChanges {
             next.key(),
             ordinal < 0 ? store.getColdSequence() : store.getUpdateSequence(ordinal),
             previous.computeDigest());
-    store.put(previous, next, id);
+    store.put(previous, next, id, requiresErasure);
     changes.add(new Change(updateSequence, purgeSequence, replaced));
     store
         .awaitSync()

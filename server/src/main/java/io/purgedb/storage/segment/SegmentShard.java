@@ -164,7 +164,7 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public void put(Document previous, Document next, byte @Nullable [] id) {
+  public void put(Document previous, Document next, byte @Nullable [] id, boolean requiresErasure) {
     if (isDropped) {
       throw createDroppedFailure();
     }
@@ -181,7 +181,7 @@ final class SegmentShard implements ShardStore {
       }
     }
     long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : state.getChainHead(ordinal);
-    if (id != null && next.requiresErasureOf(previous)) {
+    if (id != null && requiresErasure) {
       state.purgeSequence = Math.max(state.purgeSequence, state.baseSequence) + 1;
       DataRecords.appendPurge(log, state, id, next.toRegistryEntry(), previousPosition);
       previousPosition = LogRecord.NO_POSITION;

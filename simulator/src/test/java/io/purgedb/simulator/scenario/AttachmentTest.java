@@ -1,5 +1,6 @@
 package io.purgedb.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentDownload;
@@ -17,7 +18,6 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,11 +118,22 @@ class AttachmentTest extends AttachmentTestBase {
   }
 
   @SeededTest
-  void expectedFailureCopyThatMissedAnUpdateAndAPurgeErasesTheDroppedAttachment(long seed) {
+  void copyThatMissedAnUpdateAndAPurgeErasesTheDroppedChunks(long seed) {
+    assertErasedAfterMissedUpdateAndPurge(seed, createBytes("scan"));
+  }
+
+  @SeededTest
+  void copyThatMissedAnUpdateAndAPurgeErasesTheDroppedInlineBytes(long seed) {
+    assertErasedAfterMissedUpdateAndPurge(seed, "<scan:".getBytes(UTF_8));
+  }
+
+  private void assertErasedAfterMissedUpdateAndPurge(long seed, byte[] bytes) {
     startCluster(seed, ClusterConfig::createSingleShard);
-    Revision root = saveEdit(first, new Edit.Update(ID, null, createContent(createData("scan"))));
+    Attachment scan = new Attachment("scan", "a/b", 0, "", false, -1, new Attachment.Inline(bytes));
+    Revision root = saveEdit(first, new Edit.Update(ID, null, createContent(scan)));
     Revision child = saveEdit(first, new Edit.Update(ID, root, createContent(createStub("scan"))));
-    assertEveryCopyHasItsAttachments();
+    awaitEqualCopies();
+    scheduler.runUntil(() -> hasBytes(third, "scan"));
     cluster.network.isolate(third.id);
     saveEdit(first, new Edit.Update(ID, child, createContent()));
     saveEdit(first, new Edit.Purge(ID, List.of(root)));
@@ -130,9 +141,8 @@ class AttachmentTest extends AttachmentTestBase {
 
     cluster.network.heal();
     awaitEqualCopies();
-    scheduler.runFor(ERASURE_DEADLINE);
 
-    KnownBugs.expectFailure("N211", () -> assertThat(hasBytes(third, "scan")).isFalse());
+    assertErased(cluster.nodes, List.of("scan"));
   }
 
   @SeededTest
