@@ -6,10 +6,12 @@
 
 **Cause.** Each saved phase invalidated the proposals of all other purges, which were then evaluated again.
 
-**Fix.** Each copy runs the purges by revision of one document in sequence. A failure, or 10 s in the queue, ends the wait. In one run on real processes, all 128 succeeded within 5 s, twice.
+**Fix.** Each copy runs the purges by revision of one document in sequence, and combines the waiting ones into one purge of up to 1,000 revisions. Each request gets the leaves that it named,
+and those that remain after the whole batch. If a batch gets 4xx, its requests run separately. A failure, or 10 s in the queue, ends the wait.
+In one run on real processes, all 128 succeeded within 1.6 s, twice.
+
+**Insufficient attempt.** With the sequence alone, 27 of 96 purges still got 503 on simulated disks of up to 20 ms.
 
 **Cost** (reasoned). A purge can wait for 10 s behind a stalled purge of the same document.
 
-**Still open.** Purges are not batched, and the three copies still contend. With 96 purges on simulated disks of up to 20 ms, 27 get 503 instead of 75.
-
-**Test.** `ConcurrentPurgeTest`. Its larger case is expected to fail.
+**Tests.** `ConcurrentPurgeTest` and `PurgeQueueTest`.

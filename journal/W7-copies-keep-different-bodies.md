@@ -17,14 +17,18 @@ No copy accepts a proposal of a revision that it holds, so an unsaved instance w
 Clocks alone selected the unsaved body if the attempts overlapped, or if the proposers' clocks differed. But if the failed attempt is on one peer, its proposer is one of the two copies
 that can save another. So a worker refuses every stamp up to those of its failed proposals, like a Paxos acceptor, and the refused proposer continues above them (`ContentStamps`).
 
-**What remains.** The unsaved body can still win if it has the higher stamp and a second fault bypasses that refusal: its proposer restarts with a clock below that stamp, or is replaced;
-the peer that applied it crashes before its sync, so that only the proposer holds it; or the other attempt fails too, and a repair saves it. Two copies with different bodies then cannot tell which was saved.
-Closing that needs a second synced round for every replicated write.
+A restart with a lower clock forgot that refusal. Each worker now logs a bound of the stamps that it proposes or applies, and refuses up to it after a restart.
+A proposal does not wait for that record's sync, or one stalled disk would fail writes that its two peers can save.
+
+**What remains.** The unsaved body can still win if it has the higher stamp and further faults bypass that refusal: a participant restarts before its bound is on disk, with a clock below that stamp;
+the proposer is replaced; or the other attempt fails too, and a repair saves it. Two copies with different bodies then cannot tell which was saved.
+Closing that needs a second synced round for every replicated write, which was not built.
 
 Copies that diverged under an earlier release have no stamps; `verify` reports them, and the next update replaces both bodies.
 
-**Cost.** 9 bytes in each replicated leaf, in data files and backups. Stored leaves keep their digests. After a failed proposal or a restart, a node refuses the replicated writes in flight, which are repaired or retried (reasoned).
+**Cost.** 9 bytes in each replicated leaf, in data files and backups. One small log record per second in a worker with replicated writes. Stored leaves keep their digests. After a failed proposal or a restart, a node refuses the replicated writes in flight, which are repaired or retried (reasoned).
 
 **Test.** `AttachmentTest.copiesConvergeOnTheSavedContentOfAReplicatedRevision`.
 
-`OpenEditBugTest.savedBodyWinsWithClockSkew` and `savedBodyWinsOverALaterAttemptThatOverlapsIt`. `savedBodyWinsIfAClockDecreasesDuringARestart` is expected to fail.
+`OpenEditBugTest.savedBodyWinsWithClockSkew`, `savedBodyWinsOverALaterAttemptThatOverlapsIt` and `savedBodyWinsIfAClockDecreasesDuringARestart`.
+`savedBodyWinsIfAClockDecreasesDuringARestartThatLosesTheStamp` is expected to fail.

@@ -112,7 +112,7 @@ public final class Replication implements ChangeCursors {
     writer = new CopyWriter(store, context);
     chunkClient = new ChunkClient(context);
     editGate = new EditGate(loop);
-    this.purgeQueue = new PurgeQueue(loop);
+    this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
     syncDelay = new SyncDelayMonitor(loop, store);
     maxCatchUpRate = config.maxCatchUpRate();
@@ -126,7 +126,7 @@ public final class Replication implements ChangeCursors {
     syncProbe = new SyncProbe(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
     ProposalLocks locks = new ProposalLocks(loop);
-    ContentStamps stamps = new ContentStamps(loop);
+    ContentStamps stamps = new ContentStamps(loop, store);
     admissionServices = new EditAdmission.Services(context, writer, locks, stamps);
     new QuorumReplica(copies, writer, locks, stamps, editGate).registerMethods(rpc);
     new SyncSource(copies, writer, syncDelay).registerMethods(rpc);
@@ -399,8 +399,8 @@ public final class Replication implements ChangeCursors {
       throw Refusals.createCopyUnavailable(
           "Node " + context.rpc().getLocalNodeId() + " is stopping.");
     }
-    return request.edit() instanceof Edit.Purge
-        ? purgeQueue.submitPurge(request.key(), () -> startAdmission(request))
+    return request.edit() instanceof Edit.Purge purge
+        ? purgeQueue.submitPurge(request, purge)
         : startAdmission(request);
   }
 

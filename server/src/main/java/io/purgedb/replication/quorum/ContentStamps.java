@@ -2,6 +2,8 @@ package io.purgedb.replication.quorum;
 
 import io.purgedb.model.Mutation;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.Store;
+import java.nio.ByteBuffer;
 
 /**
  * Orders the proposals of one replicated revision, so that a merge keeps the saved content.
@@ -13,16 +15,30 @@ import io.purgedb.runtime.EventLoop;
 public final class ContentStamps {
   private static final int STAMPS_PER_MILLISECOND = 1 << 20;
 
+  /** Limits the updates of {@link #ATTRIBUTE} to about one per second. */
+  private static final long RESERVED_STAMP_COUNT = 1000L * STAMPS_PER_MILLISECOND;
+
+  private static final String ATTRIBUTE = "max_content_stamp";
+
   private final EventLoop loop;
+  private final Store store;
 
   /** Its initial value bounds the stamps of this node's earlier processes. */
   private long maxRefusedStamp;
 
   private long maxPeerRefusedStamp;
 
-  public ContentStamps(EventLoop loop) {
+  /**
+   * The value of {@link #ATTRIBUTE}: a bound of all stamps that this worker proposed or applied.
+   */
+  private long maxReservedStamp;
+
+  public ContentStamps(EventLoop loop, Store store) {
     this.loop = loop;
-    maxRefusedStamp = loop.getEpochMillis() * STAMPS_PER_MILLISECOND;
+    this.store = store;
+    byte[] saved = store.getAttribute(ATTRIBUTE);
+    maxReservedStamp = saved == null ? 0 : ByteBuffer.wrap(saved).getLong();
+    maxRefusedStamp = Math.max(maxReservedStamp, loop.getEpochMillis() * STAMPS_PER_MILLISECOND);
   }
 
   /** The random part distinguishes the stamps of concurrent proposers. */
@@ -30,6 +46,18 @@ public final class ContentStamps {
     long clockStamp = loop.getEpochMillis() * STAMPS_PER_MILLISECOND;
     return Math.max(clockStamp, Math.max(maxRefusedStamp, maxPeerRefusedStamp))
         + loop.getRandom().nextInt(1, STAMPS_PER_MILLISECOND);
+  }
+
+  /**
+   * Makes the next process refuse the stamps up to that of {@code mutation}. It does not wait for
+   * the sync, because two peers can save a proposal while the local disk is stalled.
+   */
+  void reserveStamp(Mutation mutation) {
+    if (getStamp(mutation) > maxReservedStamp) {
+      maxReservedStamp = getStamp(mutation) + RESERVED_STAMP_COUNT;
+      store.setAttribute(
+          ATTRIBUTE, ByteBuffer.allocate(Long.BYTES).putLong(maxReservedStamp).array());
+    }
   }
 
   long getMaxRefusedStamp() {

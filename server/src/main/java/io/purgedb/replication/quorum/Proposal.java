@@ -103,6 +103,7 @@ final class Proposal implements HedgeTimer.Operation {
         cause = Refusals.createUnresponsive(link.nodeId);
       }
     }
+    services.stamps().reserveStamp(mutation);
     ProposeRequest request =
         new ProposeRequest(copy.getShard(), key, previousDigest, requestId, mutation);
     for (PeerLink link : copy.links) {

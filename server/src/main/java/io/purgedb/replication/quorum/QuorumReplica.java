@@ -133,6 +133,7 @@ public final class QuorumReplica {
                 return preparation.thenCompose(
                     _ -> serveProposeRequest(request, needsFullHistory, sendInterim));
               }
+              stamps.reserveStamp(mutation);
               writer.putEdit(copy, document, next, mutation.id());
               if (mutation instanceof Mutation.AddLeaf write) {
                 appliedRequests.addTag(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +19,7 @@ class ConcurrentPurgeTest {
 
   @Test
   void purgesWhoseTotalDurationExceedsTheRequestTimeoutSucceed() {
-    List<Integer> statuses = purgeConflicts(96);
-    KnownBugs.expectFailure("N165", () -> assertThat(statuses).containsOnly(201));
+    assertThat(purgeConflicts(96)).containsOnly(201);
   }
 
   private static List<Integer> purgeConflicts(int leafCount) {

@@ -26,17 +26,24 @@ import org.junit.jupiter.api.Test;
 
 /** Known issues of writes and purges, and the same histories without their triggers. */
 class OpenEditBugTest {
+  private enum ProposerFault {
+    NONE,
+    RESTART,
+    DISK_STALL_AND_RESTART
+  }
+
   private static final String SAVED_BODY = "{\"qzattempt\":2}";
   private static final String UNSAVED_BODY = "{\"qzattempt\":1}";
 
   @Test
   void savedBodyWinsWithEqualClocks() {
-    assertThat(readBodyAfterTwoAttempts(Duration.ZERO, false)).isEqualTo(SAVED_BODY);
+    assertThat(readBodyAfterTwoAttempts(Duration.ZERO, ProposerFault.NONE)).isEqualTo(SAVED_BODY);
   }
 
   @Test
   void savedBodyWinsWithClockSkew() {
-    assertThat(readBodyAfterTwoAttempts(Duration.ofMinutes(1), false)).isEqualTo(SAVED_BODY);
+    assertThat(readBodyAfterTwoAttempts(Duration.ofMinutes(1), ProposerFault.NONE))
+        .isEqualTo(SAVED_BODY);
   }
 
   @Test
@@ -68,7 +75,14 @@ class OpenEditBugTest {
 
   @Test
   void savedBodyWinsIfAClockDecreasesDuringARestart() {
-    String body = readBodyAfterTwoAttempts(Duration.ofMinutes(1), true);
+    assertThat(readBodyAfterTwoAttempts(Duration.ofMinutes(1), ProposerFault.RESTART))
+        .isEqualTo(SAVED_BODY);
+  }
+
+  @Test
+  void savedBodyWinsIfAClockDecreasesDuringARestartThatLosesTheStamp() {
+    String body =
+        readBodyAfterTwoAttempts(Duration.ofMinutes(1), ProposerFault.DISK_STALL_AND_RESTART);
 
     assertThat(body).isIn(SAVED_BODY, UNSAVED_BODY);
     KnownBugs.expectFailure("W7", () -> assertThat(body).isEqualTo(SAVED_BODY));
@@ -99,12 +113,15 @@ class OpenEditBugTest {
    * The wall clock of the failed attempt's proposer is ahead by {@code clockSkew} until it
    * restarts.
    */
-  private static String readBodyAfterTwoAttempts(Duration clockSkew, boolean restartsProposer) {
+  private static String readBodyAfterTwoAttempts(Duration clockSkew, ProposerFault fault) {
     SimulatedCluster cluster = startCluster();
     SimulatedNode first = cluster.nodes.get(0);
     SimulatedNode second = cluster.nodes.get(1);
     SimulatedNode third = cluster.nodes.get(2);
     first.getProcess().jumpWallClock(clockSkew);
+    if (fault == ProposerFault.DISK_STALL_AND_RESTART) {
+      first.getProcess().setMaxOffloadDelay(Duration.ofDays(1));
+    }
     cluster.network.isolate(second.id);
     cluster.network.blockOneWay(third.id, first.id);
     assertThat(sendEdit(cluster, first, createReplicatedEdit(UNSAVED_BODY)))
@@ -114,7 +131,7 @@ class OpenEditBugTest {
         .containsExactly(third);
     cluster.network.heal();
     cluster.network.isolate(third.id);
-    if (restartsProposer) {
+    if (fault != ProposerFault.NONE) {
       first.crashProcess();
       first.start();
     }
