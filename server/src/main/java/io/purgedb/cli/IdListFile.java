@@ -39,6 +39,7 @@ final class IdListFile {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
   private final Path file;
+  private final List<Entry> skippedEntries = new ArrayList<>();
 
   IdListFile(Path file) {
     this.file = file;
@@ -63,15 +64,20 @@ final class IdListFile {
     return entries;
   }
 
+  /** Returns the lines and cells of the blank rows that {@link #readEntries} has skipped. */
+  List<Entry> getSkippedEntries() {
+    return skippedEntries;
+  }
+
   ConfigException createError(long lineNumber, String problem) {
     return new ConfigException(file + ", line " + lineNumber + ": " + problem);
   }
 
-  private static List<Entry> splitLines(String text) {
+  private List<Entry> splitLines(String text) {
     List<String> lines = text.lines().toList();
     return IntStream.range(0, lines.size())
         .mapToObj(index -> new Entry(index + 1L, lines.get(index)))
-        .filter(entry -> !isBlank(entry.text()))
+        .filter(entry -> !skipRowIfBlank(entry.lineNumber(), List.of(entry.text())))
         .toList();
   }
 
@@ -91,7 +97,7 @@ final class IdListFile {
     try {
       // The final line break ends a field whose quote is never closed.
       parseRows(text + "\n", header.delimiter())
-          .filter(row -> !row.getFields().stream().allMatch(IdListFile::isBlank))
+          .filter(row -> !skipRowIfBlank(row.getStartingLineNumber(), row.getFields()))
           .filter(
               row ->
                   row.getStartingLineNumber() > headerLineNumber
@@ -193,6 +199,14 @@ final class IdListFile {
         .allowMissingFields(true)
         .ofCsvRecord(text)
         .stream();
+  }
+
+  private boolean skipRowIfBlank(long lineNumber, List<String> fields) {
+    if (!fields.stream().allMatch(IdListFile::isBlank)) {
+      return false;
+    }
+    fields.forEach(field -> skippedEntries.add(new Entry(lineNumber, field)));
+    return true;
   }
 
   private static boolean isBlank(String text) {

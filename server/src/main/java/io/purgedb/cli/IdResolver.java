@@ -35,11 +35,20 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
       }
       ids.addAll(listValidEmbeddedIds(entry));
     }
+    listValidSkippedEntries().forEach(entry -> ids.add(entry.text()));
     return ids;
   }
 
   /** Returns one entry for each distinct id. {@code unknownIds} is a subset of the candidates. */
   List<Entry> resolveIds(Set<String> unknownIds) {
+    for (Entry entry : listValidSkippedEntries()) {
+      if (!unknownIds.contains(entry.text())) {
+        throw file.createError(
+            entry.lineNumber(),
+            "the row looks blank, but %s is an id; delete the row, and erase that id through the API"
+                .formatted(quoteId(entry.text())));
+      }
+    }
     Set<String> listedTexts = entries.stream().map(Entry::text).collect(Collectors.toSet());
     Map<String, Entry> entriesById = new LinkedHashMap<>();
     for (Entry entry : entries) {
@@ -65,6 +74,10 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
 
   static List<String> listValidEmbeddedIds(Entry entry) {
     return entry.embeddedIds().stream().filter(IdResolver::isValidId).toList();
+  }
+
+  private List<Entry> listValidSkippedEntries() {
+    return file.getSkippedEntries().stream().filter(entry -> isValidId(entry.text())).toList();
   }
 
   private static boolean isValidId(String id) {

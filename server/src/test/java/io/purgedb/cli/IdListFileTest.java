@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class IdListFileTest {
   private static final Set<String> KNOWN_IDS =
-      Set.of("p1", "p2", "a,b", " padded", "both", "both ");
+      Set.of("p1", "p2", "a,b", " padded", "both", "both ", "\u0001");
 
   @TempDir private Path directory;
 
@@ -26,6 +26,15 @@ final class IdListFileTest {
     assertThatThrownBy(() -> readIds("p1\nboth \n", null, false))
         .hasMessageContaining("line 2: both");
     assertThat(readIds("both \n", null, true)).containsExactly("both ");
+  }
+
+  @Test
+  void refusesABlankRowThatIsAKnownId() throws IOException {
+    assertThat(readIds("p1\n \n", null, true)).containsExactly("p1");
+    assertThatThrownBy(() -> readIds("p1\n\u0001\n", null, true))
+        .hasMessageContaining("line 2: the row looks blank");
+    assertThatThrownBy(() -> readIds("id\np1\n\u0001\n", "id", false))
+        .hasMessageContaining("line 3: the row looks blank");
   }
 
   @Test
