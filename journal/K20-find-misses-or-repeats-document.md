@@ -20,5 +20,8 @@ unbounded memory, or bodies in a file that erasure does not cover. The same hold
 changed meanwhile. Each match takes 48 bytes, which are reserved above 512 KiB; a response fails beyond a million matches for each GB of heap. The page message has two more members.
 A sorted query of several batches takes at least two more round trips, tests the changed documents, and reads up to 4 MiB twice.
 
+**Measurement.** One pair of runs on an overloaded machine sorted 2,000 matches during updates. Before the fix, 27 of 27 unlimited results were wrong, and after it none of 15.
+The median latency of such queries rose 1.6 to 1.8 times.
+
 **Tests.** `FindRoutesTest.documentWhoseIndexedValueChangesIsReturnedOnce`, `sortedResultListsUpdatedDocumentsAtTheirNewValues` and
 `expectedFailureStreamedSortedResultHasDocumentThatMovesBeforeSentRows`.

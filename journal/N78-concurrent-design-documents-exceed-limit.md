@@ -6,11 +6,13 @@
 
 **Cause.** Each edit was checked against the same metadata.
 
-**Fix.** Each check also counts the new indexes of the node's unfinished edits. The first fix queued them, which caused [N150](N150-queued-design-edit-outlasts-revocation.md). Concurrent edits through different nodes can still both be stored; the one above the limit gets 503.
+**Fix.** Each check also counts the new indexes of the node's unfinished edits. The first fix queued them, which caused [N150](N150-queued-design-edit-outlasts-revocation.md).
+An edit then reserves its indexes on the first responsive node of shard 0 too (`IndexArbiter`), which sees the edits of all nodes. If that node does not answer within 1 s, the edit proceeds.
+So two edits can still both be stored during such a fault. The limit then holds, and the second gets a 503 that says that it is saved.
 
-**Cost.** Near the limit, an edit can get 413 because of a concurrent one that then fails.
+**Rejected.** A reservation in the metadata needs two more Raft commands, and would delay an edit as in N150.
 
-**Test.** `DesignEditTest.concurrentEditThatExceedsTheIndexLimitIsNotStored`.
+**Cost.** Near the limit, an edit can get 413 because of a concurrent one that then fails, or for 30 s after the node of one has failed.
+An index change takes one more round trip and linearizable read (reasoned, not measured). The node protocol has two more methods.
 
-**Still open** across nodes: `DesignEditTest.concurrentEditsThroughTwoNodesStoreNoDocumentAboveTheIndexLimit` is expected to fail. The limit holds, and the 503 says that the document is saved; delete it or another one.
-A fix needs a reservation in the metadata that expires if the write fails. It was not attempted.
+**Tests.** `DesignEditTest.concurrentEditThatExceedsTheIndexLimitIsNotStored` and `concurrentEditsThroughTwoNodesStoreNoDocumentAboveTheIndexLimit`.

@@ -2,7 +2,9 @@ package io.purgedb.coordinator.design;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexArbiter;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.IndexReservations;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
@@ -34,9 +36,12 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
   private final DefinitionCache definitionCache = new DefinitionCache();
 
   private final IndexReservations reservations;
+  private final IndexArbiter arbiter;
 
-  public IndexSynchronizer(DocumentService documents, MetadataService metadata) {
+  public IndexSynchronizer(
+      DocumentService documents, MetadataService metadata, IndexArbiter arbiter) {
     super(documents);
+    this.arbiter = arbiter;
     this.metadata = metadata;
     reservations = new IndexReservations(metadata);
   }
@@ -77,10 +82,10 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
       return saveEdit.get();
     }
     // An edit that waited for earlier ones could outlast a revocation, or a purge of its id.
-    CompletableFuture<Void> reservation = reserveIndexes(command, edit);
+    CompletableFuture<Runnable> reservation = reserveIndexes(database, command, edit);
     return reservation
         .thenCompose(_ -> saveEdit.get())
-        .whenComplete((_, _) -> reservation.thenRun(() -> reservations.releaseIndexes(command)));
+        .whenComplete((_, _) -> reservation.thenAccept(Runnable::run));
   }
 
   /**
@@ -123,10 +128,13 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
         : new MetadataCommand.SetIndexes(database.id(), designId, definitions, Long.MAX_VALUE);
   }
 
-  private CompletableFuture<Void> reserveIndexes(MetadataCommand.SetIndexes command, Edit edit) {
+  /** Returns the action that releases the reservations on this node and on the arbiter. */
+  private CompletableFuture<Runnable> reserveIndexes(
+      DatabaseInfo database, MetadataCommand.SetIndexes command, Edit edit) {
     return metadata
         .readLatest()
         .thenRun(() -> reservations.reserveIndexes(command))
+        .thenCompose(_ -> reserveOnArbiter(database, command))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -134,6 +142,23 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
                         ? DatabaseException.createForbidden(
                             ((DatabaseException) DatabaseException.unwrap(failure)).getReason())
                         : failure));
+  }
+
+  private CompletableFuture<Runnable> reserveOnArbiter(
+      DatabaseInfo database, MetadataCommand.SetIndexes command) {
+    return arbiter
+        .reserveIndexes(database, command)
+        .exceptionallyCompose(
+            failure -> {
+              reservations.releaseIndexes(command);
+              return CompletableFuture.failedFuture(failure);
+            })
+        .thenApply(
+            releaseOnArbiter ->
+                () -> {
+                  reservations.releaseIndexes(command);
+                  releaseOnArbiter.run();
+                });
   }
 
   /**

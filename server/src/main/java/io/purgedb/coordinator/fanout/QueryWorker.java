@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.fanout;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexArbiter;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.index.IndexManager;
@@ -43,6 +44,7 @@ public final class QueryWorker {
   private final ShardRouter router;
   private final ShardResponder responder;
   private final CompactionService compactions;
+  private final IndexArbiter indexArbiter;
 
   public QueryWorker(
       EventLoop loop,
@@ -62,6 +64,7 @@ public final class QueryWorker {
             nodeId -> isInLocalZone(metadata, nodeId),
             database -> refreshDatabase(metadata, database));
     this.compactions = new CompactionService(loop, rpc, store, barrier, indexes);
+    this.indexArbiter = new IndexArbiter(loop, rpc, metadata);
     this.responder =
         new ShardResponder(
             loop, rpc, store, barrier, replication.getChangeConfirmation(), metadata);
@@ -113,6 +116,10 @@ public final class QueryWorker {
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  public IndexArbiter getIndexArbiter() {
+    return indexArbiter;
   }
 
   public int getLocalNodeId() {

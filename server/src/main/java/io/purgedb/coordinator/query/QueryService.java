@@ -63,7 +63,8 @@ public final class QueryService {
     this.fanOut = new FanOut(List.copyOf(workers));
     this.phraseSearches = new PhraseSearchMonitor(workers.getFirst().getLoop());
     this.metadata = metadata;
-    this.synchronizer = new IndexSynchronizer(documents, metadata);
+    this.synchronizer =
+        new IndexSynchronizer(documents, metadata, workers.getFirst().getIndexArbiter());
     QueryWorker worker = workers.getFirst();
     this.bulkThrottle = new BulkThrottle(worker.getLoop(), this::hasIndexBacklog, synchronizer);
     this.watcher = new ChangeWatcher(worker.getLoop(), metadata, this::readShardSummaries);
@@ -77,7 +78,7 @@ public final class QueryService {
   }
 
   /** Returns the service for clients' edits, which validates and applies design documents. */
-  public DocumentService getDocumentService() {
+  public IndexSynchronizer getDocumentService() {
     return synchronizer;
   }
 

@@ -108,7 +108,7 @@ public final class BackupRoutes {
         (staging, request) ->
             acknowledgeStep(
                 backups.coverErasedIds(staging, getBackupNumber(request), decodeStates(request))));
-    IndexSynchronizer synchronizer = new IndexSynchronizer(queries.getDocumentService(), metadata);
+    IndexSynchronizer synchronizer = queries.getDocumentService();
     addStep(
         routes,
         "indexes",

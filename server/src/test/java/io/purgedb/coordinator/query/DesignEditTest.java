@@ -12,7 +12,6 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.SearchHits;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,7 +129,38 @@ final class DesignEditTest {
             .map(id -> cluster.getNode(0).documents().read(cluster.getDatabase(), id, false))
             .filter(read -> !cluster.await(read).leaves().isEmpty())
             .count();
-    KnownBugs.expectFailure("N78", () -> assertThat(storedCount).isEqualTo(1));
+    assertThat(storedCount).isEqualTo(1);
+  }
+
+  @Test
+  void indexChangeSucceedsWhileTheArbiterIsCutOff() {
+    int arbiterId = cluster.getDatabase().placement().getFirst().getFirst();
+    cluster.network.isolate(arbiterId);
+    Edit edit = new Edit.Update(DESIGN_ID.getBytes(UTF_8), null, createContent(NOTE_INDEX));
+
+    cluster.await(
+        cluster
+            .getQueries((arbiterId + 1) % 6)
+            .getDocumentService()
+            .edit(cluster.getDatabase(), edit));
+
+    assertThat(cluster.getDatabase().indexes()).hasSize(1);
+  }
+
+  @Test
+  void reservationOfAnUnfinishedEditExpires() {
+    createStalledSynchronizer(1, new ArrayList<>())
+        .edit(
+            cluster.getDatabase(),
+            new Edit.Update(
+                "_design/first".getBytes(UTF_8), null, createContent(createIndexBody(130))));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertWriteFails(createIndexBody(130), 413);
+
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+    cluster.write(DESIGN_ID, createIndexBody(130));
+
+    assertThat(cluster.getDatabase().indexes()).hasSize(130);
   }
 
   @Test
@@ -146,22 +176,15 @@ final class DesignEditTest {
   @Test
   void editDoesNotWaitForAnEarlierIndexChange() {
     List<Edit> startedEdits = new ArrayList<>();
-    IndexSynchronizer synchronizer =
-        new IndexSynchronizer(
-            new DocumentServiceDecorator(cluster.getNode(0).documents()) {
-              @Override
-              public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-                startedEdits.add(edit);
-                return new CompletableFuture<>();
-              }
-            },
-            cluster.metadata);
+    IndexSynchronizer synchronizer = createStalledSynchronizer(0, startedEdits);
 
     for (String id : List.of("_design/first", DESIGN_ID)) {
       synchronizer.edit(
           cluster.getDatabase(),
           new Edit.Update(id.getBytes(UTF_8), null, createContent(NOTE_INDEX)));
     }
+
+    cluster.scheduler.runFor(Duration.ofMillis(100));
 
     assertThat(startedEdits).hasSize(2);
   }
@@ -178,6 +201,20 @@ final class DesignEditTest {
     cluster.write(DESIGN_ID, createIndexBody(130));
 
     assertThat(cluster.getDatabase().indexes()).hasSize(130);
+  }
+
+  /** Returns a synchronizer whose edits are added to {@code startedEdits}, and never finish. */
+  private IndexSynchronizer createStalledSynchronizer(int nodeId, List<Edit> startedEdits) {
+    return new IndexSynchronizer(
+        new DocumentServiceDecorator(cluster.getNode(nodeId).documents()) {
+          @Override
+          public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+            startedEdits.add(edit);
+            return new CompletableFuture<>();
+          }
+        },
+        cluster.metadata,
+        cluster.getWorkers(nodeId).getFirst().getQueryWorker().getIndexArbiter());
   }
 
   private static String createIndexBody(int indexCount) {
