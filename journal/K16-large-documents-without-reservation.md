@@ -11,6 +11,7 @@ without a reservation instead.
 
 **Remains.** The first batch of a query has one document from each answering worker, and can exceed the reservation of its coordinator. A fix needs rows without
 bodies and a second fetch in every reader, and was not attempted. `expectedFailureFirstBatchFitsItsReservation` shows it.
+Letting only one worker exceed its part of the batch was rejected on paper: with 128 shards, a feed of documents above 16 KiB would get one row for each round trip.
 
 **Cost.** One more key lookup for each scanned document. Reasoned, not measured.
 
