@@ -14,5 +14,6 @@ A Raft message may take 1 s more than the minimum that its *receiver* reports, s
 
 **Cost.** A poll's response has 8 more bytes. Without a majority, the 503 comes 20 round trips later (reasoned).
 The measurement lags by several seconds, so a sudden delay can still cause an election, which is slow over such links: with 0.6 s each way, a request timed out in 1 of 60 simulated runs, and with 0.8 s, in up to 3 of 20.
+On real processes with 0.6 s, the 5 creations that started in the first 5 s of the delay got 503, and the other 35 succeeded after 14 to 39 s.
 
 **Test.** `SlowVoterTest.everyNodeChangesMetadataOverSlowLinks`.

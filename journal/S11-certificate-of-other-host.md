@@ -17,3 +17,5 @@
 - Refusing unknown ids. The metadata keeps no address of a removed node, which must connect to learn that it has to erase its copies. A member with an empty disk may know no current node.
 - Admitting them only to the metadata channel, on which they could add themselves as members.
 - Comparing the certificate with the socket's source address. That fails behind address translation, and stops nobody who has the secret and a certificate of their own host.
+
+For an unknown id, no trusted source names a host that the certificate could be compared with. So a node can only admit or refuse all such ids.

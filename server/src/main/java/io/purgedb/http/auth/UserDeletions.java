@@ -137,7 +137,10 @@ public final class UserDeletions {
             : tombstones.isEmpty() ? winner : tombstones.getFirst();
     if (tombstones.isEmpty() && (parent == null || winner == null || !winner.isDeleted())) {
       return documents.edit(
-          database, parent == null ? update : setAccountGeneration(update, parent, hasNewSalt));
+          database,
+          update.parent() == null || parent == null
+              ? update
+              : setAccountGeneration(update, parent, hasNewSalt));
     }
     if (parent == null || (!tombstones.isEmpty() && !isFinalTombstone(document, parent))) {
       throw new DatabaseException(

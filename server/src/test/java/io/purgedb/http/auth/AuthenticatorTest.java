@@ -546,6 +546,15 @@ final class AuthenticatorTest {
   }
 
   @Test
+  void writeWithoutARevisionDoesNotReplaceAUser() {
+    saveUser("ann", null, "old", "[]");
+
+    assertThatThrownBy(() -> saveUser("ann", null, "new", "[]"))
+        .matches(failure -> DatabaseException.hasStatus(failure, 409));
+    assertThat(getLoginStatus("ann:old")).isEqualTo(200);
+  }
+
+  @Test
   void cookieIsVoidInARestoredUsersDatabaseWithTheSameId() {
     saveUser("ann", null, "old", "[]");
     String cookie = createCookie("ann:old");
