@@ -14,3 +14,6 @@
 
 **Test.** `DiskReserveTest.copyThatMissedAWriteConfirmsAnOrderByIds`.
 The remainder is an expected failure in `copyThatMissedAWriteConfirmsAnOrderBySelector`.
+
+**Why the remainder has no complete fix.** The receipt of a selector order says that no file holds a revision that was superseded before `saved`. If the missed write is an update, the full copy holds such a revision as its leaf.
+It cannot store the successor, and dropping the leaf alone would make it answer that a saved document is absent. The wait is needless only if every missed write is a create, which the copy does not track.

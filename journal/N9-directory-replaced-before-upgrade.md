@@ -9,3 +9,5 @@
 **Open.** Its files hold no unambiguous evidence of a replacement.
 
 **Test.** `ReplacedDirectoryTest.expectedFailureReceiptNamesADirectoryThatWasCopiedUnderRelease020`. It copies the directories; the reported trigger, a restart on an empty one, needs the 0.2.0 program.
+
+**Why no fix exists.** Two histories leave the same files to the upgrade: in one the operator copied a directory and kept the original, and in the other nothing was copied. Naming every upgraded node instead would tell users to destroy disks that do not exist.

@@ -9,3 +9,5 @@
 **Open.** No fix was attempted. The new copy would need those records, and cursors a translation to its sequences.
 
 **Test** (expected to fail). `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy`.
+
+**Examined, and not built.** Delaying a cut-over until every consumer has caught up would let a stopped consumer block the replacement of a node.

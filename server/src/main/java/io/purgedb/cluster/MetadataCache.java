@@ -88,6 +88,10 @@ final class MetadataCache {
     return marker.get(IS_COMPLETE_FIELD) != 0 && current.version() >= getPublishedVersion();
   }
 
+  boolean isDurable() {
+    return file.isDurable();
+  }
+
   boolean isValidated() {
     return isValidated;
   }

@@ -71,6 +71,14 @@ public interface MetadataService {
    */
   CompletableFuture<ClusterMetadata> submit(MetadataCommand command);
 
+  /**
+   * Returns whether this node's files hold no index definition that was removed before the call.
+   * Fails like {@link #readLatest}. The default suits a service whose only file is its cache.
+   */
+  default CompletableFuture<Boolean> hasErasedFormerStates() {
+    return readLatest().thenApply(_ -> true);
+  }
+
   VoterState getVoterState();
 
   /** Returns why this node's voter waits for lost metadata, if it does. */

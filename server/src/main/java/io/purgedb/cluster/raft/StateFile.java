@@ -101,11 +101,16 @@ public final class StateFile<T> {
 
   /** Runs {@code task} once all earlier writes are durable. Tasks run in the order of the calls. */
   public void runWhenDurable(Runnable task) {
-    if (newestSequence == durableSequence && waiters.isEmpty()) {
+    if (isDurable() && waiters.isEmpty()) {
       task.run();
     } else {
       waiters.add(new Waiter(newestSequence, task));
     }
+  }
+
+  /** Returns whether the file holds the newest value, and no earlier one. */
+  public boolean isDurable() {
+    return newestSequence == durableSequence;
   }
 
   /** Returns whether so many tasks wait for the disk that the caller must refuse new work. */

@@ -134,6 +134,12 @@ public final class ChangeFeed {
     hasStarted = false;
   }
 
+  /** Limits the current pass to {@code shard}. The other shards keep their positions. */
+  public void restrictPassToShard(int shard) {
+    unfinishedShards.clear();
+    unfinishedShards.set(shard);
+  }
+
   public long getRowCount() {
     return rowCount;
   }

@@ -34,12 +34,16 @@ import java.util.stream.Stream;
  */
 record ClusterAudit(
     List<WorkerParts> workers, MetadataService metadata, Set<UnerasedDisk> reportedDisks) {
-  /** One audit of {@code shards} for each of {@code cohorts}. */
+  /**
+   * One audit of {@code shards} for each of {@code cohorts}, and optionally a {@link
+   * MetadataAudit}.
+   */
   record Round(
       DatabaseInfo database,
       long sessionId,
       List<ErasureAuditor.Cohort> cohorts,
-      List<Integer> shards) {
+      List<Integer> shards,
+      boolean includesMetadata) {
     List<List<Obligation>> repeatForCohorts(List<Obligation> owed) {
       return Collections.nCopies(cohorts.size(), owed);
     }
@@ -50,7 +54,10 @@ record ClusterAudit(
    * cluster}.
    */
   record Findings(
-      ClusterMetadata cluster, DatabaseInfo database, List<List<Obligation>> obligationsByCohort) {}
+      ClusterMetadata cluster,
+      DatabaseInfo database,
+      List<List<Obligation>> obligationsByCohort,
+      List<Obligation> metadataObligations) {}
 
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -82,9 +89,14 @@ record ClusterAudit(
                     .forEach(
                         (workerIndex, shards) ->
                             reports.add(auditWorker(round, nodeId, workerIndex, shards))));
+    CompletableFuture<List<Obligation>> metadataReport =
+        round.includesMetadata()
+            ? new MetadataAudit(workers.getFirst()).collectObligations(round.shards())
+            : completedFuture(List.of());
     return Futures.collectAll(reports)
-        .thenApply(
-            answers ->
+        .thenCombine(
+            metadataReport,
+            (answers, metadataObligations) ->
                 new Findings(
                     cluster,
                     database,
@@ -95,7 +107,8 @@ record ClusterAudit(
                                     answers.stream()
                                         .flatMap(answer -> answer.get(index).stream())
                                         .toList()))
-                        .toList()));
+                        .toList(),
+                    metadataObligations));
   }
 
   /** Returns the shards of {@code round} of which each node may hold bytes, by node id. */

@@ -51,6 +51,7 @@ final class DatabaseAudit {
     boolean isWriting;
     final boolean includesSuperseded;
     final boolean hasSearch;
+    final boolean includesMetadata;
 
     /** {@code shards} also has those of the documents of concurrent orders. */
     final BitSet ownShards = new BitSet();
@@ -72,6 +73,7 @@ final class DatabaseAudit {
       id = receipt.id();
       includesSuperseded = receipt.kind() != Receipt.Kind.IDS;
       hasSearch = receipt.leavesOnly() != null && receipt.error() == null;
+      includesMetadata = receipt.namesDesignDocument() != null;
       retainsSelector = receipt.retainsSelector();
       receipt.shards().forEach(ownShards::set);
       shards.or(ownShards);
@@ -230,7 +232,10 @@ final class DatabaseAudit {
             records.database(),
             sessionId,
             cohorts.stream().map(CohortState::cohort).toList(),
-            shards.stream().boxed().toList());
+            shards.stream().boxed().toList(),
+            cohorts.stream()
+                .flatMap(state -> state.orders.stream())
+                .anyMatch(order -> order.includesMetadata));
     long delayNanos = (loop.getNanos() - cohorts.getFirst().oldestNanos) / DELAY_DIVISOR;
     completedFuture(round)
         .thenCompose(audit::collectObligations)
@@ -308,6 +313,8 @@ final class DatabaseAudit {
             || order.awaitsNextCohort
             || order.shards.intersects(pendingShards)) {
           order.cohortObligations = owed;
+        } else if (order.includesMetadata && !findings.metadataObligations().isEmpty()) {
+          order.cohortObligations = findings.metadataObligations();
         } else if (!order.isWriting) {
           cleanOrders.add(order);
         }

@@ -12,6 +12,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.RemountedCopySearch;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
@@ -292,6 +293,10 @@ public final class ErasureService {
                     ? key.digestSelector(selection.selector())
                     : null,
                 null,
+                scope instanceof IdScope(List<String> ids)
+                        && ids.stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX))
+                    ? Boolean.TRUE
+                    : null,
                 IntStream.concat(shards, IntStream.of(records.getOrderShard(orderId)))
                     .distinct()
                     .sorted()

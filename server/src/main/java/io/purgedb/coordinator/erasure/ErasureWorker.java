@@ -63,6 +63,10 @@ public final class ErasureWorker {
     Rpc rpc = parts.rpc();
     rpc.register(ErasureAuditor.AUDIT, request -> completedFuture(auditor.auditCohorts(request)));
     rpc.register(
+        MetadataAudit.METHOD,
+        _ ->
+            parts.metadata().hasErasedFormerStates().whenCompleteAsync((_, _) -> {}, parts.loop()));
+    rpc.register(
         QUERY_ORDERS,
         query -> getCoordinator().thenApply(local -> answerQuery(local.scheduler(), query)));
     rpc.register(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param selectorDigest the keyed digest of the selector, if there is one
  * @param latePurgeDigests the keyed digest of each id of which the order purged an unacknowledged
  *     write after it was saved; null if there is none
+ * @param namesDesignDocument true if a target is a design document, and otherwise null
  * @param shards the shards that hold the targets or the order itself
  * @param owed what keeps a saved order from being erased, as of the latest audit
  * @param unerasedDisks the disks that the order cannot erase, as of the latest audit; null before
@@ -46,6 +47,7 @@ public record Receipt(
     @Nullable String targetDigest,
     @Nullable String selectorDigest,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> latePurgeDigests,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean namesDesignDocument,
     List<Integer> shards,
     List<Obligation> owed,
     @Nullable List<UnerasedDisk> unerasedDisks,
@@ -115,6 +117,7 @@ public record Receipt(
         targetDigest,
         selectorDigest,
         newDigests,
+        namesDesignDocument,
         shards,
         owed,
         unerasedDisks,
@@ -166,6 +169,7 @@ public record Receipt(
         targetDigest,
         selectorDigest,
         latePurgeDigests,
+        namesDesignDocument,
         shards,
         owed,
         unerasedDisks,
@@ -191,6 +195,7 @@ public record Receipt(
         newTargetDigest,
         selectorDigest,
         latePurgeDigests,
+        namesDesignDocument,
         shards,
         owed,
         unerasedDisks,
@@ -227,6 +232,7 @@ public record Receipt(
         targetDigest,
         selectorDigest,
         latePurgeDigests,
+        namesDesignDocument,
         shards,
         newOwed,
         newDisks,

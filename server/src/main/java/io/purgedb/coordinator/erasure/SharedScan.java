@@ -23,6 +23,9 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * One pass over the change feed that counts the matches of many selectors. It runs on {@code loop}.
+ *
+ * <p>It keeps the key of each match. Once it has many, it finishes the shards one at a time, and
+ * drops the further keys of each at its end.
  */
 final class SharedScan {
   /** One selector's part in a scan. */
@@ -36,6 +39,9 @@ final class SharedScan {
     /** A document has another row after each update, and possibly after a change of the copy. */
     private final LongSet countedKeys = new LongOpenHashSet();
 
+    /** Takes the place of {@code countedKeys} for new matches once a single shard is scanned. */
+    private final LongSet shardKeys = new LongOpenHashSet();
+
     private long matchCount;
 
     Count(Selector selector, String since, long maxMatchCount) {
@@ -48,16 +54,27 @@ final class SharedScan {
   /** {@code keyHash} has 64 bits of the document's key. */
   record MatchedTarget(Target target, long keyHash, List<Count> counts) {}
 
-  /** Bounds the sets of one scan to 64 MB. A later match is counted once for each of its rows. */
-  static final int MAX_COUNTED_KEY_COUNT = 3_000_000;
+  /**
+   * The bounds on the keys of one scan.
+   *
+   * @param parallelKeyCount ends the scan of all shards together
+   * @param shardKeyCount a further match of that shard is counted once for each of its rows
+   */
+  record KeyLimits(int parallelKeyCount, int shardKeyCount) {
+    /** At most 64 MB. */
+    static final KeyLimits DEFAULT = new KeyLimits(750_000, 3_140_000);
+  }
 
+  private static final int ALL_SHARDS = -1;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_FAILURE_COUNT = 30;
 
   private final EventLoop loop;
   private final TargetFinder finder;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final KeyLimits limits;
   private List<Count> counts;
+  private int shardIndex = ALL_SHARDS;
 
   /** The position after the last batch that {@code counts} include. */
   private String token;
@@ -65,7 +82,9 @@ final class SharedScan {
   private int consecutiveFailureCount;
   private int countedKeyCount;
 
-  SharedScan(EventLoop loop, TargetFinder finder, List<Count> counts, String since) {
+  SharedScan(
+      EventLoop loop, TargetFinder finder, List<Count> counts, String since, KeyLimits limits) {
+    this.limits = limits;
     this.loop = loop;
     this.finder = finder;
     this.counts = counts;
@@ -75,9 +94,25 @@ final class SharedScan {
   /** Completes normally once the result of each of {@code counts} is complete or has failed. */
   static CompletableFuture<Void> runScan(
       EventLoop loop, TargetFinder finder, List<Count> counts, String since) {
-    SharedScan scan = new SharedScan(loop, finder, counts, since);
-    scan.openFeed();
-    return scan.completion;
+    return new SharedScan(loop, finder, counts, since, KeyLimits.DEFAULT).startScan();
+  }
+
+  CompletableFuture<Void> startScan() {
+    openFeed();
+    return completion;
+  }
+
+  /** Continues {@code subset} of {@code counts} in a scan of its own. */
+  private CompletableFuture<Void> forkScan(List<Count> subset) {
+    SharedScan scan = new SharedScan(loop, finder, subset, token, limits);
+    scan.shardIndex = shardIndex;
+    return scan.startScan();
+  }
+
+  void selectNextShard() {
+    shardIndex++;
+    countedKeyCount = 0;
+    counts.forEach(count -> count.shardKeys.clear());
   }
 
   private void openFeed() {
@@ -85,7 +120,12 @@ final class SharedScan {
     continueAfter(
         loop.offload(() -> SelectorUnion.combineSelectors(selectors))
             .thenCompose(union -> finder.openScan(union, token)),
-        this::readBatch);
+        feed -> {
+          if (shardIndex != ALL_SHARDS) {
+            feed.restrictPassToShard(shardIndex);
+          }
+          readBatch(feed);
+        });
   }
 
   private void readBatch(ChangeFeed feed) {
@@ -102,9 +142,16 @@ final class SharedScan {
           consecutiveFailureCount = 0;
           token = new String(feed.formatToken(), UTF_8);
           matches.forEach(match -> match.counts.forEach(count -> addMatch(count, match)));
-          finishCounts(feed.isFinished());
+          boolean needsNextShard =
+              shardIndex == ALL_SHARDS
+                  ? !feed.isFinished() && countedKeyCount >= limits.parallelKeyCount
+                  : feed.isFinished() && shardIndex + 1 < finder.database().getShardCount();
+          finishCounts(feed.isFinished() && !needsNextShard);
           if (counts.isEmpty()) {
             completion.complete(null);
+          } else if (needsNextShard) {
+            selectNextShard();
+            openFeed();
           } else if (counts.size() < current.size()) {
             openFeed();
           } else {
@@ -114,7 +161,7 @@ final class SharedScan {
   }
 
   void addMatch(Count count, MatchedTarget match) {
-    if (count.countedKeys.contains(match.keyHash)) {
+    if (count.countedKeys.contains(match.keyHash) || count.shardKeys.contains(match.keyHash)) {
       count.targetsById.replace(match.target.id(), match.target);
       return;
     }
@@ -122,8 +169,8 @@ final class SharedScan {
     if (isTarget) {
       count.targetsById.put(match.target.id(), match.target);
     }
-    if (isTarget || countedKeyCount < MAX_COUNTED_KEY_COUNT) {
-      count.countedKeys.add(match.keyHash);
+    if (isTarget || countedKeyCount < limits.shardKeyCount) {
+      (shardIndex == ALL_SHARDS ? count.countedKeys : count.shardKeys).add(match.keyHash);
       countedKeyCount++;
     }
   }
@@ -170,8 +217,8 @@ final class SharedScan {
     if (DatabaseException.hasStatus(failure, 400) && counts.size() > 1) {
       // Bisection isolates the selector that exceeds a limit, so it fails no other order.
       int middle = counts.size() / 2;
-      runScan(loop, finder, counts.subList(0, middle), token)
-          .thenCompose(_ -> runScan(loop, finder, counts.subList(middle, counts.size()), token))
+      forkScan(counts.subList(0, middle))
+          .thenCompose(_ -> forkScan(counts.subList(middle, counts.size())))
           .thenAccept(completion::complete);
     } else if (DatabaseException.hasStatus(failure, 503)
         && ++consecutiveFailureCount < MAX_FAILURE_COUNT) {

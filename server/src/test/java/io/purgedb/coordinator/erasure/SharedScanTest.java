@@ -11,10 +11,11 @@ import org.junit.jupiter.api.Test;
 class SharedScanTest {
   @Test
   void expectedFailureUpdatedDocumentBeyondTheKeyLimitIsCountedOnce() {
-    long documentCount = SharedScan.MAX_COUNTED_KEY_COUNT + 1L;
+    long documentCount = SharedScan.KeyLimits.DEFAULT.shardKeyCount() + 1L;
     Count count = new Count(null, "0", Long.MAX_VALUE);
     List<Count> counts = List.of(count);
-    SharedScan scan = new SharedScan(null, null, counts, "0");
+    SharedScan scan = new SharedScan(null, null, counts, "0", SharedScan.KeyLimits.DEFAULT);
+    scan.selectNextShard();
     Target target = new Target("visit", 0, null, null);
     for (long keyHash = 1; keyHash <= documentCount; keyHash++) {
       scan.addMatch(count, new MatchedTarget(target, keyHash, counts));

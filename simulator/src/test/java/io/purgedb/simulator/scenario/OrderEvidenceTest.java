@@ -548,6 +548,29 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
+  void onlyAnOrderOfADesignDocumentWaitsForANodeWithoutACopy(long seed) {
+    startCluster(seed, 4, 1);
+    SimulatedNode stopped =
+        cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    stopped.crashProcess();
+
+    String orderId =
+        submitOrder(
+            holders.getFirst(), new ErasureService.IdScope(saveMatches("_design/qzpatient", 1)));
+    fixture.waitUntilErased(
+        submitOrder(holders.getFirst(), new ErasureService.IdScope(saveMatches("visit", 1))));
+    if (seed % 2 == 0) {
+      restartNode(holders.getFirst());
+      fixture.getErasures(holders.getLast());
+    }
+    runForSeconds(40);
+
+    assertThat(readReceipt(orderId).owed()).map(Obligation::node).containsExactly(stopped.id);
+    stopped.start();
+    fixture.waitUntilErased(orderId);
+  }
+
+  @SeededTest
   void deletedDatabaseIsUntrackedWithoutAnOrder(long seed) {
     startCluster(seed, 3, 1);
     fixture.deleteDatabase();
