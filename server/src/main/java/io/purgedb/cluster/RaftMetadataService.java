@@ -207,6 +207,25 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasErasedFormerStates() {
+    return readLatest().thenComposeAsync(this::hasErasedStatesBefore, loop);
+  }
+
+  private CompletableFuture<Boolean> hasErasedStatesBefore(ClusterMetadata latest) {
+    MetadataStateMachine stateMachine = group.stateMachine();
+    boolean hasFormerEntries =
+        latest.getVoterIds().contains(localNodeId)
+            && (stateMachine.getState().version() < latest.version()
+                || stateMachine.needsSnapshot());
+    if (hasFormerEntries || !cache.isDurable() || group.getEpoch() != latest.voterEpoch()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return voterHost
+        .deleteEarlierFiles()
+        .thenComposeAsync(group.voter()::completeWhenDurable, loop);
+  }
+
+  @Override
   public VoterState getVoterState() {
     if (!getCurrent().getVoterIds().contains(localNodeId)) {
       return VoterState.NON_VOTER;

@@ -1,0 +1,48 @@
+package io.purgedb.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node confirms the erasure of an index definition only once none of its files holds it. */
+class MetadataErasureTest {
+  private static final String DESIGN_ID = "_design/qzpatient";
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "4,1", "4,3"})
+  void nodeConfirmsOnlyWithoutTheDefinition(int nodeCount, int nodeId) {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(nodeCount);
+    long databaseId = group.createDatabase(0, "db").databases().get("db").id();
+    IndexDefinition index =
+        new IndexDefinition(0, DESIGN_ID, "text", IndexDefinition.Type.TEXT, List.of("*"));
+    group.submit(
+        0, new MetadataCommand.SetIndexes(databaseId, DESIGN_ID, List.of(index), Long.MAX_VALUE));
+    group.scheduler.runFor(Duration.ofSeconds(3));
+    if (nodeCount > 1) {
+      group.killNode(nodeId);
+      group.scheduler.runFor(Duration.ofSeconds(10));
+      group.startNode(nodeId);
+      group.scheduler.runFor(Duration.ofSeconds(10));
+      group.disks[nodeId].setCapacityBytes(0);
+    }
+
+    group.submit(
+        0, new MetadataCommand.SetIndexes(databaseId, DESIGN_ID, List.of(), Long.MAX_VALUE));
+
+    if (nodeCount > 1) {
+      assertThat(group.disks[nodeId].findFilesContaining(DESIGN_ID)).isNotEmpty();
+      assertThat(group.scheduler.await(group.services[nodeId].hasErasedFormerStates())).isFalse();
+      group.disks[nodeId].setCapacityBytes(1L << 40);
+    }
+    for (int count = 0;
+        !group.scheduler.await(group.services[nodeId].hasErasedFormerStates());
+        count++) {
+      assertThat(count).isLessThan(10_000);
+      group.scheduler.runFor(Duration.ofMillis(1));
+    }
+    assertThat(group.disks[nodeId].findFilesContaining(DESIGN_ID)).isEmpty();
+  }
+}
