@@ -112,6 +112,11 @@ public final class Request {
     };
   }
 
+  /** Returns when the head arrived, as a value of {@link System#nanoTime}. */
+  public long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
   public Parameters getParameters() {
     return parameters;
   }

@@ -1,6 +1,7 @@
 package io.purgedb.node;
 
 import static io.purgedb.node.LocalCluster.ADMIN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,8 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +56,51 @@ final class StalledUploadTest {
       int status = cluster.sendGet(0, ADMIN, "/db/visit").getStatus();
 
       assertThat(status).isEqualTo(404);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedUploadLeavesNoChunk(boolean isMultipart, @TempDir Path directory) throws Exception {
+    String scan = "qzscan".repeat(2000);
+    String json = "{\"patient\":\"p1\",\"_attachments\":{\"scan\":{%s}}}";
+    String body =
+        isMultipart
+            ? "--B\r\n\r\n"
+                + json.formatted("\"follows\":true")
+                + "\r\n--B\r\n\r\n"
+                + scan
+                + "\r\n--B--"
+            : json.formatted(
+                "\"data\":\"" + Base64.getEncoder().encodeToString(scan.getBytes(UTF_8)) + "\"");
+    String head =
+        "PUT /db/visit"
+            + HEADERS
+            + "Expect: 100-continue\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(
+                    isMultipart ? "multipart/related; boundary=B" : "application/json",
+                    body.length());
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
+      cluster.startNodes().createDatabase("db");
+      try (Socket upload = openSocket(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8))) {
+        upload.getOutputStream().write((head + body.substring(0, 8000)).getBytes(UTF_8));
+        assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+        assertThat(response.readLine()).isEmpty();
+        erasePatient(cluster);
+        upload.getOutputStream().write(body.substring(8000).getBytes(UTF_8));
+        assertThat(response.readLine()).startsWith("HTTP/1.1 503");
+      }
+    }
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(path, ISO_8859_1).indexOf("qzscan"))
+            .as("offset in %s", path)
+            .isNegative();
+      }
     }
   }
 

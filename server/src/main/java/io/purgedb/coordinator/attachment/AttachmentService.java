@@ -150,14 +150,23 @@ public final class AttachmentService extends DocumentServiceDecorator {
 
   private boolean needsOwner(Attachment attachment) {
     return attachment.location() instanceof Attachment.Stub
-        || (attachment.location() instanceof Attachment.Inline(byte[] bytes)
-            && bytes.length > sizes.maxInlineBytes());
+        || attachment.location() instanceof Attachment.Following
+        || needsChunks(attachment);
+  }
+
+  private boolean needsChunks(Attachment attachment) {
+    return attachment.location() instanceof Attachment.Inline(byte[] bytes)
+        && bytes.length > sizes.maxInlineBytes();
   }
 
   private CompletableFuture<EditResult> saveEdit(
       DatabaseInfo database, Document owner, Edit edit, List<Attachment> attachments) {
     List<Attachment> stored = new ArrayList<>();
-    CompletableFuture<Void> uploads = completedFuture(null);
+    Long arrivalNanos = edit.arrivalNanos();
+    CompletableFuture<Void> uploads =
+        arrivalNanos != null && attachments.stream().anyMatch(this::needsChunks)
+            ? checkNewOrders(database, edit, arrivalNanos)
+            : completedFuture(null);
     for (Attachment attachment : attachments) {
       uploads =
           uploads

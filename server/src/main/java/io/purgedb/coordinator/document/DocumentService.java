@@ -31,4 +31,13 @@ public interface DocumentService {
       DatabaseInfo database, Document document, Edit edit) {
     return CompletableFuture.completedFuture(null);
   }
+
+  /**
+   * Fails with status 503 if the write {@code edit} may match a selector order that this node
+   * learned of from {@code startNanos} on. That order would not erase a chunk that is stored now.
+   */
+  default CompletableFuture<Void> checkNewOrders(
+      DatabaseInfo database, Edit edit, long startNanos) {
+    return CompletableFuture.completedFuture(null);
+  }
 }

@@ -24,4 +24,9 @@ public abstract class DocumentServiceDecorator implements DocumentService {
   public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
     return documents.checkContent(database, document, edit);
   }
+
+  @Override
+  public CompletableFuture<Void> checkNewOrders(DatabaseInfo database, Edit edit, long startNanos) {
+    return documents.checkNewOrders(database, edit, startNanos);
+  }
 }

@@ -26,13 +26,18 @@ record LateWriteMatcher(
               ? notices.hasMissedNotice(records, hasEntry, arrivalNumber)
               : completedFuture(false);
         };
-    return mayMatchAny(notices.listSelectors(records.database(), arrivalNanos))
-        .thenAccept(LateWriteMatcher::refuseWriteIf)
+    return checkNotices(arrivalNanos)
         .thenCompose(_ -> findMissingNotice.apply(false))
         .thenAccept(LateWriteMatcher::refuseWriteIf)
         .thenCompose(_ -> findMissingNotice.apply(true))
         .thenCompose(
             isMissing -> isMissing ? matchesLaterEntry(arrivalNumber) : completedFuture(false))
+        .thenAccept(LateWriteMatcher::refuseWriteIf);
+  }
+
+  /** Tests only the selectors that this node received from {@code startNanos} on. */
+  CompletableFuture<Void> checkNotices(long startNanos) {
+    return mayMatchAny(notices.listSelectors(records.database(), startNanos))
         .thenAccept(LateWriteMatcher::refuseWriteIf);
   }
 

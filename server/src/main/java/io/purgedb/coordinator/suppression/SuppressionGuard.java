@@ -166,6 +166,21 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
             });
   }
 
+  @Override
+  public CompletableFuture<Void> checkNewOrders(DatabaseInfo database, Edit edit, long startNanos) {
+    IncomingRevision revision =
+        switch (edit) {
+          case Edit.Replicate(byte[] id, List<Revision> path, Content content, _) ->
+              new IncomingRevision(id, path.getFirst(), content);
+          case Edit.Update(byte[] id, _, Content content, _) ->
+              new IncomingRevision(id, UNASSIGNED_REVISION, content);
+          case Edit.Purge _, Edit.PurgeAll _ -> null;
+        };
+    return revision != null && IncomingRevision.isSelectable(edit.id())
+        ? createMatcher(database, revision).checkNotices(startNanos)
+        : completedFuture(null);
+  }
+
   private CompletableFuture<Boolean> isSuppressed(
       DatabaseInfo database, Document document, Edit.Replicate edit) {
     SuppressionRecords records = new SuppressionRecords(loop, documents, database);

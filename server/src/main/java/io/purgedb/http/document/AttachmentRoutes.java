@@ -202,7 +202,9 @@ final class AttachmentRoutes {
                       ? new ArrayList<>()
                       : new ArrayList<>(Attachment.inheritAll(parent));
               next.removeIf(inherited -> inherited.name().equals(declared.name()));
-              next.add(UploadStream.storeAttachment(attachments, database, owner, declared, body));
+              next.add(
+                  UploadStream.storeAttachment(
+                      attachments, database, owner, declared, body, () -> {}));
               return AttachmentService.withAttachments(edit, next);
             })
         .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));

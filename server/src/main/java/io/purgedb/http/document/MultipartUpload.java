@@ -48,9 +48,12 @@ final class MultipartUpload {
   /** The default monitor would refuse a part without headers. A truncated part still fails. */
   private final MimeTokenStream tokens = new MimeTokenStream(CONFIG, DecodeMonitor.SILENT, null);
 
+  private long lastOrderCheckNanos;
+
   private MultipartUpload(AttachmentService attachments, Request request) {
     this.attachments = attachments;
     this.request = request;
+    lastOrderCheckNanos = request.getArrivalNanos();
   }
 
   static boolean isMultipart(Request request) {
@@ -93,13 +96,17 @@ final class MultipartUpload {
     Edit edit = editFactory.apply(DocumentParser.parse(readJson(getNextPart())));
     DatabaseInfo database = request.getDatabase();
     Document owner = attachments.read(database, edit.id(), EditRules.needsFullHistory(edit)).join();
-    AttachmentService.checkEdit(database, owner, edit);
+    boolean isStored = AttachmentService.checkEdit(database, owner, edit) != null;
     attachments.checkContent(database, owner, edit).join();
+    if (isStored && edit instanceof Edit.Replicate) {
+      // No leaf would use the parts, which may be the erased bytes of a purged ancestor.
+      return edit;
+    }
     List<Attachment> stored = new ArrayList<>();
     for (Attachment declared : Attachment.decodeAll(AttachmentService.getContent(edit))) {
       stored.add(
           declared.location() instanceof Attachment.Following(boolean isCompressed)
-              ? storePart(owner, declared, isCompressed)
+              ? storePart(owner, edit, declared, isCompressed)
               : declared);
     }
     if (advanceToNextPart()) {
@@ -108,7 +115,13 @@ final class MultipartUpload {
     return AttachmentService.withAttachments(edit, stored);
   }
 
-  private Attachment storePart(Document owner, Attachment declared, boolean isCompressed)
+  private void checkNewOrders(Edit edit) {
+    long startNanos = lastOrderCheckNanos;
+    lastOrderCheckNanos = System.nanoTime();
+    attachments.checkNewOrders(request.getDatabase(), edit, startNanos).join();
+  }
+
+  private Attachment storePart(Document owner, Edit edit, Attachment declared, boolean isCompressed)
       throws IOException {
     Attachment stored =
         UploadStream.storeAttachment(
@@ -116,7 +129,8 @@ final class MultipartUpload {
             request.getDatabase(),
             owner,
             declared,
-            UploadStream.decompress(getNextPart(), isCompressed));
+            UploadStream.decompress(getNextPart(), isCompressed),
+            () -> checkNewOrders(edit));
     // CouchDB reports the compressed length of an attachment that was uploaded compressed.
     if (!isCompressed && declared.length() >= 0 && declared.length() != stored.length()) {
       throw DatabaseException.createBadRequest(

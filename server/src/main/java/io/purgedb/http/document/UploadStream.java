@@ -127,18 +127,23 @@ final class UploadStream extends InputStream {
     return isCompressed ? StrictGzipStream.openStream(input) : input;
   }
 
-  /** Stores the rest of {@code input} as the bytes of {@code declared}. Blocks. */
+  /**
+   * Stores the rest of {@code input} as the bytes of {@code declared}, and runs {@code chunkCheck}
+   * before each chunk. Blocks.
+   */
   static Attachment storeAttachment(
       AttachmentService attachments,
       DatabaseInfo database,
       Document owner,
       Attachment declared,
-      InputStream input)
+      InputStream input,
+      Runnable chunkCheck)
       throws IOException {
     AttachmentUpload upload = attachments.startUpload(database, owner, declared);
     for (byte[] chunk = input.readNBytes(attachments.getChunkSizeBytes());
         chunk.length > 0;
         chunk = input.readNBytes(attachments.getChunkSizeBytes())) {
+      chunkCheck.run();
       upload.appendChunk(chunk).join();
     }
     return upload.finishUpload().join();

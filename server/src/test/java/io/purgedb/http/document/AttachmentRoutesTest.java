@@ -481,6 +481,25 @@ final class AttachmentRoutesTest implements ChunkService {
   }
 
   @Test
+  void multipartRepeatOfASupersededRevisionStoresNoChunk() throws IOException {
+    String revision = putText("/db/a/x", TEXT);
+    Reply download =
+        client.sendRequest("GET", "/db/a?attachments=true&revs=true", "Accept: multipart/related");
+    assertThat(client.sendRequest("DELETE", "/db/a/x?rev=" + revision).status()).isEqualTo(200);
+    chunksById.clear();
+
+    Reply repeat =
+        client.sendBody(
+            "PUT",
+            "/db/a?new_edits=false",
+            download.text().getBytes(UTF_8),
+            "Content-Type: " + download.headers().get("Content-Type"));
+
+    assertThat(repeat.status()).isEqualTo(201);
+    assertThat(chunksById).isEmpty();
+  }
+
+  @Test
   void partsNeedNoHeaders() throws IOException {
     assertThat(sendMultipart("'length':3", "\r\n--edge\r\n\r\nabc\r\n--edge--").status())
         .isEqualTo(201);
