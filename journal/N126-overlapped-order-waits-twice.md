@@ -17,4 +17,4 @@ While they continue, the audit for overlapping orders omits the step on a copy t
 
 **Cost.** One flag in the audit's request. An upload that has sent no chunk for a minute can get 503 as soon as an order is saved, instead of a minute later.
 
-**Tests.** `OrderGracePeriodTest`, and the unchanged scenario.
+**Tests.** `OrderGracePeriodTest`, and the unchanged scenario. In one run, the last of 389 orders was `erased` 67 s after the last submission.

@@ -8,8 +8,8 @@
 
 **Fix.** Before each chunk of a multipart upload, and before the chunks of a JSON write, the node tests the write against the selectors that it has received since. A node receives a selector before `saved`, so the earlier chunks precede the audit.
 
-**What remains** (reasoned). If the node missed the selector, or a chunk is in flight between the test and the audit, the write is still refused, but its chunks stay for 10 minutes.
+**What remains.** If the node missed the selector, or a chunk is in flight between the test and the audit, the write is still refused, but its chunks stay for 10 minutes.
 
 **Cost** (reasoned, not measured). One more test of each overlapping selector for each upload. A match can get 503 up to a second earlier.
 
-**Test.** `StalledUploadTest.refusedUploadLeavesNoChunk`.
+**Test.** `StalledUploadTest.refusedUploadLeavesNoChunk`. The remainder is an expected failure in `OpenOrderBugTest.refusedMatchLeavesNoChunkIfItsNodeMissedTheSelector`.

@@ -262,6 +262,11 @@ public final class ErasureService {
     return new OrderRecords(database, documents, queries);
   }
 
+  private static boolean namesDesignDocument(Scope scope) {
+    return scope instanceof IdScope(List<String> ids)
+        && ids.stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX));
+  }
+
   private static Receipt.Kind getKind(Scope scope) {
     return scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR;
   }
@@ -293,10 +298,7 @@ public final class ErasureService {
                     ? key.digestSelector(selection.selector())
                     : null,
                 null,
-                scope instanceof IdScope(List<String> ids)
-                        && ids.stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX))
-                    ? Boolean.TRUE
-                    : null,
+                namesDesignDocument(scope) ? Boolean.TRUE : null,
                 IntStream.concat(shards, IntStream.of(records.getOrderShard(orderId)))
                     .distinct()
                     .sorted()

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
@@ -124,6 +125,32 @@ class OpenOrderBugTest {
     fixture.waitUntilErased(orderId);
     scheduler.runFor(Duration.ofSeconds(2));
     assertThat(isSaved(guard, CREATE)).isTrue();
+  }
+
+  @Test
+  void refusedMatchLeavesNoChunkIfItsNodeMissedTheSelector() {
+    SimulatedNode node = holders.get(1);
+    AttachmentService attachments =
+        new AttachmentService(
+            fixture.createGuard(node),
+            fixture.createCoordinator(node),
+            new AttachmentService.Sizes(16, 128));
+    Edit edit =
+        AttachmentService.withAttachments(CREATE, List.of(AttachmentTestBase.createData("scan")))
+            .withArrivalNanos(node.getWorkers().getFirst().getLoop().getNanos());
+    fixture.excludedNode = node;
+    cluster.network.setFilter(
+        (_, targetId, message) ->
+            targetId != node.id || Scenario.getMethodId(message) != OrderNotices.METHOD.id());
+    fixture.waitUntilErased(saveOrderWithEntry());
+
+    CompletableFuture<?> write = node.call(() -> attachments.edit(cluster.getDatabase(), edit));
+    scheduler.runUntil(write::isDone);
+
+    assertThat(write).isCompletedExceptionally();
+    KnownBugs.expectFailure(
+        "N250",
+        () -> assertThat(holders).noneMatch(holder -> AttachmentTestBase.hasBytes(holder, "scan")));
   }
 
   @Test
