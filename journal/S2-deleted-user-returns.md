@@ -17,7 +17,8 @@
 ## The cookie of a re-created user
 
 A deleted user's unexpired cookie was valid again if the administrator created the user again with the same stored hash and salt, because the signature covered nothing else of the user.
-It now covers the leaf's epoch, which a purge raises, and the member `account_generation`, which such a re-creation sets and later edits inherit.
+It now covers the leaf's epoch, which a purge raises, and the member `account_generation`, which each re-creation sets and later edits inherit.
 `AuthenticatorTest.cookieStaysVoidIfTheUserIsRecreatedWithItsHash` shows it.
+At first a re-creation with `password` did not set it, and an independent test, run by a model, wrote the former hash afterwards: `cookieStaysVoidIfTheHashReturnsAfterATemporaryPassword`.
 
 A re-creation that CouchDB replicates lacks the member, because a replicated body must not change. Its history does not mark the deleted ancestor, so it equals an ordinary edit.

@@ -9,7 +9,7 @@ import java.util.Objects;
  * The server administrator from {@code node.yaml}, or a user from {@code _users}.
  *
  * @param databaseInstance identifies the {@code _users} that holds its logouts, or is 0
- * @param creationId changes when a deleted or purged user is created again with a stored hash
+ * @param creationId changes when a deleted or purged user is created again
  */
 public record Account(
     String name,

@@ -48,16 +48,14 @@ public final class UserDeletions {
     return tombstone.getAncestorCount() > 0 && leaf.contains(tombstone.getAncestor(1));
   }
 
-  /** With {@code hasNewSalt}, no earlier cookie matches the hash of {@code update}. */
-  CompletableFuture<EditResult> saveUpdate(
-      DatabaseInfo database, Edit.Update update, boolean hasNewSalt) {
+  CompletableFuture<EditResult> saveUpdate(DatabaseInfo database, Edit.Update update) {
     return documents
         .read(database, update.id(), true)
         .thenCompose(
             document ->
                 update.content().isDeleted()
                     ? saveTombstone(database, document, update)
-                    : saveUser(database, document, update, hasNewSalt));
+                    : saveUser(database, document, update));
   }
 
   /** A purge of the winner or of a final tombstone first deletes the live leaves that it spares. */
@@ -127,7 +125,7 @@ public final class UserDeletions {
 
   /** A re-creation extends a final tombstone last, so that a failure before it revives no leaf. */
   private CompletableFuture<EditResult> saveUser(
-      DatabaseInfo database, Document document, Edit.Update update, boolean hasNewSalt) {
+      DatabaseInfo database, Document document, Edit.Update update) {
     List<Leaf> tombstones =
         document.leaves().stream().filter(leaf -> isFinalTombstone(document, leaf)).toList();
     Leaf winner = document.getWinner();
@@ -140,7 +138,7 @@ public final class UserDeletions {
           database,
           update.parent() == null || parent == null
               ? update
-              : setAccountGeneration(update, parent, hasNewSalt));
+              : setAccountGeneration(update, parent));
     }
     if (parent == null || (!tombstones.isEmpty() && !isFinalTombstone(document, parent))) {
       throw new DatabaseException(
@@ -155,21 +153,19 @@ public final class UserDeletions {
         deletions.add(new Edit.Update(update.id(), leaf.revision(), Content.TOMBSTONE));
       }
     }
-    return editAfterDeletions(
-        database, deletions, setAccountGeneration(update, parent, hasNewSalt));
+    return editAfterDeletions(database, deletions, setAccountGeneration(update, parent));
   }
 
   /**
    * Returns {@code update} as an edit of {@code parent}. A re-creation takes a new {@link
    * UserDocuments#GENERATION_MEMBER}, and any other edit inherits it.
    */
-  private static Edit.Update setAccountGeneration(
-      Edit.Update update, Leaf parent, boolean hasNewSalt) {
+  private static Edit.Update setAccountGeneration(Edit.Update update, Leaf parent) {
     ObjectNode body = UserDocuments.parseBody(update.content());
     ObjectNode expectedBody = body.deepCopy().without(GENERATION_MEMBER);
     if (!parent.isDeleted()) {
       expectedBody.setAll(UserDocuments.parseBody(parent.content()).retain(GENERATION_MEMBER));
-    } else if (!hasNewSalt) {
+    } else {
       expectedBody.put(GENERATION_MEMBER, parent.revision().generation() + 1);
     }
     Content content =

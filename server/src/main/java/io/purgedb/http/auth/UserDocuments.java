@@ -25,7 +25,7 @@ public final class UserDocuments {
   public static final List<String> HASH_MEMBERS =
       List.of("password_scheme", "pbkdf2_prf", "iterations", "salt", "derived_key", "password_sha");
 
-  /** The revision generation at which a deleted user was created again with a stored hash. */
+  /** The revision generation at which a deleted user was created again. */
   static final String GENERATION_MEMBER = "account_generation";
 
   static final int MAX_NAME_BYTES = 256;

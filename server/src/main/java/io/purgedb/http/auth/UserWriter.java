@@ -49,18 +49,12 @@ public final class UserWriter extends DocumentServiceDecorator {
             .thenCompose(
                 prepared ->
                     switch (prepared) {
-                      case Edit.Update update ->
-                          deletions.saveUpdate(database, update, hasPassword(edit));
+                      case Edit.Update update -> deletions.saveUpdate(database, update);
                       case Edit.Purge purge -> deletions.savePurge(database, purge);
                       default -> documents.edit(database, prepared);
                     });
     boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
     return isCreation ? saved : saved.thenApplyAsync(result -> result, afterLease);
-  }
-
-  private static boolean hasPassword(Edit edit) {
-    return edit instanceof Edit.Update update
-        && UserDocuments.parseBody(update.content()).has(UserDocuments.PASSWORD_MEMBER);
   }
 
   /** Design documents and local documents. */

@@ -546,6 +546,20 @@ final class AuthenticatorTest {
   }
 
   @Test
+  void cookieStaysVoidIfTheHashReturnsAfterATemporaryPassword() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    String cookie = createCookie("ann:old");
+    Edit.Replicate copy = createSiblingEdit("ann");
+    writer.edit(database, new Edit.Update(copy.id(), revision, Content.TOMBSTONE)).join();
+
+    saveBody("ann", saveUser("ann", null, "new", "[]"), new String(copy.content().body(), UTF_8));
+
+    time = time.plusMinutes(1);
+    assertThat(getLoginStatus("ann:old")).isEqualTo(200);
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+  }
+
+  @Test
   void writeWithoutARevisionDoesNotReplaceAUser() {
     saveUser("ann", null, "old", "[]");
 
