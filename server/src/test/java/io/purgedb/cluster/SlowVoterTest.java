@@ -3,9 +3,11 @@ package io.purgedb.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,21 +46,38 @@ final class SlowVoterTest {
   void everyNodeChangesMetadataOverSlowLinks(int delayMillis) {
     List<String> failures = new ArrayList<>();
     for (long seed = 0; seed < Long.getLong("metadata.seeds", 2); seed++) {
-      SimulatedMetadataGroup group = new SimulatedMetadataGroup(seed, 3);
-      group.startAllNodes();
-      group.createDatabase(0, "first");
-      group.network.delayMessagesUnless((_, _, _) -> false, Duration.ofMillis(delayMillis));
-      group.scheduler.runFor(Duration.ofSeconds(10));
-
-      for (int index = 0; index < 6; index++) {
-        Throwable failure = createAndDeleteDatabase(group, index % 3, "db" + index);
-        if (failure != null) {
-          failures.add("seed %d, db%d: %s".formatted(seed, index, failure));
-        }
-      }
+      failures.addAll(changeMetadataOverSlowLinks(seed, delayMillis));
     }
 
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void electionOverSlowLinksFailsNoMetadataChange() {
+    List<String> failures = new ArrayList<>();
+    for (long seed = 0; seed < 20; seed++) {
+      failures.addAll(changeMetadataOverSlowLinks(seed, 800));
+    }
+
+    KnownBugs.expectFailure("N202", () -> assertThat(failures).isEmpty());
+  }
+
+  /** Returns the failures. */
+  private static List<String> changeMetadataOverSlowLinks(long seed, int delayMillis) {
+    List<String> failures = new ArrayList<>();
+    SimulatedMetadataGroup group = new SimulatedMetadataGroup(seed, 3);
+    group.startAllNodes();
+    group.createDatabase(0, "first");
+    group.network.delayMessagesUnless((_, _, _) -> false, Duration.ofMillis(delayMillis));
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    for (int index = 0; index < 6; index++) {
+      Throwable failure = createAndDeleteDatabase(group, index % 3, "db" + index);
+      if (failure != null) {
+        failures.add("seed %d, db%d: %s".formatted(seed, index, failure));
+      }
+    }
+    return failures;
   }
 
   /** Returns the failure, or null. */

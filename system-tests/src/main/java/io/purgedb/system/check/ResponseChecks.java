@@ -31,7 +31,7 @@ final class ResponseChecks {
   private static boolean isWellFormed(RecordedExchange exchange) {
     JsonNode body = exchange.response();
     if (!exchange.kind().permitsStatus(exchange.status())) {
-      return false;
+      return isUnfinishedDatabaseDeletion(exchange);
     }
     if (exchange.kind() == RecordedExchange.Kind.ATTACHMENT
         || !exchange.kind().needsQuorum()
@@ -55,6 +55,16 @@ final class ResponseChecks {
       case READ_REVISION -> body.path("_rev").asString().equals(exchange.getParameter("rev"));
       default -> true;
     };
+  }
+
+  /** Such a deletion counts as saved, so {@link AccessChecks} requires its revocation at once. */
+  private static boolean isUnfinishedDatabaseDeletion(RecordedExchange exchange) {
+    return exchange.status() == 202
+        && exchange.method().equals("DELETE")
+        && (exchange.kind() == RecordedExchange.Kind.REVOKE
+            || exchange.kind() == RecordedExchange.Kind.ACCESS_SETUP)
+        && exchange.path().matches("/[^/?]+")
+        && exchange.response().path("ok").asBoolean();
   }
 
   private static List<String> listIds(JsonNode rows) {
