@@ -15,14 +15,18 @@ The order closed the epoch that the standby knew, and the backup held the next o
 
 ## Fix
 
-In a restored database, an order by id and a `_purge` with `"*"` store a backup number for each id, and raise the backup counter to it. A restore
+An order by id, and in a restored database a `_purge` with `"*"`, store a backup number for each id, and raise the backup counter to it. A restore
 omits a re-created document if its backup is not above that number, and [covers it](N132-standby-serves-erased-id.md) once the replaced database is frozen. Only the
 clocks order the events of two clusters. A purge by revision needs no number, because it names the tree that it removes.
 
 ## Still open
 
-A database that this release did not restore, such as the original in a failback, stores no numbers. Its covers are the same whether the purge
-preceded or followed the other cluster's re-creation, so no restore can decide about the purges that it already holds.
+A `_purge` with `"*"` stores no number in a database that this release did not restore, such as the original in a failback.
+Storing one there was built, and closed this case. In three alternating runs on a shared machine, it purged 21,300, 18,700 and 28,300 ids/s, against 19,800, 24,800 and 40,400.
+It was not kept for another reason: every such request then depends on the counter's shard. One shard without a quorum would refuse the purges of all others, although two copies of a document's shard must suffice (reasoned).
+An order is durable and resumes, so it can wait.
+
+No fix is possible for the purges of earlier releases. Their covers are the same whether the purge preceded or followed the other cluster's re-creation.
 
 ## Rejected options
 
@@ -30,14 +34,16 @@ None of these was built.
 
 - Closing an epoch that follows the clock: a delayed order would remove a document that was re-created after another purge.
 - Refusing the restore: the covers do not distinguish this case from the ordinary refresh of a standby.
-- Storing the numbers in every database: it would close the open case for new purges, and double the work and registry size of every erasure.
+- Storing the number in the covers of the document: it needs no other shard, but changes the formats of the registry, the exports and the purge request.
 
 ## Cost
 
-Reasoned, not measured: in a restored database, each such id takes two purges and two registry entries, and also needs a quorum of the shards of its
+Reasoned, not measured: each such id takes two purges and two registry entries, and also needs a quorum of the shards of its
 record and of the counter. The command keeps about 250 bytes for each re-created document of a backup.
+On a shared machine, two orders of 200,000 ids were saved in 30 and 24 s, against 23 and 22 s with 0.3.0.
 
 ## Test
 
 `RestoreContentTest.orderByIdAndPurgeApplyToAnEpochThatOnlyAnEarlierBackupKnows` and
-`ReplacedDatabaseTest.purgeDuringARestoreRemovesALoadedDocumentOfALaterEpoch`. The second class has the expected failure for the open case.
+`ReplacedDatabaseTest.purgeDuringARestoreRemovesALoadedDocumentOfALaterEpoch`. The second class also has
+`orderInAnOriginalDatabaseAppliesToTheBackupOfAnotherCluster`, and the expected failure for the open case.

@@ -120,9 +120,6 @@ final class OrderPurger {
   }
 
   private CompletableFuture<?> recordErasedIds(Order order) {
-    if (!ErasedIds.isRestored(records.database())) {
-      return completedFuture(null);
-    }
     return new ErasedIds(loop, records.documents(), records.database())
         .recordIds(
             order.targets().stream().map(target -> target.computeKey(records.database())).toList(),

@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Dates the purges of whole ids in a restored database. Its original may have purged and created an
- * id again, so that the original's backup holds it in an epoch that the purge left open. As in
- * {@link BackupNumbers}, each number is the root epoch of a hidden id.
+ * Dates the orders by id, and in a restored database all purges of whole ids. Another cluster may
+ * have purged and created an id again, so that its backup holds it in an epoch that the purge left
+ * open. As in {@link BackupNumbers}, each number is the root epoch of a hidden id.
  */
 public final class ErasedIds {
   private final SuppressionRecords records;

@@ -7,6 +7,8 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.backup.RestoreMonitor;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.suppression.HistoryGap;
 import io.purgedb.coordinator.suppression.PurgeTimeRecorder;
 import io.purgedb.model.Document;
@@ -188,6 +190,25 @@ class ReplacedDatabaseTest {
                     node -> node.getDocuments().read(staging, "visit".getBytes(UTF_8), false))
                 .leaves())
         .isEmpty();
+  }
+
+  @Test
+  void orderInAnOriginalDatabaseAppliesToTheBackupOfAnotherCluster() {
+    startCluster(1);
+    List<Document> backup = List.of(createRecreatedState("visit"), createRecreatedState("spared"));
+    ErasureService.Scope scope = new ErasureService.IdScope(List.of("visit"));
+    Receipt receipt =
+        fixture.callAnyNode(
+            node ->
+                fixture
+                    .getErasures(node)
+                    .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
+    fixture.waitForState(receipt.id(), Receipt.State.SAVED);
+
+    fixture.replaceDatabase(1, backup);
+
+    assertThat(fixture.readDocument("visit").leaves()).isEmpty();
+    assertThat(fixture.readDocument("spared").leaves()).hasSize(1);
   }
 
   @Test
