@@ -20,10 +20,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys the only documents to report, distinct and in ascending order; or null for all
  * @param selector must match the winner, or with {@code testsAllLeaves} any leaf
+ * @param scannedRanges if not null, a document outside them is rejected without the selector
  */
 public record ChangeFilter(
-    @Nullable List<DocumentKey> keys, @Nullable Selector selector, boolean testsAllLeaves) {
+    @Nullable List<DocumentKey> keys,
+    @Nullable Selector selector,
+    boolean testsAllLeaves,
+    @Nullable ScannedRanges scannedRanges) {
   public static final ChangeFilter NONE = new ChangeFilter(null, null, false);
+
+  public ChangeFilter(
+      @Nullable List<DocumentKey> keys, @Nullable Selector selector, boolean testsAllLeaves) {
+    this(keys, selector, testsAllLeaves, null);
+  }
 
   public static ChangeFilter createForKeys(List<DocumentKey> keys) {
     return new ChangeFilter(keys.stream().sorted().distinct().toList(), null, false);
@@ -45,7 +54,7 @@ public record ChangeFilter(
     }
     List<DocumentKey> selectedKeys = new ArrayList<>();
     shards.stream().forEach(shard -> selectedKeys.addAll(findKeys(shard, shardCount)));
-    return new ChangeFilter(selectedKeys, selector, testsAllLeaves);
+    return new ChangeFilter(selectedKeys, selector, testsAllLeaves, scannedRanges);
   }
 
   /** Returns the keys of {@code shard}, or null if the filter accepts all keys. */
@@ -63,6 +72,9 @@ public record ChangeFilter(
 
   /** The document has no row if the result has all of its leaves. */
   List<Revision> findRejectedLeaves(Document document) {
+    if (scannedRanges != null && scannedRanges.findEntry(document) == null) {
+      return document.leaves().stream().map(Leaf::revision).toList();
+    }
     Leaf winner = document.getWinner();
     if (selector == null
         || winner == null
@@ -86,6 +98,7 @@ public record ChangeFilter(
     Encoding.writeBytes(buffer, selector != null ? selector.getJson() : new byte[0]);
     buffer.writeBoolean(selector != null && selector.isExact());
     buffer.writeBoolean(testsAllLeaves);
+    Encoding.writeNullable(buffer, scannedRanges, ScannedRanges::writeRanges);
   }
 
   static ChangeFilter read(ByteBuf buffer) {
@@ -94,6 +107,9 @@ public record ChangeFilter(
     byte[] json = Encoding.readBytes(buffer);
     boolean isExact = buffer.readBoolean();
     return new ChangeFilter(
-        keys, json.length > 0 ? Selector.parseLazily(json, isExact) : null, buffer.readBoolean());
+        keys,
+        json.length > 0 ? Selector.parseLazily(json, isExact) : null,
+        buffer.readBoolean(),
+        Encoding.readNullable(buffer, ScannedRanges::readRanges));
   }
 }

@@ -18,6 +18,7 @@ import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.FindEvaluator.Match;
 import io.purgedb.shard.FindEvaluator.Page;
 import io.purgedb.shard.IdRanges;
+import io.purgedb.shard.ScannedRanges;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
@@ -239,7 +240,7 @@ public final class FindReader {
 
   /** Lists the matches that changed after {@code positions}, among {@code keys} if not null. */
   private ChangeFeed openChanges(ShardPosition[] positions, @Nullable List<DocumentKey> keys) {
-    ChangeFilter filter = new ChangeFilter(keys, plan.selector(), false);
+    ChangeFilter filter = new ChangeFilter(keys, plan.selector(), false, getScannedRanges(null));
     ChangeFeed feed =
         new ChangeFeed(
             fanOut,
@@ -265,18 +266,19 @@ public final class FindReader {
 
   /** Returns the {@code documents} whose entries are in the scanned ranges after {@code start}. */
   private List<Match> selectScanned(Collection<Document> documents, @Nullable Bookmark start) {
-    JsonAnalyzer analyzer = new JsonAnalyzer(plan.getFields());
-    List<IdRange> ranges = getRangesAfter(start);
+    ScannedRanges scanned = getScannedRanges(start);
     List<Match> matches = new ArrayList<>();
     for (Document document : documents) {
-      byte[] entry = analyzer.computeEntry(document);
-      if (entry != null
-          && IdRanges.containsId(ranges, entry)
-          && !IdRanges.containsId(unscannedRanges, entry)) {
+      byte[] entry = scanned.findEntry(document);
+      if (entry != null) {
         matches.add(new Match(entry, document));
       }
     }
     return matches;
+  }
+
+  private ScannedRanges getScannedRanges(@Nullable Bookmark start) {
+    return new ScannedRanges(plan.getFields(), getRangesAfter(start), unscannedRanges);
   }
 
   private List<IdRange> getRangesAfter(@Nullable Bookmark start) {
@@ -286,10 +288,10 @@ public final class FindReader {
   /** Reads a batch of the changes since the first page, and after the last one the rows. */
   private CompletableFuture<List<Document>> readDeferredRows(DeferredRows deferred) {
     if (concurrentChanges == null) {
-      concurrentChanges = openChanges(startPositions, null);
       if (remainingRowCount == 0) {
         unscannedRanges = getRangesAfter(bookmark);
       }
+      concurrentChanges = openChanges(startPositions, null);
     }
     if (!concurrentChanges.isFinished()) {
       return concurrentChanges.readBatch().thenApply(rows -> deferChanges(deferred, rows));

@@ -6,6 +6,7 @@ import io.purgedb.http.Json;
 import io.purgedb.model.Content;
 import io.purgedb.selector.JsonTrees;
 import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -14,8 +15,11 @@ import tools.jackson.databind.node.ObjectNode;
  * database stores no position of a checkpoint's first session, and the next one starts at 0.
  */
 final class PushCheckpoints {
-  /** Far above the size of a checkpoint with one session. */
+  /** Above the size of a checkpoint, which has at most five sessions. */
   private static final int MAX_BODY_BYTES = 1024;
+
+  /** Keeps a session in the stored history from matching that in the device's. */
+  private static final String UNVERIFIED_PREFIX = "unverified:";
 
   private PushCheckpoints() {}
 
@@ -28,10 +32,26 @@ final class PushCheckpoints {
     ObjectNode checkpoint = JsonTrees.parseMembers(content.body(), _ -> true);
     // The position of a pull is a change token, which is a string.
     if (!"pouchdb".equals(checkpoint.path("replicator").stringValue(""))
-        || !checkpoint.path("last_seq").isNumber()
-        || checkpoint.path("history").size() != 1) {
+        || !checkpoint.path("last_seq").isNumber()) {
       return content;
     }
+    List<String> sessionIds =
+        checkpoint
+            .path("history")
+            .valueStream()
+            .map(entry -> entry.path("session_id").stringValue(""))
+            .toList();
+    if (sessionIds.isEmpty()
+        || (sessionIds.size() > 1
+            && !sessionIds.contains(UNVERIFIED_PREFIX + sessionIds.getFirst()))) {
+      return content;
+    }
+    // The sessions that overlap an unverified one may be as old.
+    ArrayNode history = checkpoint.putArray("history");
+    sessionIds.stream()
+        .map(id -> id.startsWith(UNVERIFIED_PREFIX) ? id : UNVERIFIED_PREFIX + id)
+        .distinct()
+        .forEach(id -> history.addObject().put("session_id", id));
     // PouchDB ignores the device's checkpoint too if its version differs from this one's.
     checkpoint.remove(List.of("last_seq", "version"));
     return new Content(false, Json.serialize(checkpoint), content.attachments());

@@ -12,6 +12,7 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.SearchHits;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,22 +115,40 @@ final class DesignEditTest {
 
   @Test
   void concurrentEditsThroughTwoNodesStoreNoDocumentAboveTheIndexLimit() {
+    assertThat(countStoredConcurrentEdits(0)).isEqualTo(1);
+  }
+
+  @Test
+  void expectedFailureConcurrentEditsStoreNoDocumentAboveTheLimitWhileTheArbiterFails() {
+    int arbiterId = cluster.getDatabase().placement().getFirst().getFirst();
+    cluster.network.isolate(arbiterId);
+
+    long storedCount = countStoredConcurrentEdits(arbiterId + 1);
+
+    KnownBugs.expectFailure("N78", () -> assertThat(storedCount).isEqualTo(1));
+  }
+
+  private long countStoredConcurrentEdits(int firstNodeId) {
     List<byte[]> ids = List.of("_design/first".getBytes(UTF_8), DESIGN_ID.getBytes(UTF_8));
     List<CompletableFuture<?>> edits = new ArrayList<>();
     for (int nodeId = 0; nodeId < ids.size(); nodeId++) {
       Edit edit = new Edit.Update(ids.get(nodeId), null, createContent(createIndexBody(130)));
-      edits.add(cluster.getQueries(nodeId).getDocumentService().edit(cluster.getDatabase(), edit));
+      edits.add(
+          cluster
+              .getQueries((firstNodeId + nodeId) % 6)
+              .getDocumentService()
+              .edit(cluster.getDatabase(), edit));
     }
     cluster.scheduler.runUntil(() -> edits.stream().allMatch(CompletableFuture::isDone));
 
     assertThat(edits).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
     assertThat(cluster.getDatabase().indexes()).hasSize(130);
-    long storedCount =
-        ids.stream()
-            .map(id -> cluster.getNode(0).documents().read(cluster.getDatabase(), id, false))
-            .filter(read -> !cluster.await(read).leaves().isEmpty())
-            .count();
-    assertThat(storedCount).isEqualTo(1);
+    return ids.stream()
+        .map(
+            id ->
+                cluster.getNode(firstNodeId % 6).documents().read(cluster.getDatabase(), id, false))
+        .filter(read -> !cluster.await(read).leaves().isEmpty())
+        .count();
   }
 
   @Test

@@ -8,16 +8,21 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.http.Json;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.testing.KnownBugs;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 final class LocalDocumentsTest {
   private static final byte[] ID = "_local/a".getBytes(UTF_8);
@@ -53,21 +58,46 @@ final class LocalDocumentsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "true | pouchdb | 7 | [{}] | false",
-        "false | pouchdb | 7 | [{}] | true",
-        "true | pouchdb | 7 | [{},{}] | true",
-        "true | pouchdb | \"7-token\" | [{}] | true",
-        "true | other | 7 | [{}] | true"
-      })
-  void onlyTheFirstPushSessionAfterARestoreLosesItsPosition(
+  @CsvSource({
+    "true, pouchdb, 7, A, false",
+    "true, pouchdb, 7, AAA, false",
+    "true, pouchdb, 7, ABB, true",
+    "true, pouchdb, 7, ABAB, false",
+    "true, pouchdb, 7, ABABC, true",
+    "false, pouchdb, 7, A, true",
+    "true, pouchdb, \"7-token\", A, true",
+    "true, other, 7, A, true"
+  })
+  void pushSessionsThatMayPrecedeARestoreLoseTheirPosition(
       boolean isRestored,
       String replicator,
       String sequence,
-      String history,
+      String sessions,
       boolean keepsPosition) {
+    JsonNode checkpoint = writeCheckpoints(isRestored, replicator, sequence, sessions);
+
+    assertThat(checkpoint.has("last_seq")).isEqualTo(keepsPosition);
+    assertThat(checkpoint.has("version")).isEqualTo(keepsPosition);
+  }
+
+  @Test
+  void historyOfALaterSessionDoesNotMatchTheFirstSession() {
+    assertThat(writeCheckpoints(true, "pouchdb", "7", "AB").path("history"))
+        .extracting(entry -> entry.path("session_id").stringValue())
+        .contains("B")
+        .doesNotContain("A");
+  }
+
+  @Test
+  void expectedFailureSecondSessionFromBeforeTheRestoreLosesItsPosition() {
+    JsonNode checkpoint = writeCheckpoints(true, "pouchdb", "7000", "AB");
+
+    KnownBugs.expectFailure("N241", () -> assertThat(checkpoint.has("last_seq")).isFalse());
+  }
+
+  /** Updates the checkpoint as PouchDB does, for each one-letter id in {@code sessions}. */
+  private JsonNode writeCheckpoints(
+      boolean isRestored, String replicator, String sequence, String sessions) {
     DatabaseInfo target =
         metadata
             .submit(
@@ -75,18 +105,33 @@ final class LocalDocumentsTest {
                     database.id(), RestoreRules.INSTANCE_PROPERTY, isRestored ? "1" : null))
             .join()
             .getCurrentState(database);
-    String prefix = "{\"history\":%s,\"replicator\":\"%s\"".formatted(history, replicator);
-    String body = prefix + ",\"version\":1,\"last_seq\":" + sequence + "}";
-
-    documents
-        .edit(
-            target,
-            new Edit.Update(ID, null, new Content(false, body.getBytes(UTF_8), new byte[0])))
-        .join();
-
-    assertThat(store.read(target, ID, false).join().leaves().getFirst().content().body())
-        .asString(UTF_8)
-        .isEqualTo(keepsPosition ? body : prefix + "}");
+    JsonNode stored = Json.parse("{}".getBytes(UTF_8));
+    for (String session : sessions.chars().mapToObj(Character::toString).toList()) {
+      List<Object> history = new ArrayList<>(List.of(Map.of("session_id", session)));
+      stored
+          .path("history")
+          .valueStream()
+          .filter(entry -> !session.equals(entry.path("session_id").stringValue()))
+          .forEach(history::add);
+      JsonNode position = Json.parse(sequence.getBytes(UTF_8));
+      byte[] body =
+          Json.serialize(
+              Map.of(
+                  "replicator",
+                  replicator,
+                  "version",
+                  1,
+                  "last_seq",
+                  position,
+                  "history",
+                  history));
+      documents
+          .edit(target, new Edit.Update(ID, null, new Content(false, body, new byte[0])))
+          .join();
+      stored =
+          Json.parse(store.read(target, ID, false).join().leaves().getFirst().content().body());
+    }
+    return stored;
   }
 
   private CompletableFuture<Revision> writeContent(Content content) {

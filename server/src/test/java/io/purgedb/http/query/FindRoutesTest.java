@@ -376,6 +376,20 @@ class FindRoutesTest {
         .containsExactly(expectedIds.split(" ", -1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateOutsideTheIndexRangeIsNotTestedByTheSelector(boolean isSorted) {
+    createIndex("{'index':{'fields':['a']}}");
+    String selector =
+        "{'note':{'$regex':'y{900}'},'a':{'$in':" + IntStream.range(0, 100).boxed().toList() + "}}";
+    String costlyBody = "{\"a\":-1,\"note\":\"" + "x".repeat(200_000) + "\"}";
+
+    assertThat(
+            readRows(
+                openReader(selector, isSorted, 0, 25), () -> cluster.write("other", costlyBody)))
+        .isEmpty();
+  }
+
   @Test
   void sortedResultOmitsDocumentThatIsPurgedDuringTheScan() {
     createIndex("{'index':{'fields':['a']}}");
@@ -437,6 +451,10 @@ class FindRoutesTest {
   private FindReader openReader(boolean isSorted, int skipCount, int limit) {
     // One batch reads at most 64 of these ranges.
     String selector = "{'a':{'$in':" + IntStream.range(0, 100).boxed().toList() + "}}";
+    return openReader(selector, isSorted, skipCount, limit);
+  }
+
+  private FindReader openReader(String selector, boolean isSorted, int skipCount, int limit) {
     FindRequest request =
         new FindRequest(
             null,
