@@ -7,6 +7,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ public final class AdminService {
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long VERIFY_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final long REPORT_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_REPORT_RETRY_COUNT = 3;
 
   private final List<AdminWorker> workers;
   private final MetadataService metadata;
@@ -137,12 +140,7 @@ public final class AdminService {
     Set<Integer> lostNodeIds = new TreeSet<>(metadata.listFencedNodeIds());
     lostNodeIds.add(lostNodeId);
     CompletableFuture<List<ShardLoss>> expectedLosses =
-        collectReport(
-            report ->
-                ShardLoss.listLosses(
-                    report,
-                    lostNodeIds,
-                    shard -> ShardLoss.hasHolderAmong(report, shard, List.of(lostNodeId))));
+        collectExpectedLosses(lostNodeId, lostNodeIds, MAX_REPORT_RETRY_COUNT);
     return expectedLosses.thenCompose(
         losses ->
             callNodes(listNodesExcept(lostNodeId), AdminWorker.PROBE_NODE, lostNodeId)
@@ -162,6 +160,34 @@ public final class AdminService {
                       }
                       return sendDeclaration(lostNodeId, probes.byNode().keySet(), losses);
                     }));
+  }
+
+  /**
+   * Repeats the report while a node that answered lacks the copy of a lost shard. A node that
+   * reports on another metadata version, during a creation, deletion or move, does so briefly.
+   */
+  private CompletableFuture<List<ShardLoss>> collectExpectedLosses(
+      int lostNodeId, Set<Integer> lostNodeIds, int retryCount) {
+    EventLoop loop = workers.getFirst().parts.loop();
+    return collectReport(
+            report -> {
+              List<ShardLoss> losses =
+                  ShardLoss.listLosses(
+                      report,
+                      lostNodeIds,
+                      shard -> ShardLoss.hasHolderAmong(report, shard, List.of(lostNodeId)));
+              boolean lacksCopy =
+                  losses.stream()
+                      .flatMap(loss -> loss.unknownNodes().stream())
+                      .anyMatch(nodeId -> report.nodes().containsKey(nodeId));
+              return lacksCopy && retryCount > 0
+                  ? CompletableFuture.completedFuture(REPORT_RETRY_DELAY_NANOS)
+                      .thenComposeAsync(loop::delay, loop)
+                      .thenCompose(
+                          _ -> collectExpectedLosses(lostNodeId, lostNodeIds, retryCount - 1))
+                  : CompletableFuture.completedFuture(losses);
+            })
+        .thenCompose(Function.identity());
   }
 
   /** Fails with status 409 if the loss of {@code nodeIds} would be the second loss of a shard. */

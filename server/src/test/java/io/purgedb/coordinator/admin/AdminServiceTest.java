@@ -11,6 +11,7 @@ import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -132,6 +133,36 @@ class AdminServiceTest {
     cluster.network.isolate(2);
     assertThat(cluster.await(admin.declareLost(2, false)))
         .isEqualTo(new LossResult(0, List.of(), List.of(), null));
+  }
+
+  @Test
+  void declaresANodeLostWhileADatabaseIsDeleted() {
+    cluster.network.isolate(2);
+
+    CompletableFuture<LossResult> declaration = admin.declareLost(2, false);
+    cluster
+        .getQueries(0)
+        .getMetadata()
+        .submit(new MetadataCommand.BeginDeletion("patients"))
+        .join();
+
+    assertThat(cluster.await(declaration)).isEqualTo(new LossResult(0, List.of(), List.of(), null));
+  }
+
+  @Test
+  void refusesADeclarationWithASilentCopyWhileADatabaseIsDeleted() {
+    cluster.network.isolate(1);
+    cluster.network.isolate(2);
+
+    CompletableFuture<LossResult> declaration = admin.declareLost(2, false);
+    cluster
+        .getQueries(0)
+        .getMetadata()
+        .submit(new MetadataCommand.BeginDeletion("patients"))
+        .join();
+
+    assertThat(cluster.awaitFailure(declaration).getReason())
+        .contains("patients/3 (lost on nodes [2], unknown on nodes [1])");
   }
 
   @Test

@@ -111,8 +111,12 @@ final class Membership {
       assertThat(entryNode.sendUntilDefinite("POST", "/_cluster/nodes", request).status())
           .isIn(202, 404, 409);
     }
-    // A status uses the node's cached members, which this read updates.
-    for (int index : listInitialIndexes()) {
+    // A status uses the node's cached members.
+    updateCachedMembers(listInitialIndexes());
+  }
+
+  private void updateCachedMembers(List<Integer> indexes) {
+    for (int index : indexes) {
       cluster.getNode(index).sendUntilDefinite("GET", "/_cluster/nodes", null).expectStatus(200);
     }
   }
@@ -137,6 +141,8 @@ final class Membership {
   void finishChange(Recorder recorder) {
     Polling.waitUntil("the end of the moves", this::readTopology, Membership::isStable);
     if (leavingIndex != null) {
+      // Node 0 can report the removal before the other members have cached it.
+      updateCachedMembers(memberIndexes.stream().filter(index -> !isLeaving(index)).toList());
       stopFormerMember(cluster.getNode(leavingIndex), recorder);
       memberIndexes.remove(/* element */ leavingIndex);
       leavingIndex = null;
