@@ -158,10 +158,14 @@ record ClusterAudit(
   }
 
   /** Returns the disks that no audit reaches. Call it after {@link #collectObligations}. */
-  List<UnerasedDisk> listUnerasedDisks() {
+  List<UnerasedDisk> listUnerasedDisks(boolean includesMetadata) {
     ClusterMetadata cluster = metadata.getCurrent();
+    List<Integer> lostNodeIds = FormerDisks.listUnerasedNodeIds(cluster);
     return Stream.of(
-            FormerDisks.listUnerasedNodeIds(cluster).stream()
+            cluster.listDepartedNodeIds().stream()
+                .filter(nodeId -> includesMetadata && !lostNodeIds.contains(nodeId))
+                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.REMOVED_WITH_METADATA)),
+            lostNodeIds.stream()
                 .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.REMOVED_AS_LOST)),
             FormerDisks.listDeclaredNodeIds(cluster).stream()
                 .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.DECLARED_LOST)),

@@ -340,7 +340,6 @@ final class DatabaseAudit {
                     .findChangedShards(round, findings)
                     .thenAcceptAsync(
                         changedShards -> {
-                          List<UnerasedDisk> disks = audit.listUnerasedDisks();
                           for (SavedOrder order : cleanOrders) {
                             if (!order.hasRepeatedBarrier
                                 && order.id.compareTo(overlappingId) < 0) {
@@ -348,7 +347,7 @@ final class DatabaseAudit {
                               order.cohortObligations = List.of();
                               passBarrier(order);
                             } else if (!order.shards.intersects(changedShards)) {
-                              writeReceipt(order, List.of(), disks);
+                              writeReceipt(order, List.of());
                             }
                           }
                         },
@@ -449,17 +448,18 @@ final class DatabaseAudit {
       lastWrittenId = order.id;
       List<Obligation> owed = listObligations(order.id);
       if (!owed.isEmpty() && computeHash(owed) != order.storedObligationsHash) {
-        writeReceipt(order, owed, audit.listUnerasedDisks());
+        writeReceipt(order, owed);
       }
     }
   }
 
   /** Finishes the order if {@code owed} is empty. A later round repeats a write that failed. */
-  private void writeReceipt(SavedOrder order, List<Obligation> owed, List<UnerasedDisk> disks) {
+  private void writeReceipt(SavedOrder order, List<Obligation> owed) {
     if (order.isWriting) {
       return;
     }
     order.isWriting = true;
+    List<UnerasedDisk> disks = audit.listUnerasedDisks(order.includesMetadata);
     writeLimiter
         .submitStep(
             () -> records.storeAudit(order.id, owed, disks, Receipt.formatTime(loop), order.error))

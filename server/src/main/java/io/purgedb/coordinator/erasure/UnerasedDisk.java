@@ -6,6 +6,10 @@ public record UnerasedDisk(int node, Cause cause) {
   public enum Cause {
     /** The node left the cluster without a recorded erasure of its copies. */
     REMOVED_AS_LOST,
+    /**
+     * The node erased its copies before its removal, but has the index definitions of that time.
+     */
+    REMOVED_WITH_METADATA,
     /** An operator declared a data directory of the node lost. */
     DECLARED_LOST,
     /** The node has started on an empty, older or copied data directory. */

@@ -206,6 +206,21 @@ class ErasureOrderTest {
   }
 
   @SeededTest
+  void onlyTheReceiptOfADesignDocumentNamesACleanlyRemovedNode(long seed) {
+    startCluster(seed);
+    fixture.moveCopies(2, 3);
+    fixture.cluster.metadata.submit(new MetadataCommand.ConfirmErasure(2)).join();
+    submitOrder(new ErasureService.IdScope(ids));
+    assertThat(waitForState(State.ERASED).unerasedDisks()).isEmpty();
+
+    submitOrder(new ErasureService.IdScope(List.of("_design/search")));
+
+    assertThat(waitForState(State.ERASED).unerasedDisks())
+        .map(disk -> disk.node())
+        .containsExactly(2);
+  }
+
+  @SeededTest
   void delayedCoordinatorSparesDocumentsThatWereCreatedAnew(long seed) {
     startCluster(seed);
     submitOrder(new ErasureService.IdScope(ids));
