@@ -205,10 +205,12 @@ final class MetadataStateMachine implements ReplicatedState {
   private void applyProposal(MetadataProposal proposal, boolean isLegacy) {
     boolean mayBeForgotten = proposal.baseVersion() < state.version() - outcomes.size();
     if (hasEpochEnded() || mayBeForgotten || outcomes.containsKey(proposal.id())) {
-      // A late attempt may hold the hash key of a database that has since been deleted.
+      // A late attempt may hold the hash key of a database that has since been deleted, or the id
+      // of a purged design document.
       needsSnapshot |=
           proposal.command() instanceof CreateDatabase
-              || proposal.command() instanceof BeginRestore;
+              || proposal.command() instanceof BeginRestore
+              || dropsData(proposal.command());
       return;
     }
     try {
@@ -217,11 +219,12 @@ final class MetadataStateMachine implements ReplicatedState {
               ? MetadataRules.applyLegacy(state, proposal.command(), proposal.hashKey())
               : MetadataRules.apply(state, proposal.command(), proposal.hashKey());
       outcomes.put(proposal.id(), Outcome.SUCCESS);
-      needsSnapshot |= dropsData(proposal.command());
     } catch (DatabaseException exception) {
       state = MetadataRules.incrementVersion(state);
       outcomes.put(proposal.id(), Outcome.createFailure(exception));
     }
+    // A failed command names the dropped data too.
+    needsSnapshot |= dropsData(proposal.command());
     if (outcomes.size() > MAX_OUTCOME_COUNT) {
       outcomes.pollFirstEntry();
     }

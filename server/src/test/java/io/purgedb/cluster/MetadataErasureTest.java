@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,5 +45,26 @@ class MetadataErasureTest {
       group.scheduler.runFor(Duration.ofMillis(1));
     }
     assertThat(group.disks[nodeId].findFilesContaining(DESIGN_ID)).isEmpty();
+  }
+
+  @Test
+  void failedOrRepeatedIndexCommandNeedsASnapshot() {
+    ClusterMetadata state = new InMemoryMetadataService(1).getCurrent();
+    MetadataStateMachine stateMachine = new MetadataStateMachine(state, () -> state, () -> {});
+    stateMachine.apply(stateMachine.createNewTermOperation(List.of()));
+    MetadataCommand command = new MetadataCommand.SetIndexes(99, DESIGN_ID, List.of(), 0);
+    byte[] operation =
+        MetadataStateMachine.encodeOperation(
+            new MetadataProposal(
+                1,
+                stateMachine.getState().version(),
+                new byte[MetadataRules.HASH_KEY_BYTES],
+                command));
+
+    for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+      stateMachine.createSnapshot();
+      stateMachine.apply(operation);
+      assertThat(stateMachine.needsSnapshot()).isTrue();
+    }
   }
 }

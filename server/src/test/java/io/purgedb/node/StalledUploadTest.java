@@ -80,6 +80,18 @@ final class StalledUploadTest {
                 .formatted(
                     isMultipart ? "multipart/related; boundary=B" : "application/json",
                     body.length());
+    assertRefusedWithoutChunk(directory, head, body, "{\"patient\":\"p1\"}");
+  }
+
+  @Test
+  void refusedSingleAttachmentLeavesNoChunk(@TempDir Path directory) throws Exception {
+    String head =
+        "PUT /db/visit/scan" + HEADERS + "Expect: 100-continue\r\nContent-Length: 12000\r\n\r\n";
+    assertRefusedWithoutChunk(directory, head, "qzscan".repeat(2000), "{\"_id\":\"visit\"}");
+  }
+
+  private static void assertRefusedWithoutChunk(
+      Path directory, String head, String body, String selector) throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory, 1)) {
       Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
       cluster.startNodes().createDatabase("db");
@@ -89,7 +101,7 @@ final class StalledUploadTest {
         upload.getOutputStream().write((head + body.substring(0, 8000)).getBytes(UTF_8));
         assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
         assertThat(response.readLine()).isEmpty();
-        erasePatient(cluster);
+        eraseMatches(cluster, selector);
         upload.getOutputStream().write(body.substring(8000).getBytes(UTF_8));
         assertThat(response.readLine()).startsWith("HTTP/1.1 503");
       }
@@ -196,7 +208,11 @@ final class StalledUploadTest {
   }
 
   private static void erasePatient(LocalCluster cluster) throws Exception {
-    String order = "{\"selector\":{\"patient\":\"p1\"},\"reference\":\"r\"}";
+    eraseMatches(cluster, "{\"patient\":\"p1\"}");
+  }
+
+  private static void eraseMatches(LocalCluster cluster, String selector) throws Exception {
+    String order = "{\"selector\":" + selector + ",\"reference\":\"r\"}";
     JsonNode receipt = cluster.send(0, ADMIN, "POST", "/db/_erasures", order).expectStatus(202);
     String path = "/db/_erasures/" + receipt.required("id").asString();
     while (!receipt.path("state").asString("").equals("erased")) {

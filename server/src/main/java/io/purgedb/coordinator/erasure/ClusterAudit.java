@@ -9,6 +9,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ record ClusterAudit(
   }
 
   /** A shard without an obligation is clean only if {@link #findChangedShards} then omits it. */
-  CompletableFuture<Findings> collectObligations(Round round) {
+  CompletableFuture<Findings> collectObligations(Round round, QueryService queries) {
     ClusterMetadata cluster = metadata.getCurrent();
     DatabaseInfo database = cluster.getCurrentState(round.database());
     List<CompletableFuture<List<List<Obligation>>>> reports = new ArrayList<>();
@@ -91,7 +92,8 @@ record ClusterAudit(
                             reports.add(auditWorker(round, nodeId, workerIndex, shards))));
     CompletableFuture<List<Obligation>> metadataReport =
         round.includesMetadata()
-            ? new MetadataAudit(workers.getFirst()).collectObligations(round.shards())
+            ? new MetadataAudit(workers.getFirst(), queries)
+                .collectObligations(round.database(), round.shards())
             : completedFuture(List.of());
     return Futures.collectAll(reports)
         .thenCombine(

@@ -238,7 +238,7 @@ final class DatabaseAudit {
                 .anyMatch(order -> order.includesMetadata));
     long delayNanos = (loop.getNanos() - cohorts.getFirst().oldestNanos) / DELAY_DIVISOR;
     completedFuture(round)
-        .thenCompose(audit::collectObligations)
+        .thenCompose(_ -> audit.collectObligations(round, records.queries()))
         .thenComposeAsync(findings -> applyReports(round, findings), loop)
         .whenCompleteAsync(
             (_, failure) -> {

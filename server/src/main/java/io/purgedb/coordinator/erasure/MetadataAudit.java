@@ -1,8 +1,13 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
@@ -13,14 +18,47 @@ import java.util.concurrent.CompletableFuture;
  * Asks every node whether its files hold former metadata, which has the ids and indexed fields of
  * purged design documents. Thread-safe.
  */
-record MetadataAudit(WorkerParts worker) {
+record MetadataAudit(WorkerParts worker, QueryService queries) {
   /** Returns {@link MetadataService#hasErasedFormerStates}, and ignores the request's value. */
   static final Method<Boolean, Boolean> METHOD =
       AdminJson.createMethod(112, Boolean.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   /** Returns what the nodes owe to orders on {@code shards} that name a design document. */
-  CompletableFuture<List<Obligation>> collectObligations(List<Integer> shards) {
+  CompletableFuture<List<Obligation>> collectObligations(
+      DatabaseInfo database, List<Integer> shards) {
+    Obligation removal =
+        new Obligation(worker.rpc().getLocalNodeId(), Obligation.Task.ERASE_INDEX, null, shards);
+    return worker
+        .metadata()
+        .readLatest()
+        .thenComposeAsync(
+            latest ->
+                Futures.collectAll(
+                    latest.getCurrentState(database).indexes().stream()
+                        .map(IndexDefinition::designDocumentId)
+                        .distinct()
+                        .map(designId -> removeIndexesIfPurged(database, designId))
+                        .toList()),
+            worker.loop())
+        .thenCompose(_ -> auditNodes(shards))
+        .exceptionally(_ -> List.of(removal));
+  }
+
+  /** A purge through a node with outdated metadata leaves the indexes defined. */
+  private CompletableFuture<DatabaseInfo> removeIndexesIfPurged(
+      DatabaseInfo database, String designId) {
+    return queries
+        .getDocumentService()
+        .read(database, designId.getBytes(UTF_8), false)
+        .thenCompose(
+            document ->
+                document.leaves().isEmpty()
+                    ? queries.getDocumentService().synchronize(database, designId)
+                    : CompletableFuture.completedFuture(database));
+  }
+
+  private CompletableFuture<List<Obligation>> auditNodes(List<Integer> shards) {
     return Futures.concatenateAll(
         worker.metadata().getCurrent().listRemainingNodeIds().stream()
             .map(nodeId -> auditNode(nodeId, shards))

@@ -26,7 +26,8 @@ record LateWriteMatcher(
               ? notices.hasMissedNotice(records, hasEntry, arrivalNumber)
               : completedFuture(false);
         };
-    return checkNotices(arrivalNanos)
+    return mayMatchAny(notices.listSelectors(records.database(), arrivalNanos))
+        .thenAccept(LateWriteMatcher::refuseWriteIf)
         .thenCompose(_ -> findMissingNotice.apply(false))
         .thenAccept(LateWriteMatcher::refuseWriteIf)
         .thenCompose(_ -> findMissingNotice.apply(true))
@@ -35,9 +36,15 @@ record LateWriteMatcher(
         .thenAccept(LateWriteMatcher::refuseWriteIf);
   }
 
-  /** Tests only the selectors that this node received from {@code startNanos} on. */
+  /**
+   * Tests the selectors that this node received from {@code startNanos} on, except those that need
+   * the length or digest of an unfinished upload.
+   */
   CompletableFuture<Void> checkNotices(long startNanos) {
-    return mayMatchAny(notices.listSelectors(records.database(), startNanos))
+    return mayMatchAny(
+            notices.listSelectors(records.database(), startNanos).stream()
+                .filter(selector -> !selector.getMemberNames().contains("_attachments"))
+                .toList())
         .thenAccept(LateWriteMatcher::refuseWriteIf);
   }
 

@@ -204,7 +204,12 @@ final class AttachmentRoutes {
               next.removeIf(inherited -> inherited.name().equals(declared.name()));
               next.add(
                   UploadStream.storeAttachment(
-                      attachments, database, owner, declared, body, () -> {}));
+                      attachments,
+                      database,
+                      owner,
+                      declared,
+                      body,
+                      UploadStream.createOrderCheck(request, attachments, edit)));
               return AttachmentService.withAttachments(edit, next);
             })
         .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));

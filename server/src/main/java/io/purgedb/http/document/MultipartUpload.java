@@ -48,12 +48,9 @@ final class MultipartUpload {
   /** The default monitor would refuse a part without headers. A truncated part still fails. */
   private final MimeTokenStream tokens = new MimeTokenStream(CONFIG, DecodeMonitor.SILENT, null);
 
-  private long lastOrderCheckNanos;
-
   private MultipartUpload(AttachmentService attachments, Request request) {
     this.attachments = attachments;
     this.request = request;
-    lastOrderCheckNanos = request.getArrivalNanos();
   }
 
   static boolean isMultipart(Request request) {
@@ -102,11 +99,12 @@ final class MultipartUpload {
       // No leaf would use the parts, which may be the erased bytes of a purged ancestor.
       return edit;
     }
+    Runnable orderCheck = UploadStream.createOrderCheck(request, attachments, edit);
     List<Attachment> stored = new ArrayList<>();
     for (Attachment declared : Attachment.decodeAll(AttachmentService.getContent(edit))) {
       stored.add(
           declared.location() instanceof Attachment.Following(boolean isCompressed)
-              ? storePart(owner, edit, declared, isCompressed)
+              ? storePart(owner, orderCheck, declared, isCompressed)
               : declared);
     }
     if (advanceToNextPart()) {
@@ -115,13 +113,8 @@ final class MultipartUpload {
     return AttachmentService.withAttachments(edit, stored);
   }
 
-  private void checkNewOrders(Edit edit) {
-    long startNanos = lastOrderCheckNanos;
-    lastOrderCheckNanos = System.nanoTime();
-    attachments.checkNewOrders(request.getDatabase(), edit, startNanos).join();
-  }
-
-  private Attachment storePart(Document owner, Edit edit, Attachment declared, boolean isCompressed)
+  private Attachment storePart(
+      Document owner, Runnable orderCheck, Attachment declared, boolean isCompressed)
       throws IOException {
     Attachment stored =
         UploadStream.storeAttachment(
@@ -130,7 +123,7 @@ final class MultipartUpload {
             owner,
             declared,
             UploadStream.decompress(getNextPart(), isCompressed),
-            () -> checkNewOrders(edit));
+            orderCheck);
     // CouchDB reports the compressed length of an attachment that was uploaded compressed.
     if (!isCompressed && declared.length() >= 0 && declared.length() != stored.length()) {
       throw DatabaseException.createBadRequest(

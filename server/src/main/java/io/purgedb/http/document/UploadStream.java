@@ -12,6 +12,7 @@ import io.purgedb.model.Attachment;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +22,7 @@ import java.security.DigestInputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A streamed request body as blocking input, for a virtual thread. */
@@ -115,6 +117,16 @@ final class UploadStream extends InputStream {
       throw DatabaseException.createBadRequest(
           "The request body is not valid gzip or multipart data.");
     }
+  }
+
+  /** Returns a blocking task that tests {@code edit} against the orders since its previous run. */
+  static Runnable createOrderCheck(Request request, AttachmentService attachments, Edit edit) {
+    AtomicLong lastCheckNanos = new AtomicLong(request.getArrivalNanos());
+    return () ->
+        attachments
+            .checkNewOrders(
+                request.getDatabase(), edit, lastCheckNanos.getAndSet(System.nanoTime()))
+            .join();
   }
 
   private static boolean isCompressed(Request request) {

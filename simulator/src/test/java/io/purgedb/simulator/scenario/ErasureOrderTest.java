@@ -210,6 +210,7 @@ class ErasureOrderTest {
     startCluster(seed);
     fixture.moveCopies(2, 3);
     fixture.cluster.metadata.submit(new MetadataCommand.ConfirmErasure(2)).join();
+    fixture.cluster.metadata.submit(new MetadataCommand.SetVoters(0, List.of(0, 1, 3))).join();
     submitOrder(new ErasureService.IdScope(ids));
     assertThat(waitForState(State.ERASED).unerasedDisks()).isEmpty();
 

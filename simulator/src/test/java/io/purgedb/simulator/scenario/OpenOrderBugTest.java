@@ -128,6 +128,26 @@ class OpenOrderBugTest {
   }
 
   @Test
+  void uploadIsNotTestedWithItsUnknownLength() {
+    SimulatedNode node = holders.get(1);
+    AttachmentService attachments =
+        new AttachmentService(
+            fixture.createGuard(node),
+            fixture.createCoordinator(node),
+            new AttachmentService.Sizes(16, 128));
+    Edit edit =
+        AttachmentService.withAttachments(CREATE, List.of(AttachmentTestBase.createData("scan")))
+            .withArrivalNanos(node.getWorkers().getFirst().getLoop().getNanos());
+    fixture.saveOrder("{\"_attachments.scan.length\":{\"$lt\":1}}", true);
+
+    assertThat(
+            scheduler
+                .await(node.call(() -> attachments.edit(cluster.getDatabase(), edit)))
+                .revisions())
+        .hasSize(1);
+  }
+
+  @Test
   void refusedMatchLeavesNoChunkIfItsNodeMissedTheSelector() {
     SimulatedNode node = holders.get(1);
     AttachmentService attachments =

@@ -571,6 +571,29 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
+  void orderRemovesAnIndexThatItsNodeDidNotKnow(long seed) {
+    startCluster(seed, 3, 1);
+    SimulatedNode coordinator = holders.getFirst();
+    SimulatedNode writer = holders.getLast();
+    coordinator.metadata.setConnected(false);
+    Edit design =
+        fixture.createExternalEdit(
+            "_design/search", createContent("{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}"));
+    cluster.scheduler.await(
+        writer.call(
+            () -> writer.getQueries().getDocumentService().edit(cluster.getDatabase(), design)));
+    String orderId =
+        submitOrder(coordinator, new ErasureService.IdScope(List.of("_design/search")));
+    fixture.waitForState(orderId, Receipt.State.SAVED);
+    assertThat(cluster.getDatabase().indexes()).hasSize(1);
+
+    coordinator.metadata.setConnected(true);
+    fixture.waitUntilErased(orderId);
+
+    assertThat(cluster.getDatabase().indexes()).isEmpty();
+  }
+
+  @SeededTest
   void deletedDatabaseIsUntrackedWithoutAnOrder(long seed) {
     startCluster(seed, 3, 1);
     fixture.deleteDatabase();
