@@ -155,15 +155,11 @@ public final class PurgeRules {
       if (cover != null
           && cover.kind() == Kind.NAMED
           && cover.hasKnownEpoch()
-          && remaining.leaves().stream().noneMatch(leaf -> mayContain(remaining, leaf, revision))) {
+          && remaining.findDescendant(revision) == null) {
         markers.add(ExactCover.create(markerKey, revision, cover.epoch(), Kind.ANCESTOR));
       }
     }
-    return Covers.createExact(markers);
-  }
-
-  private static boolean mayContain(Document document, Leaf leaf, Revision revision) {
-    return document.stemVersion() > 0 ? leaf.mayDescendFrom(revision) : leaf.contains(revision);
+    return Covers.createExact(markers).merge(computeStemBoundaries(remaining, markers));
   }
 
   /** Returns whether a first phase announced the removal of the descendants of {@code cover}. */

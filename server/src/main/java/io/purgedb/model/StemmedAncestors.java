@@ -36,7 +36,8 @@ final class StemmedAncestors {
     }
     Revision base = path.get(baseIndex);
     return document.findLeaf(base) == null
-        && !listPurgesAboveGap(document, generation).isEmpty()
+        && !listPurgesAboveGap(document.covers(), generation, computeStemGeneration(document))
+            .isEmpty()
         && !isSpared(document, attachedLeaf, base);
   }
 
@@ -61,7 +62,7 @@ final class StemmedAncestors {
     if (document.covers().getExactCount() == 0 || !base.equals(leaf.revision())) {
       return SparedAncestor.NONE;
     }
-    List<Revision> purges = listPurgesAboveGap(document, base.generation());
+    List<Revision> purges = listPurgesAboveGap(document.covers(), base.generation());
     return purges.isEmpty()
         ? SparedAncestor.NONE
         : new SparedAncestor(base.generation(), computeDigest(purges));
@@ -88,7 +89,8 @@ final class StemmedAncestors {
   private static boolean isSpared(Document document, Leaf leaf, Revision base) {
     SparedAncestor spared = leaf.samples().sparedAncestor();
     return spared.generation() <= base.generation()
-        && spared.purgeDigest() == computeDigest(listPurgesAboveGap(document, spared.generation()));
+        && spared.purgeDigest()
+            == computeDigest(listPurgesAboveGap(document.covers(), spared.generation()));
   }
 
   private static long computeDigest(List<Revision> purges) {
@@ -99,36 +101,60 @@ final class StemmedAncestors {
     return digest;
   }
 
-  /** Omits the unknown revisions that no leaf of {@code document} can have stemmed. */
-  private static List<Revision> listPurgesAboveGap(Document document, int generation) {
-    int stemGeneration =
+  /**
+   * Returns the generation from which no purged, unknown revision is a stemmed ancestor of a leaf.
+   */
+  private static int computeStemGeneration(Document document) {
+    int generation =
         document.leaves().stream()
             .mapToInt(leaf -> leaf.revision().generation() - leaf.getAncestorCount())
             .max()
             .orElse(0);
-    return listPurgesAboveGap(document.covers(), generation, stemGeneration);
+    return Math.min(generation, findMaxKnownGeneration(document.covers()));
+  }
+
+  /**
+   * The result exceeds each revision that was stemmed at its purge, which stored a stem boundary.
+   */
+  private static int findMaxKnownGeneration(Covers covers) {
+    return listHashes(covers, ExactCover::hasKnownEpoch)
+        .mapToInt(Revision::generation)
+        .max()
+        .orElse(0);
+  }
+
+  /** Depends on no leaf, so that only a purge changes the result. */
+  private static List<Revision> listPurgesAboveGap(Covers covers, int generation) {
+    return listPurgesAboveGap(covers, generation, findMaxKnownGeneration(covers));
   }
 
   /**
    * Returns the hashes of the named revisions that a gap separates from {@code generation}, without
-   * the unknown ones from {@code stemGeneration} on.
+   * the unknown ones from {@code stemGeneration} on. A purge of a stemmed revision covers no
+   * ancestor, so a gap always precedes it.
    */
   private static List<Revision> listPurgesAboveGap(
       Covers covers, int generation, int stemGeneration) {
-    List<Revision> purges =
-        listHashes(
-                covers,
-                cover ->
-                    cover.includesKind(Kind.NAMED)
-                        && (cover.hasKnownEpoch()
-                            || cover.keyedHash().generation() < stemGeneration))
-            .filter(hash -> hash.generation() > generation)
-            .toList();
-    if (purges.isEmpty()) {
-      return purges;
+    Predicate<ExactCover> isPurge =
+        cover ->
+            cover.includesKind(Kind.NAMED)
+                && (cover.hasKnownEpoch() || cover.keyedHash().generation() < stemGeneration);
+    if (listHashes(covers, isPurge).noneMatch(hash -> hash.generation() > generation)) {
+      return List.of();
     }
     int gapGeneration = findGapGeneration(covers, generation);
-    return purges.stream().filter(hash -> hash.generation() > gapGeneration).toList();
+    int maxKnownGeneration = findMaxKnownGeneration(covers);
+    Stream<Revision> stemmed =
+        covers.exactCovers().stream()
+            .filter(isPurge.and(cover -> !cover.hasKnownEpoch()))
+            .map(ExactCover::keyedHash)
+            .filter(
+                hash -> hash.generation() > generation && hash.generation() < maxKnownGeneration);
+    return Stream.concat(
+            stemmed, listHashes(covers, isPurge).filter(hash -> hash.generation() > gapGeneration))
+        .sorted()
+        .distinct()
+        .toList();
   }
 
   /** Returns the first generation from {@code startGeneration} on that may lack a needed cover. */

@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks edits, purges and restores of random revision trees against their unstemmed history. */
 final class RandomPurgeHistoryTest {
@@ -145,9 +147,56 @@ final class RandomPurgeHistoryTest {
   }
 
   @Test
-  void repeatedPurgeRemovesAnUnsavedChild() {
+  void purgedConflictHidesNoAncestorOfAPurgedStemmedRevision() {
+    Revision root = resetDocument(0);
+    Revision ancestor = appendRevisions(root, 1);
+    Revision stemmed = appendRevisions(ancestor, 1);
+    Revision conflict = appendRevisions(root, 1);
+    appendRevisions(stemmed, 60);
+    purgeRevisions(List.of(stemmed, conflict));
+
+    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stemmingOfAnotherBranchRefusesNoConflict(boolean hasPurgedBranch) {
+    Revision root = resetDocument(0);
+    Revision spared = appendRevisions(root, 1);
+    Revision other = appendRevisions(root, 1);
+    if (hasPurgedBranch) {
+      purgeRevisions(List.of(appendRevisions(root, 200)));
+    }
+    purgeRevisions(List.of(new Revision(6, 1, 1)));
+    appendRevisions(spared, 1);
+    appendRevisions(other, 60);
+
+    assertThat(evaluatePush(createChild(spared))).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void repeatedPurgeSilentlyDropsNoAncestorOfAStemmedLeaf() {
     Revision parent = resetDocument(0);
-    Revision conflict = appendRevisions(null, 1);
+    Document older = state;
+    Revision child = appendRevisions(parent, 1);
+    Revision sibling = appendRevisions(parent, 3);
+    Document later = state;
+    purgeRevisions(List.of(parent));
+    appendRevisions(sibling, 60);
+    purgeRevisions(List.of(child));
+    state = restoreBackup(older).state();
+
+    purgeRevisions(List.of(parent));
+
+    assertThat(restoreBackup(later))
+        .matches(merge -> merge.isAmbiguous() || merge.state().findLeaf(sibling) != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void repeatedPurgeRemovesAnUnsavedChild(int conflictGeneration) {
+    Revision parent = resetDocument(0);
+    Revision conflict = appendRevisions(null, conflictGeneration);
     Revision unsaved = createChild(parent);
     Document thirdCopy = ((Verdict.Admitted) evaluatePush(unsaved)).mutation().applyTo(state);
     Revision child = appendRevisions(parent, 1);
