@@ -41,6 +41,8 @@ None of these was built.
 Reasoned, not measured: each such id takes two purges and two registry entries, and also needs a quorum of the shards of its
 record and of the counter. The command keeps about 250 bytes for each re-created document of a backup.
 On a shared machine, two orders of 200,000 ids were saved in 30 and 24 s, against 23 and 22 s with 0.3.0.
+At 300 small orders per second, the median time to `saved` was 2.25 s and then 0.10 s while each order edited the counter, against 0.05 and 0.04 s without numbers.
+The orders of one second therefore share one edit, which gave 0.61 and 0.04 s. In the first 10 s after a start, at 100 per second, it is 2.2 s against 0.15 s (one run each).
 
 ## Test
 

@@ -9,6 +9,7 @@ import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.coordinator.suppression.FenceRaiser;
 import io.purgedb.coordinator.suppression.HistoryGap;
 import io.purgedb.coordinator.suppression.OrderNotices;
+import io.purgedb.coordinator.suppression.SharedCounterEdits;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
@@ -35,6 +36,7 @@ final class OrderPurger {
       MatchCounter counter,
       OrderNotices notices,
       FenceRaiser fences,
+      SharedCounterEdits counterEdits,
       StepLimiter smallOrders,
       StepLimiter largeOrders,
       StepLimiter selectorSteps,
@@ -46,6 +48,7 @@ final class OrderPurger {
           counter,
           notices,
           new FenceRaiser(loop),
+          new SharedCounterEdits(),
           new StepLimiter(loop, 64),
           new StepLimiter(loop, 4),
           new StepLimiter(loop, 16),
@@ -123,7 +126,8 @@ final class OrderPurger {
     return new ErasedIds(loop, records.documents(), records.database())
         .recordIds(
             order.targets().stream().map(target -> target.computeKey(records.database())).toList(),
-            Instant.parse(order.receipt().createdAt()));
+            Instant.parse(order.receipt().createdAt()),
+            resources.counterEdits());
   }
 
   /**

@@ -33,15 +33,14 @@ public final class ErasedIds {
    * Keeps the ids with {@code keys} out of each backup that began before {@code orderTime}.
    * Idempotent.
    */
-  public CompletableFuture<?> recordIds(List<DocumentKey> keys, Instant orderTime) {
-    DatabaseInfo database = records.database();
+  public CompletableFuture<?> recordIds(
+      List<DocumentKey> keys, Instant orderTime, SharedCounterEdits counterEdits) {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     int number = BackupNumbers.computeSuccessor(orderTime.toEpochMilli(), 0);
-    return records
-        .documents()
-        .edit(database, BackupNumbers.createCounterEdit(number))
+    return counterEdits
+        .raiseCounter(records.documents(), records.database(), number)
         .thenCompose(_ -> records.mapConcurrently(keys, key -> recordKey(key, number)));
   }
 

@@ -6,18 +6,12 @@ import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.runtime.EventLoop;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Records a client's purge of every revision in {@link ErasedIds}, before it runs. Thread-safe. */
 public final class PurgeTimeRecorder extends DocumentServiceDecorator {
-  private record CounterEdit(int number, CompletableFuture<EditResult> result) {}
-
   private final EventLoop loop;
-
-  /** The purges of one second share one edit, because the counter is a single document. */
-  private final Map<Long, CounterEdit> counterEditsByDatabaseId = new ConcurrentHashMap<>();
+  private final SharedCounterEdits counterEdits = new SharedCounterEdits();
 
   public PurgeTimeRecorder(EventLoop loop, DocumentService documents) {
     super(documents);
@@ -32,22 +26,9 @@ public final class PurgeTimeRecorder extends DocumentServiceDecorator {
       return documents.edit(database, edit);
     }
     int number = BackupNumbers.computeSuccessor(loop.getEpochMillis(), 0);
-    return raiseCounter(database, number)
+    return counterEdits
+        .raiseCounter(documents, database, number)
         .thenCompose(_ -> new ErasedIds(loop, documents, database).recordId(edit.id(), number))
         .thenCompose(_ -> documents.edit(database, edit));
-  }
-
-  private CompletableFuture<EditResult> raiseCounter(DatabaseInfo database, int number) {
-    return counterEditsByDatabaseId
-        .compute(
-            database.id(),
-            (_, previous) ->
-                previous != null
-                        && previous.number() >= number
-                        && !previous.result().isCompletedExceptionally()
-                    ? previous
-                    : new CounterEdit(
-                        number, documents.edit(database, BackupNumbers.createCounterEdit(number))))
-        .result();
   }
 }
