@@ -124,7 +124,7 @@ public final class PurgeRules {
         && cover.kind() == Kind.NAMED
         && cover.hasKnownEpoch()
         && !isSubtreeAnnounced(document.covers(), id, cover)
-        && document.covers().findExactCover(ExactCover.toEmptySubtreeKey(id), revision) == null
+        && !hasEmptySubtreeMarker(document.covers(), id, cover)
         && document.findDescendant(revision) == null;
   }
 
@@ -156,10 +156,14 @@ public final class PurgeRules {
           && cover.kind() == Kind.NAMED
           && cover.hasKnownEpoch()
           && remaining.findDescendant(revision) == null) {
-        markers.add(ExactCover.create(markerKey, revision, cover.epoch(), Kind.ANCESTOR));
+        markers.add(ExactCover.create(markerKey, cover.keyedHash(), cover.epoch(), Kind.ANCESTOR));
       }
     }
     return Covers.createExact(markers).merge(computeStemBoundaries(remaining, markers));
+  }
+
+  static boolean hasEmptySubtreeMarker(Covers covers, byte[] id, ExactCover cover) {
+    return covers.findExactCover(ExactCover.toEmptySubtreeKey(id), cover.keyedHash()) != null;
   }
 
   /** Returns whether a first phase announced the removal of the descendants of {@code cover}. */

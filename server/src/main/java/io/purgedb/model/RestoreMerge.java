@@ -89,13 +89,18 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
         narrowSubtrees(
             covers, cover -> !cover.hasKnownEpoch() || earlierHashes.contains(cover.keyedHash()));
     // A purge that the backup holds has spared its leaves, whatever a repetition covered since.
+    // So has one with an empty-subtree marker.
     Set<Revision> namedHashes =
         backup.covers().exactCovers().stream()
             .filter(cover -> cover.includesKind(Kind.NAMED) && !cover.isProvisional())
             .map(ExactCover::keyedHash)
             .collect(Collectors.toSet());
     Covers withNewSubtrees =
-        narrowSubtrees(covers, cover -> namedHashes.contains(cover.keyedHash()));
+        narrowSubtrees(
+            covers,
+            cover ->
+                namedHashes.contains(cover.keyedHash())
+                    || PurgeRules.hasEmptySubtreeMarker(covers, id, cover));
     List<ExactCover> boundaries = new ArrayList<>();
     boolean isAmbiguous = false;
     for (Leaf leaf : backup.leaves()) {

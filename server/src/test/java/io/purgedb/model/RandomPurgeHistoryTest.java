@@ -222,6 +222,22 @@ final class RandomPurgeHistoryTest {
   }
 
   @Test
+  void purgesAfterARestoreSpareAChildThatOnlyALaterBackupHolds() {
+    Revision parent = resetDocument(0);
+    Revision conflict = appendRevisions(null, 1);
+    Revision child = appendRevisions(parent, 1);
+    Document older = state;
+    Revision sibling = appendRevisions(parent, 1);
+    Document later = state;
+    purgeRevisions(List.of(parent));
+    state = restoreBackup(older).state();
+
+    Stream.of(child, parent).forEach(revision -> purgeRevisions(List.of(revision)));
+
+    assertThat(listLeaves(restoreBackup(later).state())).containsExactly(sibling, conflict);
+  }
+
+  @Test
   void conflictOfASparedBranchIsAdmittedAfterItIsStemmed() {
     Revision root = resetDocument(0);
     Revision spared = appendRevisions(root, 1);
