@@ -11,3 +11,5 @@
 **Cost** (reasoned, not measured). At the default rate, a worker fetches at most 780 MiB of chunks per second.
 
 **Test.** `ChunkSyncTest.catchUpOfChunksKeepsTheRateLimit`.
+
+**Open.** Read p99 exceeded 50 ms in single seconds of `heal` and `failover` [on 0.3.0](measurements-0.3.0.md). Neither has been measured on an idle machine with 0.4.0.

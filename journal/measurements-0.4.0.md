@@ -1,7 +1,7 @@
 # Measurements for 0.4.0
 
-These runs record what the fixes cost on the main workload. They compare release 0.3.0 (`2787318`) first with `1ca0490`, and then with the later `4a1d93f`.
-Fixes after `4a1d93f` were not measured.
+These runs record what the fixes cost on the main workload. They compare release 0.3.0 (`2787318`) with `1ca0490`, `4a1d93f` and `1b74714`, in that order.
+Fixes after `1b74714` were not measured.
 
 ## Commit `1ca0490`
 
@@ -79,3 +79,38 @@ Latencies are the median and p99, in ms.
 - Purge p99 was about 2 s in runs 8, 10 and 11, so in both versions. The cause was not determined.
 
 No profile was taken, and `1ca0490` did not run on this guest, so the added cost is not attributed to single fixes.
+
+## Commit `1b74714`
+
+The command and method were the same, on a third new guest with 32 AMD EPYC vCPUs, 125 GiB of memory and ext4. Every run is listed, in order.
+
+| Run | Version | Load, s | Requests/s | µs per request | Generator, µs | Purged/s | Failures | Wrong answers | Steal |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 13 | 0.3.0 | 14 | 114,026 | 99.6 | 39.2 | 2,171 | 0 | 0 | 0.24 |
+| 14 | `1b74714` | 11 | 100,173 | 121.2 | 39.8 | 1,843 | 0 | 0 | 0.01 |
+| 15 | 0.3.0 | 10 | 103,879 | 103.2 | 38.8 | 1,975 | 0 | 0 | 0.01 |
+| 16 | `1b74714` | 12 | 106,003 | 114.9 | 39.6 | 1,764 | 2 | 0 | 0.01 |
+| 17 | 0.3.0 | 10 | 133,636 | 88.4 | 37.8 | 2,380 | 0 | 0 | 0.03 |
+| 18 | `1b74714` | 11 | 99,403 | 125.8 | 40.6 | 1,760 | 5 | 0 | 0.01 |
+
+Latencies are the median and p99, in ms.
+
+| Run | Version | Read | Create | Update | Bulk write | Purge | Purge batch | Query | `_changes` | Worst second's read p99 |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 13 | 0.3.0 | 5.6, 13.7 | 39, 157 | 39, 158 | 42, 1491 | 63, 799 | 77, 1450 | 124, 1106 | 71, 692 | 753.7 |
+| 14 | `1b74714` | 6.1, 12.5 | 36, 209 | 35, 204 | 21, 81 | 58, 123 | 85, 154 | 195, 1012 | 120, 754 | 14.7 |
+| 15 | 0.3.0 | 4.8, 15.8 | 40, 181 | 40, 218 | 45, 967 | 67, 2195 | 79, 3260 | 134, 1065 | 74, 651 | 700.4 |
+| 16 | `1b74714` | 6.1, 12.7 | 34, 221 | 33, 217 | 21, 1434 | 52, 120 | 74, 132 | 181, 2589 | 117, 483 | 14.6 |
+| 17 | 0.3.0 | 5.9, 13.6 | 31, 171 | 31, 177 | 24, 614 | 48, 206 | 61, 1917 | 84, 983 | 55, 514 | 716.8 |
+| 18 | `1b74714` | 6.2, 12.9 | 37, 201 | 36, 199 | 22, 852 | 62, 147 | 85, 203 | 205, 1065 | 127, 344 | 29.8 |
+
+### Result
+
+- The median throughput is 12% lower, with overlapping ranges. The median CPU per request is 22% higher, and these ranges do not overlap.
+  By pair, throughput was 12% lower, 2% higher and 26% lower, and CPU per request 22%, 11% and 42% higher.
+- This does not show that the cost fell after `4a1d93f`, which served about as many requests. Release 0.3.0 was slower than on the other two guests,
+  and each of its runs had a second with a read p99 of 0.7 s or more. The cause was not determined.
+- Runs 16 and 18 had 2 and 5 failed requests of about 2 million each. Both had retries, so writes or purges were among them. Their statuses were not recorded.
+- The median query takes 1.6 times as long as on 0.3.0, and the median `_changes` 1.7 times. Query p99 was about 1 s or more in every run of both versions.
+
+No profile was taken, and there was no open loop or fault.
