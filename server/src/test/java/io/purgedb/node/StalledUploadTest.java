@@ -6,12 +6,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.testing.KnownBugs;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.stream.Stream;
@@ -90,29 +94,70 @@ final class StalledUploadTest {
     assertRefusedWithoutChunk(directory, head, "qzscan".repeat(2000), "{\"_id\":\"visit\"}");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void chunksOfAnUploadThatIsRefusedForItsDigestAreErased(
+      boolean isMultipart, @TempDir Path directory) throws Exception {
+    String scan = "qzscan".repeat(2000);
+    String digest =
+        Base64.getEncoder()
+            .encodeToString(AttachmentUpload.createMd5().digest(scan.getBytes(UTF_8)));
+    String body =
+        isMultipart
+            ? DOCUMENT_PART.replace(",\"length\":4", "") + ATTACHMENT_PART.replace("scan", scan)
+            : scan;
+    String head =
+        (isMultipart ? "PUT /db/visit" : "PUT /db/visit/scan")
+            + HEADERS
+            + "Expect: 100-continue\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(
+                    isMultipart ? "multipart/related; boundary=B" : "image/png", body.length());
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      assertUploadIsRefused(
+          cluster, head, body, "{\"_attachments.scan.digest\":\"md5-" + digest + "\"}");
+
+      // Unused chunks expire after 10 minutes, which exceeds the timeout of the test.
+      while (mayContainScan(directory)) {
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  private static boolean mayContainScan(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(path, ISO_8859_1).contains("qzscan")) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchFileException | UncheckedIOException concurrentDeletion) {
+      return true;
+    }
+  }
+
   private static void assertRefusedWithoutChunk(
       Path directory, String head, String body, String selector) throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory, 1)) {
-      Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
-      cluster.startNodes().createDatabase("db");
-      try (Socket upload = openSocket(cluster);
-          BufferedReader response =
-              new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8))) {
-        upload.getOutputStream().write((head + body.substring(0, 8000)).getBytes(UTF_8));
-        assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
-        assertThat(response.readLine()).isEmpty();
-        eraseMatches(cluster, selector);
-        upload.getOutputStream().write(body.substring(8000).getBytes(UTF_8));
-        assertThat(response.readLine()).startsWith("HTTP/1.1 503");
-      }
+      assertUploadIsRefused(cluster, head, body, selector);
     }
 
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        assertThat(Files.readString(path, ISO_8859_1).indexOf("qzscan"))
-            .as("offset in %s", path)
-            .isNegative();
-      }
+    assertThat(mayContainScan(directory)).isFalse();
+  }
+
+  private static void assertUploadIsRefused(
+      LocalCluster cluster, String head, String body, String selector) throws Exception {
+    Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
+    cluster.startNodes().createDatabase("db");
+    try (Socket upload = openSocket(cluster);
+        BufferedReader response =
+            new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8))) {
+      upload.getOutputStream().write((head + body.substring(0, 8000)).getBytes(UTF_8));
+      assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+      assertThat(response.readLine()).isEmpty();
+      eraseMatches(cluster, selector);
+      upload.getOutputStream().write(body.substring(8000).getBytes(UTF_8));
+      assertThat(response.readLine()).startsWith("HTTP/1.1 503");
     }
   }
 

@@ -17,6 +17,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
+import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,28 @@ public final class AttachmentService extends DocumentServiceDecorator {
   /** {@code owner} is the result of a {@link #read} that preceded the upload. */
   public AttachmentUpload startUpload(DatabaseInfo database, Document owner, Attachment declared) {
     return new AttachmentUpload(chunks, sizes, database, owner, declared);
+  }
+
+  /**
+   * Runs {@code write}, which adds each upload that it starts to its argument. If it fails and a
+   * selector order overlapped it, their chunks are erased before the result fails, because the
+   * order's audit may have preceded them. Other unused chunks expire, because a concurrent upload
+   * of the same bytes shares them.
+   */
+  public <T> CompletableFuture<T> runUploads(
+      DatabaseInfo database,
+      @Nullable Long arrivalNanos,
+      Function<List<AttachmentUpload>, CompletableFuture<T>> write) {
+    List<AttachmentUpload> uploads = new ArrayList<>();
+    CompletableFuture<T> result = write.apply(uploads);
+    return result.exceptionallyCompose(
+        failure ->
+            arrivalNanos != null && overlapsSelectorOrder(database, arrivalNanos, failure)
+                ? Futures.awaitAll(
+                        uploads.stream().map(AttachmentUpload::eraseUnusedChunks).toList())
+                    .exceptionally(_ -> null)
+                    .thenCompose(_ -> result)
+                : result);
   }
 
   /**
@@ -161,6 +185,18 @@ public final class AttachmentService extends DocumentServiceDecorator {
 
   private CompletableFuture<EditResult> saveEdit(
       DatabaseInfo database, Document owner, Edit edit, List<Attachment> attachments) {
+    return runUploads(
+        database,
+        edit.arrivalNanos(),
+        startedUploads -> saveEdit(database, owner, edit, attachments, startedUploads));
+  }
+
+  private CompletableFuture<EditResult> saveEdit(
+      DatabaseInfo database,
+      Document owner,
+      Edit edit,
+      List<Attachment> attachments,
+      List<AttachmentUpload> startedUploads) {
     List<Attachment> stored = new ArrayList<>();
     Long arrivalNanos = edit.arrivalNanos();
     CompletableFuture<Void> uploads =
@@ -170,7 +206,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
     for (Attachment attachment : attachments) {
       uploads =
           uploads
-              .thenCompose(_ -> storeAttachment(database, owner, attachment))
+              .thenCompose(_ -> storeAttachment(database, owner, attachment, startedUploads))
               .thenAccept(stored::add);
     }
     return uploads.thenCompose(
@@ -214,7 +250,10 @@ public final class AttachmentService extends DocumentServiceDecorator {
   }
 
   private CompletableFuture<Attachment> storeAttachment(
-      DatabaseInfo database, Document owner, Attachment attachment) {
+      DatabaseInfo database,
+      Document owner,
+      Attachment attachment,
+      List<AttachmentUpload> uploads) {
     if (attachment.location() instanceof Attachment.Following) {
       throw DatabaseException.createBadRequest(
           "An attachment with `follows` needs a multipart/related request.");
@@ -224,6 +263,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
       return completedFuture(attachment);
     }
     AttachmentUpload upload = startUpload(database, owner, attachment);
+    uploads.add(upload);
     CompletableFuture<Void> progress = completedFuture(null);
     for (int offset = 0; offset < bytes.length; offset += sizes.chunkSizeBytes()) {
       int start = offset;

@@ -92,6 +92,16 @@ public final class AttachmentUpload {
     return Futures.collectAll(List.copyOf(pendingStores)).thenApply(_ -> stored);
   }
 
+  /** Erases the chunks of this upload that no leaf uses, after those in flight are stored. */
+  CompletableFuture<Void> eraseUnusedChunks() {
+    return chunkIds.isEmpty()
+        ? completedFuture(null)
+        : Futures.awaitAll(pendingStores)
+            .exceptionally(_ -> null)
+            .thenCompose(
+                _ -> chunks.eraseUnusedChunks(database, owner.key(), chunkIds.toLongArray()));
+  }
+
   public static MessageDigest createMd5() {
     try {
       return MessageDigest.getInstance("MD5");

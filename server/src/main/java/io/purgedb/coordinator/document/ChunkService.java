@@ -16,6 +16,10 @@ public interface ChunkService {
   CompletableFuture<Void> storeChunk(
       DatabaseInfo database, Document owner, long chunkId, byte[] bytes);
 
+  /** Erases those of {@code chunkIds} that no leaf uses from the responsive copies. */
+  CompletableFuture<Void> eraseUnusedChunks(
+      DatabaseInfo database, DocumentKey owner, long[] chunkIds);
+
   /**
    * Returns a chunk that passes {@code isExpected}, from a copy that may not know of a purge: check
    * the owner afterwards.

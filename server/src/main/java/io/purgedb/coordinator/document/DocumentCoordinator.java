@@ -168,6 +168,15 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
                     replacement -> readChunk(replacement, owner, chunkId, isExpected)));
   }
 
+  @Override
+  public CompletableFuture<Void> eraseUnusedChunks(
+      DatabaseInfo database, DocumentKey owner, long[] chunkIds) {
+    return runOnWorker(
+        database.getShard(owner),
+        (worker, replicaSet) ->
+            worker.getChunkClient().eraseUnusedChunks(replicaSet, owner, chunkIds));
+  }
+
   /** Runs {@code operation} on the loop of the worker that owns {@code shard}. */
   public <T> CompletableFuture<T> runOnWorker(
       ShardId shard, BiFunction<Replication, ReplicaSet, CompletableFuture<T>> operation) {

@@ -40,4 +40,13 @@ public interface DocumentService {
       DatabaseInfo database, Edit edit, long startNanos) {
     return CompletableFuture.completedFuture(null);
   }
+
+  /**
+   * Returns whether a selector order is known to have overlapped a write that ended with {@code
+   * failure}.
+   */
+  default boolean overlapsSelectorOrder(
+      DatabaseInfo database, long arrivalNanos, Throwable failure) {
+    return false;
+  }
 }

@@ -26,6 +26,12 @@ public abstract class DocumentServiceDecorator implements DocumentService {
   }
 
   @Override
+  public boolean overlapsSelectorOrder(
+      DatabaseInfo database, long arrivalNanos, Throwable failure) {
+    return documents.overlapsSelectorOrder(database, arrivalNanos, failure);
+  }
+
+  @Override
   public CompletableFuture<Void> checkNewOrders(DatabaseInfo database, Edit edit, long startNanos) {
     return documents.checkNewOrders(database, edit, startNanos);
   }

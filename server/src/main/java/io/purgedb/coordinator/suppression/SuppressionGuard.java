@@ -167,6 +167,14 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
   }
 
   @Override
+  public boolean overlapsSelectorOrder(
+      DatabaseInfo database, long arrivalNanos, Throwable failure) {
+    return !notices.listSelectors(database, arrivalNanos).isEmpty()
+        || (DatabaseException.unwrap(failure) instanceof DatabaseException error
+            && LateWriteMatcher.REASON.equals(error.getReason()));
+  }
+
+  @Override
   public CompletableFuture<Void> checkNewOrders(DatabaseInfo database, Edit edit, long startNanos) {
     IncomingRevision revision =
         switch (edit) {

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentDownload;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
@@ -169,6 +170,14 @@ final class AttachmentRoutes {
   }
 
   private CompletableFuture<Response> putAttachment(Request request) {
+    return attachments.runUploads(
+        request.getDatabase(),
+        request.getArrivalNanos(),
+        uploads -> saveAttachment(request, uploads));
+  }
+
+  private CompletableFuture<Response> saveAttachment(
+      Request request, List<AttachmentUpload> uploads) {
     byte[] id = getId(request);
     String contentType =
         Objects.requireNonNullElse(
@@ -209,7 +218,8 @@ final class AttachmentRoutes {
                       owner,
                       declared,
                       body,
-                      UploadStream.createOrderCheck(request, attachments, edit)));
+                      UploadStream.createOrderCheck(request, attachments, edit),
+                      uploads));
               return AttachmentService.withAttachments(edit, next);
             })
         .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));

@@ -3,6 +3,7 @@ package io.purgedb.http.document;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.http.Request;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.DatabaseException;
@@ -44,13 +45,16 @@ final class MultipartUpload {
 
   private final AttachmentService attachments;
   private final Request request;
+  private final List<AttachmentUpload> uploads;
 
   /** The default monitor would refuse a part without headers. A truncated part still fails. */
   private final MimeTokenStream tokens = new MimeTokenStream(CONFIG, DecodeMonitor.SILENT, null);
 
-  private MultipartUpload(AttachmentService attachments, Request request) {
+  private MultipartUpload(
+      AttachmentService attachments, Request request, List<AttachmentUpload> uploads) {
     this.attachments = attachments;
     this.request = request;
+    this.uploads = uploads;
   }
 
   static boolean isMultipart(Request request) {
@@ -64,12 +68,13 @@ final class MultipartUpload {
       AttachmentService attachments,
       Request request,
       byte[] id,
+      List<AttachmentUpload> uploads,
       Function<ParsedDocument, Edit> editFactory) {
     return UploadStream.readBody(
         request,
         attachments,
         id,
-        body -> new MultipartUpload(attachments, request).readToEnd(body, editFactory));
+        body -> new MultipartUpload(attachments, request, uploads).readToEnd(body, editFactory));
   }
 
   /**
@@ -123,7 +128,8 @@ final class MultipartUpload {
             owner,
             declared,
             UploadStream.decompress(getNextPart(), isCompressed),
-            orderCheck);
+            orderCheck,
+            uploads);
     // CouchDB reports the compressed length of an attachment that was uploaded compressed.
     if (!isCompressed && declared.length() >= 0 && declared.length() != stored.length()) {
       throw DatabaseException.createBadRequest(

@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.DigestInputStream;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
@@ -141,7 +142,7 @@ final class UploadStream extends InputStream {
 
   /**
    * Stores the rest of {@code input} as the bytes of {@code declared}, and runs {@code chunkCheck}
-   * before each chunk. Blocks.
+   * before each chunk. Adds its upload to {@code uploads}. Blocks.
    */
   static Attachment storeAttachment(
       AttachmentService attachments,
@@ -149,9 +150,11 @@ final class UploadStream extends InputStream {
       Document owner,
       Attachment declared,
       InputStream input,
-      Runnable chunkCheck)
+      Runnable chunkCheck,
+      List<AttachmentUpload> uploads)
       throws IOException {
     AttachmentUpload upload = attachments.startUpload(database, owner, declared);
+    uploads.add(upload);
     for (byte[] chunk = input.readNBytes(attachments.getChunkSizeBytes());
         chunk.length > 0;
         chunk = input.readNBytes(attachments.getChunkSizeBytes())) {

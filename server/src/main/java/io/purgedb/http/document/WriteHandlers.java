@@ -37,9 +37,18 @@ final class WriteHandlers {
     public CompletableFuture<Response> handle(Request request) {
       byte[] id = DocumentRequests.getId(request);
       if (MultipartUpload.isMultipart(request)) {
-        return MultipartUpload.readEdit(
-                attachments, request, id, document -> createEdit(request, id, document))
-            .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));
+        return attachments.runUploads(
+            request.getDatabase(),
+            request.getArrivalNanos(),
+            uploads ->
+                MultipartUpload.readEdit(
+                        attachments,
+                        request,
+                        id,
+                        uploads,
+                        document -> createEdit(request, id, document))
+                    .thenCompose(
+                        edit -> DocumentResponses.saveEdit(documents, request, edit, 201)));
       }
       request.requireUtf8Charset();
       return DocumentResponses.saveEdit(

@@ -9,15 +9,20 @@ import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Stores and reads chunks for the coordinator of one worker. */
 public final class ChunkClient {
   /** Keeps a slow peer's queue from filling up. It fetches what it missed with the leaf. */
   private static final int MAX_PENDING_COUNT_PER_NODE = 32;
+
+  private static final long ERASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final QuorumContext context;
   private final Int2IntMap pendingCountsByNode = new Int2IntOpenHashMap();
@@ -60,6 +65,23 @@ public final class ChunkClient {
         0,
         result);
     return result;
+  }
+
+  /** Asks each responsive copy once, and fails if one of those does not confirm the erasure. */
+  public CompletableFuture<Void> eraseUnusedChunks(
+      ReplicaSet replicaSet, DocumentKey owner, long[] chunkIds) {
+    ChunkProtocol.EraseRequest request =
+        new ChunkProtocol.EraseRequest(replicaSet.getShard(), owner, chunkIds);
+    return Futures.awaitAll(
+        IntStream.range(0, replicaSet.getCopyCount())
+            .filter(replicaSet::isResponsive)
+            .map(replicaSet::getNodeId)
+            .mapToObj(
+                nodeId ->
+                    context
+                        .rpc()
+                        .call(nodeId, ChunkProtocol.ERASE_UNUSED, request, ERASE_TIMEOUT_NANOS))
+            .toList());
   }
 
   private void askCopy(

@@ -72,17 +72,19 @@ public final class ChunkMaintenance {
     for (Map.Entry<DocumentKey, LongSet> entry : idsByOwner.entrySet()) {
       last =
           last.thenComposeAsync(
-              _ ->
-                  loadOwners(copy, entry.getKey())
-                      .thenAccept(
-                          states -> {
-                            CopyWriter.checkActive(copy);
-                            copy.chunks.eraseUnusedChunks(
-                                entry.getKey(), states, entry.getValue()::contains);
-                          }),
-              context.loop());
+              _ -> eraseChunksIfUnused(copy, entry.getKey(), entry.getValue()), context.loop());
     }
     return last;
+  }
+
+  static CompletableFuture<Void> eraseChunksIfUnused(
+      ShardCopy copy, DocumentKey owner, LongSet chunkIds) {
+    return loadOwners(copy, owner)
+        .thenAccept(
+            states -> {
+              CopyWriter.checkActive(copy);
+              copy.chunks.eraseUnusedChunks(owner, states, chunkIds::contains);
+            });
   }
 
   /** Loads the states of {@code key} and its colliding owners, all current at the completion. */

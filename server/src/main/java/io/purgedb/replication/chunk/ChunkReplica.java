@@ -12,6 +12,7 @@ import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.transport.Rpc;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the {@link ChunkProtocol} from the local copies. */
@@ -29,6 +30,15 @@ public final class ChunkReplica {
   public void registerMethods(Rpc rpc) {
     rpc.register(ChunkProtocol.STORE, this::storeChunk);
     rpc.register(ChunkProtocol.READ, this::readChunk);
+    rpc.register(ChunkProtocol.ERASE_UNUSED, this::eraseUnusedChunks);
+  }
+
+  private CompletableFuture<Boolean> eraseUnusedChunks(ChunkProtocol.EraseRequest request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    return ChunkMaintenance.eraseChunksIfUnused(
+            copy, request.owner(), new LongOpenHashSet(request.chunkIds()))
+        .thenCompose(_ -> copy.store.awaitSync())
+        .thenApply(_ -> true);
   }
 
   private CompletableFuture<Boolean> storeChunk(ChunkProtocol.StoreRequest request) {

@@ -61,6 +61,13 @@ final class AttachmentRoutesTest implements ChunkService {
   private TestConnection client;
 
   @Override
+  public CompletableFuture<Void> eraseUnusedChunks(
+      DatabaseInfo database, DocumentKey owner, long[] chunkIds) {
+    throw new AssertionError(
+        "chunkIds are erased although no selector order overlapped the upload");
+  }
+
+  @Override
   public CompletableFuture<Void> storeChunk(
       DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
     if (refusesChunks) {

@@ -171,6 +171,8 @@ class OpenOrderBugTest {
     KnownBugs.expectFailure(
         "N250",
         () -> assertThat(holders).noneMatch(holder -> AttachmentTestBase.hasBytes(holder, "scan")));
+    scheduler.runFor(Duration.ofMinutes(2));
+    assertThat(holders).noneMatch(holder -> AttachmentTestBase.hasBytes(holder, "scan"));
   }
 
   @Test
