@@ -13,6 +13,9 @@ some file holds it at every moment. A saved order has no ids left to compare, so
 
 Storing [keys in place of ids](P37-stalled-order-retains-purged-ids.md) does not help here: each repeated order purges the id again, and the purge feed must deliver it from a new purge record.
 
+Comparing keyed digests, and repeating only for an order with the same id, was examined and not built. A stream of orders for that id would still block the receipt, and so would any stream of
+selector orders, because a digest cannot be compared with a range or a pattern. Refusing the newer order until the older is `erased` would leave a re-created document readable meanwhile.
+
 **Cost** (reasoned, not measured). One listing for each group of finished orders, and one read for each later unfinished order. Under a stream of selector orders or repeated ids, `erased` takes about twice as long.
 
 **Tests.** `OrderEvidenceTest.orderWaitsForALaterOrderThatHoldsItsId`. `orderIsErasedUnderAStreamOfOrdersWithItsId` shows progress, and the remainder as an expected failure.

@@ -223,6 +223,31 @@ final class StalledUploadTest {
     }
   }
 
+  @Test
+  void jsonUploadThatOverlapsAPurgeCreatesNoDocument(@TempDir Path directory) throws Exception {
+    String body = "{\"_attachments\":{\"scan\":{\"data\":\"c2Nhbg==\"}}}";
+    String head =
+        "PUT /db/visit"
+            + HEADERS
+            + "Expect: 100-continue\r\nContent-Length: %d\r\n\r\n".formatted(body.length());
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      cluster.startNodes().createDatabase("db");
+      try (Socket upload = openSocket(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8))) {
+        upload.getOutputStream().write(head.getBytes(UTF_8));
+        assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+        assertThat(response.readLine()).isEmpty();
+        cluster.send(0, ADMIN, "POST", "/db/_purge", "{\"visit\":\"*\"}").expectStatus(201);
+        upload.getOutputStream().write(body.getBytes(UTF_8));
+        String statusLine = response.readLine();
+
+        assertThat(statusLine).matches("HTTP/1.1 (201|503).*");
+        KnownBugs.expectFailure("P83", () -> assertThat(statusLine).startsWith("HTTP/1.1 503"));
+      }
+    }
+  }
+
   private static Socket openSocket(LocalCluster cluster) throws Exception {
     Socket socket =
         cluster
