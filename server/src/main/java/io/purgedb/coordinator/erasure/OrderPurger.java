@@ -109,7 +109,9 @@ final class OrderPurger {
           .submitStep(
               () ->
                   recordErasedIds(order)
-                      .thenCompose(_ -> purgeBatch(order, Math.toIntExact(receipt.purgedCount()))))
+                      .thenCombine(
+                          purgeBatch(order, Math.toIntExact(receipt.purgedCount())),
+                          (_, _) -> true))
           .thenCompose(_ -> markSaved(order));
     }
     return composeOrFailOrder(

@@ -128,9 +128,18 @@ final class LocalDocumentsTest {
       documents
           .edit(target, new Edit.Update(ID, null, new Content(false, body, new byte[0])))
           .join();
-      stored =
-          Json.parse(store.read(target, ID, false).join().leaves().getFirst().content().body());
+      byte[] storedBody = store.read(target, ID, false).join().leaves().getFirst().content().body();
+      stored = Json.parse(storedBody);
+      if (!isRestored || !replicator.equals("pouchdb") || !position.isNumber()) {
+        assertThat(storedBody).isEqualTo(body);
+      }
+      assertThat(stored.path("replicator").stringValue()).isEqualTo(replicator);
+      if (stored.has("last_seq")) {
+        assertThat(stored.path("last_seq").toString()).isEqualTo(sequence);
+        assertThat(stored.path("version").intValue()).isEqualTo(1);
+      }
     }
+    assertThat(stored.path("history")).hasSize((int) sessions.chars().distinct().count());
     return stored;
   }
 

@@ -57,6 +57,9 @@ class TcpTransportTest {
     final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnects = new LinkedBlockingQueue<>();
 
+    /** Unlike {@link #disconnects}, it has one element for each failure of a shared connection. */
+    final BlockingQueue<Integer> firstChannelDisconnects = new LinkedBlockingQueue<>();
+
     TestNode(int nodeId, String secret, int workerCount, int port) throws IOException {
       this.nodeId = nodeId;
       for (int index = 0; index < workerCount + 3; index++) {
@@ -91,6 +94,9 @@ class TcpTransportTest {
             @Override
             public void onDisconnect(int peerNodeId) {
               disconnects.add(peerNodeId);
+              if (channelIndex == 0) {
+                firstChannelDisconnects.add(peerNodeId);
+              }
             }
           };
       CompletableFuture.runAsync(
@@ -309,9 +315,9 @@ class TcpTransportTest {
     TestNode server = startNode(0);
     TestNode client = startClientOf(server);
     server.close();
-    assertThat(client.disconnects.take()).isZero();
+    assertThat(client.firstChannelDisconnects.take()).isZero();
     client.send(0, 0, new byte[] {1});
-    assertThat(client.disconnects.take()).isZero();
+    assertThat(client.firstChannelDisconnects.take()).isZero();
     TestNode restarted = new TestNode(0, SECRET, 2, server.address.getPort());
     sendUntilAccepted(client, 0, new byte[] {2});
     assertThat(restarted.messages.take().bytes()).containsExactly(2);

@@ -79,6 +79,20 @@ class ErasureOrderTest {
   }
 
   @SeededTest
+  void orderPurgesItsTargetsWhileTheirBackupNumbersCannotBeSaved(long seed) {
+    startCluster(seed);
+    fixture.network.setFilter(
+        (_, _, message) -> !new String(message, UTF_8).contains("erased_id/"));
+    submitOrder(new ErasureService.IdScope(ids));
+    fixture.runForSeconds(5);
+
+    assertThat(ids).allMatch(id -> fixture.readDocument(id).leaves().isEmpty());
+    assertThat(readReceipt().state()).isEqualTo(State.RUNNING);
+    fixture.network.setFilter((_, _, _) -> true);
+    assertErased();
+  }
+
+  @SeededTest
   void unfinishedRestoreKeepsTheOrderSaved(long seed) {
     startCluster(seed);
     DatabaseInfo database = fixture.getDatabase();
