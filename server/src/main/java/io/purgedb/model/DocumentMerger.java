@@ -89,10 +89,27 @@ final class DocumentMerger {
       if (leaf.getPosition() > covers.watermark()
           && covers.covers(id, leaf)
           && !covers.coversAsUnsaved(id, leaf)) {
-        ancestors.addPath(leaf, 0);
+        int coveredDistance = findCoveredDistance(id, leaf, covers);
+        // A leaf below a stem boundary may be an ancestor of a leaf that the purge spared.
+        boolean mayBeSpared =
+            coveredDistance > 0
+                && leaf.revision().generation() < StemmedAncestors.findBoundaryGeneration(covers);
+        ancestors.addPath(leaf, mayBeSpared ? coveredDistance : 0);
       }
     }
     return covers.merge(Covers.createExact(derivedCovers));
+  }
+
+  /**
+   * Returns the distance from {@code leaf} to the first revision of its path with an exact cover.
+   */
+  private static int findCoveredDistance(byte[] id, Leaf leaf, Covers covers) {
+    int distance = 0;
+    while (distance <= leaf.getAncestorCount()
+        && !covers.removesRevision(id, leaf.getAncestor(distance))) {
+      distance++;
+    }
+    return distance;
   }
 
   /** Adds {@code leaf}, which {@code other} lacks as a leaf, unless {@code other} stemmed it. */

@@ -176,7 +176,7 @@ public final class PurgeRules {
    * Returns a boundary for each leaf of {@code remaining} whose history ends above a subtree that
    * the second phase covers, because the leaf may descend from its root.
    */
-  private static Covers computeStemBoundaries(Document remaining, List<ExactCover> subtrees) {
+  static Covers computeStemBoundaries(Document remaining, List<ExactCover> subtrees) {
     int lowestGeneration =
         subtrees.stream()
             .mapToInt(subtree -> subtree.keyedHash().generation())
@@ -189,6 +189,7 @@ public final class PurgeRules {
         boundaries.add(
             ExactCover.create(
                 ExactCover.toBoundaryKey(remaining.id()), oldest, leaf.epoch(), Kind.ANCESTOR));
+        boundaries.add(StemmedAncestors.createBoundaryMarker(oldest.generation(), leaf.epoch()));
       }
     }
     return Covers.createExact(boundaries);

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The merge of a backup's state with a registry entry. The entry's stem version stands for the
@@ -63,12 +64,38 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
               merged.stemVersion()),
           isAmbiguous);
     }
-    return new RestoreMerge(
+    Document restored =
         leaves.size() == merged.leaves().size()
             ? merged
             : Document.create(
-                merged.key(), backup.id(), leaves, merged.covers(), version, merged.stemVersion()),
-        isAmbiguous);
+                merged.key(), backup.id(), leaves, merged.covers(), version, merged.stemVersion());
+    return new RestoreMerge(addStemBoundaries(restored, backup.covers()), isAmbiguous);
+  }
+
+  /**
+   * Adds the stem boundaries that the purges of unknown revisions since {@code backupCovers} would
+   * have stored if the database had held the leaves of {@code restored}.
+   */
+  private static Document addStemBoundaries(Document restored, Covers backupCovers) {
+    if (restored.stemVersion() == 0 || restored.isLocal()) {
+      return restored;
+    }
+    int boundaryGeneration = StemmedAncestors.findBoundaryGeneration(restored.covers());
+    List<ExactCover> purges =
+        listUnknownPurges(backupCovers, restored.covers())
+            .filter(cover -> cover.keyedHash().generation() >= boundaryGeneration)
+            .toList();
+    if (purges.isEmpty()) {
+      return restored;
+    }
+    return restored.applyCovers(PurgeRules.computeStemBoundaries(restored, purges));
+  }
+
+  /** Returns the covers of the unknown revisions that purges since {@code previous} named. */
+  private static Stream<ExactCover> listUnknownPurges(Covers previous, Covers current) {
+    return current.exactCovers().stream()
+        .filter(cover -> !cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED))
+        .filter(cover -> !previous.hasExactCover(cover));
   }
 
   /**
@@ -220,9 +247,7 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
             .mapToInt(cover -> cover.keyedHash().generation())
             .max()
             .orElse(0);
-    return current.exactCovers().stream()
-        .filter(cover -> !cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED))
-        .filter(cover -> !previous.hasExactCover(cover))
+    return listUnknownPurges(previous, current)
         .mapToInt(cover -> cover.keyedHash().generation())
         .anyMatch(
             generation -> generation > leaf.revision().generation() && generation < maxGeneration);

@@ -85,6 +85,30 @@ final class StemmedAncestors {
     return cover.keyedHash().hashHigh() == 0 && cover.keyedHash().hashLow() == 0;
   }
 
+  /** Returns a marker of the generation of a stem boundary, whose own hash looks like any cover. */
+  static ExactCover createBoundaryMarker(int generation, int epoch) {
+    return new ExactCover(new Revision(generation, 0, 1), epoch, Kind.ANCESTOR);
+  }
+
+  /**
+   * Returns the highest generation of a stem boundary, or 0. The boundaries of 0.3.0 have no
+   * marker, so every cover above the named revisions counts as one.
+   */
+  static int findBoundaryGeneration(Covers covers) {
+    int namedGeneration =
+        findMaxGeneration(covers, cover -> cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED));
+    return covers.exactCovers().stream()
+        .filter(ExactCover::hasKnownEpoch)
+        .map(ExactCover::keyedHash)
+        .filter(
+            hash ->
+                hash.generation() > namedGeneration
+                    || (hash.hashHigh() == 0 && hash.hashLow() == 1))
+        .mapToInt(Revision::generation)
+        .max()
+        .orElse(0);
+  }
+
   /** A later purge above a gap changes the digest, because it may have removed a descendant. */
   private static boolean isSpared(Document document, Leaf leaf, Revision base) {
     SparedAncestor spared = leaf.samples().sparedAncestor();
@@ -103,6 +127,7 @@ final class StemmedAncestors {
 
   /**
    * Returns the generation from which no purged, unknown revision is a stemmed ancestor of a leaf.
+   * A stem boundary stands for a leaf that a restore may have removed.
    */
   private static int computeStemGeneration(Document document) {
     int generation =
@@ -110,17 +135,20 @@ final class StemmedAncestors {
             .mapToInt(leaf -> leaf.revision().generation() - leaf.getAncestorCount())
             .max()
             .orElse(0);
-    return Math.min(generation, findMaxKnownGeneration(document.covers()));
+    return Math.max(
+        findBoundaryGeneration(document.covers()),
+        Math.min(generation, findMaxKnownGeneration(document.covers())));
   }
 
   /**
    * The result exceeds each revision that was stemmed at its purge, which stored a stem boundary.
    */
   private static int findMaxKnownGeneration(Covers covers) {
-    return listHashes(covers, ExactCover::hasKnownEpoch)
-        .mapToInt(Revision::generation)
-        .max()
-        .orElse(0);
+    return findMaxGeneration(covers, ExactCover::hasKnownEpoch);
+  }
+
+  private static int findMaxGeneration(Covers covers, Predicate<ExactCover> isSelected) {
+    return listHashes(covers, isSelected).mapToInt(Revision::generation).max().orElse(0);
   }
 
   /** Depends on no leaf, so that only a purge changes the result. */

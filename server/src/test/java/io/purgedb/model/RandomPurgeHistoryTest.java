@@ -288,6 +288,68 @@ final class RandomPurgeHistoryTest {
     assertThat(evaluatePush(createChild(spared))).isInstanceOf(Verdict.Admitted.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleCopyCoversNoAncestorOfASparedLeaf(boolean receivesCoversFirst) {
+    Revision root = resetDocument(0);
+    Revision child = appendRevisions(root, 1);
+    Revision leaf = appendRevisions(child, 3);
+    purgeRevisions(List.of(child));
+    Document older = state;
+    Revision latest = appendRevisions(leaf, 60);
+    purgeRevisions(List.of(root));
+
+    state = state.merge(receivesCoversFirst ? older.merge(state.toRegistryEntry()) : older);
+
+    assertThat(listLeaves(state)).containsExactly(latest);
+    assertThat(listLeaves(restoreBackup(older).state())).containsExactly(leaf);
+  }
+
+  @Test
+  void restoreOfAStemmedHistoryAdmitsNoAncestorOfAPurgedUnknownRevision() {
+    Revision root = resetDocument(0);
+    Document older = state;
+    Revision ancestor = appendRevisions(root, 5);
+    Revision purged = appendRevisions(ancestor, 1);
+    Revision leaf = appendRevisions(purged, 60);
+    Revision conflict = appendRevisions(root, 1);
+    Document later = state;
+    state = older;
+    purgeRevisions(List.of(purged));
+
+    state = restoreBackup(later).state();
+
+    assertThat(listLeaves(state)).containsExactly(leaf, conflict);
+    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
+    assertConflictIsAdmitted(conflict);
+    assertConflictIsAdmitted(leaf);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreOfAnUnstemmedHistoryAdmitsNoAncestorOfAPurgedStemmedRevision(
+      boolean hasPurgedBranch) {
+    Revision root = resetDocument(0);
+    Revision conflict = appendRevisions(root, 1);
+    Document older = state;
+    Revision branch = appendRevisions(root, 1);
+    Revision ancestor = appendRevisions(root, 2);
+    Revision purged = appendRevisions(ancestor, 1);
+    appendRevisions(purged, 60);
+    // The covers of this branch have no gap, and end above the stem boundary.
+    while (hasPurgedBranch && branch.generation() < 80) {
+      branch = appendRevisions(branch, 5);
+      purgeRevisions(List.of(parents.get(branch)));
+    }
+    purgeRevisions(List.of(purged));
+
+    state = restoreBackup(older, List.of(conflict)).state();
+
+    assertThat(listLeaves(state)).containsExactly(conflict);
+    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
+    assertConflictIsAdmitted(conflict);
+  }
+
   private Revision createRoot() {
     Verdict creation = EditRules.evaluate(state, new Edit.Update(ID, null, CONTENT), REVS_LIMIT);
     state = ((Verdict.Admitted) creation).mutation().applyTo(state);
@@ -390,8 +452,12 @@ final class RandomPurgeHistoryTest {
   }
 
   private RestoreMerge restoreBackup(Document backup) {
+    return restoreBackup(backup, List.of());
+  }
+
+  private RestoreMerge restoreBackup(Document backup, List<Revision> liveRevisions) {
     Document entry = StateScan.projectStates(List.of(state), StateScan.Scope.REGISTRY).getFirst();
-    return RestoreMerge.mergeStates(entry, backup, List.of());
+    return RestoreMerge.mergeStates(entry, backup, liveRevisions);
   }
 
   private List<Revision> listPath(Revision revision) {
