@@ -350,6 +350,40 @@ final class RandomPurgeHistoryTest {
     assertConflictIsAdmitted(conflict);
   }
 
+  @Test
+  void expectedFailureRestoreOfALaterBackupLeavesAnOlderOneUnambiguous() {
+    Revision root = resetDocument(0);
+    Revision leaf = appendRevisions(root, 4);
+    Document older = state;
+    appendRevisions(leaf, 95);
+    Document later = state;
+    state = older;
+    purgeRevisions(List.of(new Revision(7, 1, 1)));
+    state = restoreBackup(later).state();
+
+    boolean isAmbiguous = restoreBackup(older).isAmbiguous();
+
+    KnownBugs.expectFailure("N301", () -> assertThat(isAmbiguous).isFalse());
+  }
+
+  @Test
+  void expectedFailureBoundaryOfARemovedLeafRefusesNoConflict() {
+    Revision root = resetDocument(0);
+    Revision parent = appendRevisions(root, 3);
+    Revision leaf = appendRevisions(parent, 1);
+    Document older = state;
+    Revision conflict = appendRevisions(root, 1);
+    appendRevisions(leaf, 95);
+    purgeRevisions(List.of(conflict));
+    state = restoreBackup(older).state();
+    assertThat(listLeaves(state)).containsExactly(leaf);
+    purgeRevisions(List.of(new Revision(7, 1, 1)));
+
+    Verdict verdict = evaluatePush(createChild(parent));
+
+    KnownBugs.expectFailure("N302", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
+  }
+
   private Revision createRoot() {
     Verdict creation = EditRules.evaluate(state, new Edit.Update(ID, null, CONTENT), REVS_LIMIT);
     state = ((Verdict.Admitted) creation).mutation().applyTo(state);

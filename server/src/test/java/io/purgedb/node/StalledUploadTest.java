@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.testing.KnownBugs;
@@ -244,6 +245,45 @@ final class StalledUploadTest {
 
         assertThat(statusLine).matches("HTTP/1.1 (201|503).*");
         KnownBugs.expectFailure("P83", () -> assertThat(statusLine).startsWith("HTTP/1.1 503"));
+      }
+    }
+  }
+
+  @Test
+  void expectedFailureRetryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder(@TempDir Path directory)
+      throws Exception {
+    String scan = "qzscan".repeat(100_000);
+    String head = "PUT /db/visit/scan" + HEADERS + "Content-Length: " + scan.length() + "\r\n";
+    String wrongDigestHeader = "Content-MD5: " + Base64.getEncoder().encodeToString(new byte[16]);
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
+      cluster.startNodes().createDatabase("db");
+      try (Socket attempt = openSocket(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(attempt.getInputStream(), UTF_8))) {
+        attempt
+            .getOutputStream()
+            .write((head + wrongDigestHeader + "\r\nExpect: 100-continue\r\n\r\n").getBytes(UTF_8));
+        assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+        assertThat(response.readLine()).isEmpty();
+        erasePatient(cluster);
+        try (Socket retry = openSocket(cluster)) {
+          retry
+              .getOutputStream()
+              .write((head + "\r\n" + scan.substring(0, scan.length() - 1)).getBytes(UTF_8));
+          while (!mayContainScan(directory)) {
+            Thread.sleep(50);
+          }
+          attempt.getOutputStream().write(scan.getBytes(UTF_8));
+          assertThat(response.readLine()).startsWith("HTTP/1.1 400");
+          retry.getOutputStream().write('n');
+          String statusLine = new String(retry.getInputStream().readNBytes(12), UTF_8);
+
+          // The retry succeeds if it stores its chunks only after their erasure.
+          assumeFalse(statusLine.equals("HTTP/1.1 201"));
+          assertThat(statusLine).isEqualTo("HTTP/1.1 503");
+          KnownBugs.expectFailure("N303", () -> assertThat(statusLine).isEqualTo("HTTP/1.1 201"));
+        }
       }
     }
   }

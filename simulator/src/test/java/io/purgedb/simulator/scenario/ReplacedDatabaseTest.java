@@ -223,6 +223,28 @@ class ReplacedDatabaseTest {
     KnownBugs.expectFailure("N1", () -> assertThat(leaves).isEmpty());
   }
 
+  @Test
+  void expectedFailureRunningOrderAppliesToTheBackupOfAnotherCluster() {
+    startCluster(1);
+    List<Document> backup = List.of(createRecreatedState("visit"));
+    cluster.network.setFilter(
+        (_, _, message) -> !new String(message, UTF_8).contains("erased_id/"));
+    ErasureService.Scope scope = new ErasureService.IdScope(List.of("visit"));
+    Receipt receipt =
+        fixture.callAnyNode(
+            node ->
+                fixture
+                    .getErasures(node)
+                    .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
+
+    fixture.replaceDatabase(1, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.waitForState(receipt.id(), Receipt.State.ERASED);
+
+    List<Leaf> leaves = fixture.readDocument("visit").leaves();
+    KnownBugs.expectFailure("N300", () -> assertThat(leaves).isEmpty());
+  }
+
   /** Returns the state of {@code id} after another cluster has purged and created it. */
   private Document createRecreatedState(String id) {
     byte[] idBytes = id.getBytes(UTF_8);
