@@ -6,7 +6,7 @@
 
 **Cause.** The order first stored the backup number of each id, and those records spread over all shards.
 
-**Fix.** The purges run concurrently with the records. Only the state `saved` waits for both. A restore before the records are stored is [open](N300-running-order-misses-restored-id.md) in either sequence.
+**Fix.** The purges run concurrently with the records. Only the state `saved` waits for both. A restore before the records are stored [reads the running orders](N300-running-order-misses-restored-id.md).
 
 **Cost.** `saved` still needs the shards of those records.
 

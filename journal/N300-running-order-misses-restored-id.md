@@ -6,6 +6,8 @@
 
 **Cause** (read from the code). The restore covers only the ids whose backup numbers were stored before its freeze. The order resumes with the epochs that it fixed at its submission.
 
-**Open, with no attempt yet.** The restore could also cover the targets of running orders, or a resumed order could test them against that restore's backup number.
+**Fix.** After its freeze, the restore also covers the re-created documents that a running order names, if that order follows the second in which the backup ended.
 
-**Test.** `ReplacedDatabaseTest.expectedFailureRunningOrderAppliesToTheBackupOfAnotherCluster`.
+**Cost** (reasoned). If the backup has a re-created document, the freeze includes one read of each running order.
+
+**Test.** `ReplacedDatabaseTest.runningOrderAppliesOnlyToAnEarlierBackupOfAnotherCluster` covers the server's part. The command's part has no test in the project.

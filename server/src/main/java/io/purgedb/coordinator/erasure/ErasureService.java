@@ -9,6 +9,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.coordinator.suppression.RemountedCopySearch;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
@@ -18,6 +19,7 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -256,6 +258,28 @@ public final class ErasureService {
 
   public CompletableFuture<List<OrderBacklog>> summarizeBacklog() {
     return CompletableFuture.supplyAsync(scheduler::summarizeBacklog, loop);
+  }
+
+  /**
+   * Returns an absent state for each target of the running orders by id that followed the backup
+   * with {@code endNumber}. {@link ErasedIds} may not have them yet.
+   */
+  public CompletableFuture<List<Document>> listRunningTargets(DatabaseInfo staging, int endNumber) {
+    List<Document> states = new ArrayList<>();
+    return openRecords(staging)
+        .visitOrders(
+            null,
+            order -> {
+              if (order.receipt().kind() == Receipt.Kind.IDS
+                  && endNumber
+                      < ErasedIds.computeNumber(Instant.parse(order.receipt().createdAt()))) {
+                order
+                    .targets()
+                    .forEach(
+                        target -> states.add(Document.createAbsent(target.computeKey(staging))));
+              }
+            })
+        .thenApply(_ -> states);
   }
 
   private OrderRecords openRecords(DatabaseInfo database) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -333,6 +334,26 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                         .map(receipt -> completedFuture(receipt.id()))
                         .orElseGet(
                             () -> findNewestOverlappingOrder(afterId, page.orderIds().getLast())));
+  }
+
+  /** Passes each stored order below {@code beforeId} to {@code visitor}, one at a time. */
+  CompletableFuture<Void> visitOrders(@Nullable String beforeId, Consumer<Order> visitor) {
+    return listOpenDocuments(beforeId, RECEIPT_PAGE_SIZE)
+        .thenCompose(
+            open -> {
+              CompletableFuture<Void> visits = completedFuture(null);
+              for (OpenDocument document : open) {
+                if (document.isOrder()) {
+                  visits =
+                      visits
+                          .thenCompose(_ -> readOrder(document.orderId()))
+                          .thenAccept(stored -> visitor.accept(stored.order()));
+                }
+              }
+              return open.size() < RECEIPT_PAGE_SIZE
+                  ? visits
+                  : visits.thenCompose(_ -> visitOrders(open.getLast().orderId(), visitor));
+            });
   }
 
   /** Adds the orders below {@code beforeId} that retain their selector to {@code orderIds}. */

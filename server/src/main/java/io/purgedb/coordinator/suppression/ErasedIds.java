@@ -38,10 +38,14 @@ public final class ErasedIds {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    int number = BackupNumbers.computeSuccessor(orderTime.toEpochMilli(), 0);
+    int number = computeNumber(orderTime);
     return counterEdits
         .raiseCounter(records.documents(), records.database(), number)
         .thenCompose(_ -> records.mapConcurrently(keys, key -> recordKey(key, number)));
+  }
+
+  public static int computeNumber(Instant orderTime) {
+    return BackupNumbers.computeSuccessor(orderTime.toEpochMilli(), 0);
   }
 
   /** The counter of {@link BackupNumbers} must have reached {@code number}. */

@@ -223,26 +223,43 @@ class ReplacedDatabaseTest {
     KnownBugs.expectFailure("N1", () -> assertThat(leaves).isEmpty());
   }
 
-  @Test
-  void expectedFailureRunningOrderAppliesToTheBackupOfAnotherCluster() {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2000000000, 1"})
+  void runningOrderAppliesOnlyToAnEarlierBackupOfAnotherCluster(
+      int backupNumber, int expectedLeafCount) {
     startCluster(1);
-    List<Document> backup = List.of(createRecreatedState("visit"));
+    DatabaseInfo staging = beginRestore();
+    List<Document> backup = List.of(createRecreatedState("visit"), createRecreatedState("spared"));
+    fixture.callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup, false));
     cluster.network.setFilter(
         (_, _, message) -> !new String(message, UTF_8).contains("erased_id/"));
     ErasureService.Scope scope = new ErasureService.IdScope(List.of("visit"));
-    Receipt receipt =
+    fixture.callAnyNode(
+        node ->
+            fixture
+                .getErasures(node)
+                .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
+    List<Document> registry = fixture.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN);
+    fixture.callBackups(backups -> backups.storeDocuments(staging, registry));
+
+    List<Document> targets =
         fixture.callAnyNode(
-            node ->
+            node -> fixture.getErasures(node).listRunningTargets(staging, backupNumber));
+    List<Document> entries =
+        backup.stream()
+            .filter(state -> targets.stream().anyMatch(target -> target.key().equals(state.key())))
+            .map(RestoreMerge::createSubtreeEntry)
+            .toList();
+    fixture.callBackups(backups -> backups.restoreDocuments(staging, backupNumber, entries, false));
+
+    assertThat(backup)
+        .map(
+            state ->
                 fixture
-                    .getErasures(node)
-                    .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
-
-    fixture.replaceDatabase(1, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
-    cluster.network.setFilter((_, _, _) -> true);
-    fixture.waitForState(receipt.id(), Receipt.State.ERASED);
-
-    List<Leaf> leaves = fixture.readDocument("visit").leaves();
-    KnownBugs.expectFailure("N300", () -> assertThat(leaves).isEmpty());
+                    .callAnyNode(node -> node.getDocuments().read(staging, state.id(), false))
+                    .leaves()
+                    .size())
+        .containsExactly(expectedLeafCount, 1);
   }
 
   /** Returns the state of {@code id} after another cluster has purged and created it. */
