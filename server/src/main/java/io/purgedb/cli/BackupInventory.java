@@ -46,7 +46,7 @@ final class BackupInventory {
     endNumber = number;
   }
 
-  /** Returns 0 if the backup has no {@link BackupFile.FrameType#END_NUMBER}. */
+  /** Returns 0 unless {@link #setEndNumber} was called. */
   synchronized int getEndNumber() {
     return endNumber;
   }

@@ -1,6 +1,7 @@
 package io.purgedb.cli;
 
 import io.purgedb.coordinator.backup.RestoreMonitor;
+import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.node.ConfigException;
@@ -129,7 +130,7 @@ final class RestoreCommand implements Callable<Integer> {
                 beginRestore(client, beginPath, beginBody, targetName),
                 header.getBackupNumber(),
                 new AtomicBoolean());
-        entryCount = fillDatabase(staging, targetName, backup, secondPass, registry);
+        entryCount = fillDatabase(staging, targetName, header, backup, secondPass, registry);
         if (staging.hasDroppedLeaves().get() && !dropsAmbiguous) {
           throw new ConfigException(
               "nothing was restored, because the documents above may have been purged; add --drop-ambiguous to restore the backup without those revisions");
@@ -257,6 +258,7 @@ final class RestoreCommand implements Callable<Integer> {
   private long fillDatabase(
       StagingDatabase staging,
       String targetName,
+      BackupProtocol.Header header,
       BackupFile.Reader backup,
       BackupFile.Reader secondPass,
       BackupFile.@Nullable Reader registry)
@@ -270,6 +272,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
     RegistryObserver backupObserver = new RegistryObserver();
     BackupInventory inventory = new BackupInventory(targetName);
+    if (header.getBackupNumber() == 0) {
+      // Only the clock dates a backup before format 3. An order of the same second precedes it.
+      inventory.setEndNumber(ErasedIds.computeNumber(header.time()) + 1);
+    }
     if (!replacesSurvivor) {
       long entryCount = staging.loadBackup(backup, backupObserver, inventory);
       staging.completeDocuments(inventory);

@@ -84,6 +84,10 @@ public final class ErasedIds {
 
   /** Returns {@code states}, without the leaves of the ids that were purged after the backup. */
   CompletableFuture<List<Document>> omitErasedLeaves(List<Document> states, int backupNumber) {
+    if (backupNumber == 0) {
+      // The restore's last step dates such a backup, and covers those ids.
+      return CompletableFuture.completedFuture(states);
+    }
     return findErasedKeys(
             states.stream().filter(ErasedIds::isRecreated).map(Document::key).toList(),
             backupNumber)

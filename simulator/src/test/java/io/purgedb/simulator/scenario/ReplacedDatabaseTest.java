@@ -262,6 +262,17 @@ class ReplacedDatabaseTest {
         .containsExactly(expectedLeafCount, 1);
   }
 
+  @Test
+  void backupWithoutANumberDoesNotPrecedeEveryPurge() {
+    startCluster(1);
+    markRestored();
+    purgeId("visit");
+
+    fixture.replaceDatabase(0, List.of(createRecreatedState("visit")));
+
+    assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
+  }
+
   /** Returns the state of {@code id} after another cluster has purged and created it. */
   private Document createRecreatedState(String id) {
     byte[] idBytes = id.getBytes(UTF_8);
