@@ -273,8 +273,7 @@ final class RestoreCommand implements Callable<Integer> {
     RegistryObserver backupObserver = new RegistryObserver();
     BackupInventory inventory = new BackupInventory(targetName);
     if (header.getBackupNumber() == 0) {
-      // Only the clock dates a backup before format 3. An order of the same second precedes it.
-      inventory.setEndNumber(ErasedIds.computeNumber(header.time()) + 1);
+      inventory.setEndNumber(ErasedIds.estimateBackupNumber(header.time()));
     }
     if (!replacesSurvivor) {
       long entryCount = staging.loadBackup(backup, backupObserver, inventory);

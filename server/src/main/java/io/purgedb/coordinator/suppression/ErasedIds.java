@@ -48,6 +48,11 @@ public final class ErasedIds {
     return BackupNumbers.computeSuccessor(orderTime.toEpochMilli(), 0);
   }
 
+  /** Dates a backup before format 3. An order of the same second counts as earlier. */
+  public static int estimateBackupNumber(Instant backupTime) {
+    return computeNumber(backupTime) + 1;
+  }
+
   /** The counter of {@link BackupNumbers} must have reached {@code number}. */
   CompletableFuture<EditResult> recordId(byte[] id, int number) {
     return recordKey(records.database().computeKey(id), number);

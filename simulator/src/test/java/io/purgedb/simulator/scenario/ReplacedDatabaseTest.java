@@ -9,6 +9,7 @@ import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.backup.RestoreMonitor;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.coordinator.suppression.HistoryGap;
 import io.purgedb.coordinator.suppression.PurgeTimeRecorder;
 import io.purgedb.model.Document;
@@ -271,6 +272,48 @@ class ReplacedDatabaseTest {
     fixture.replaceDatabase(0, List.of(createRecreatedState("visit")));
 
     assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-2000, 0", "2000, 1"})
+  void orderAppliesOnlyToAnEarlierBackupWithoutANumber(
+      int backupOffsetMillis, int expectedLeafCount) {
+    assertThat(restoreBackupWithoutANumber(backupOffsetMillis)).hasSize(expectedLeafCount);
+  }
+
+  @Test
+  void expectedFailureOrderAppliesToABackupWithoutANumberOfTheSameSecond() {
+    List<Leaf> leaves = restoreBackupWithoutANumber(0);
+
+    KnownBugs.expectFailure("N305", () -> assertThat(leaves).isEmpty());
+  }
+
+  /** Returns the leaves of an ordered id. The offset is from the order to the backup's header. */
+  private List<Leaf> restoreBackupWithoutANumber(int backupOffsetMillis) {
+    startCluster(1);
+    Document state = createRecreatedState("visit");
+    ErasureService.Scope scope = new ErasureService.IdScope(List.of("visit"));
+    Receipt receipt =
+        fixture.callAnyNode(
+            node ->
+                fixture
+                    .getErasures(node)
+                    .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
+    fixture.waitForState(receipt.id(), Receipt.State.SAVED);
+    int endNumber =
+        ErasedIds.estimateBackupNumber(
+            Instant.parse(receipt.createdAt()).plusMillis(backupOffsetMillis));
+    DatabaseInfo staging = beginRestore();
+    List<Document> registry = fixture.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN);
+    fixture.callBackups(backups -> backups.storeDocuments(staging, registry));
+    fixture.callBackups(backups -> backups.restoreDocuments(staging, 0, List.of(state), false));
+    fixture.callBackups(
+        backups ->
+            backups.coverErasedIds(
+                staging, endNumber, List.of(RestoreMerge.createSubtreeEntry(state))));
+    return fixture
+        .callAnyNode(node -> node.getDocuments().read(staging, state.id(), false))
+        .leaves();
   }
 
   /** Returns the state of {@code id} after another cluster has purged and created it. */
