@@ -6,14 +6,15 @@
 
 **Cause.** Its arrival time was taken when the previous response had ended.
 
-**Fix.** The connection takes the time when it decodes the request. If `TCP_INFO` says that the last data arrived at least 50 ms earlier, it takes that time instead.
-This covers every reason for which a node leaves a socket unread: a queued request, a blocked loop, or a paused process.
+**First fix, incomplete.** The connection took the time of the last packet from `TCP_INFO`. The kernel reports one time for each connection,
+so a write that was left unread counted from any bytes that followed the order.
 
-**What remains.** The kernel reports one time for each connection. If more bytes arrive after the order and before the node reads the headers, the write counts from those bytes.
+**Fix.** `ArrivalTracker` dates unread bytes from the time at which reading stopped. When reading resumes, `FIONREAD` tells how many bytes that applies to, so a later request on
+that connection is not backdated. A timer on each loop detects a stall of 300 to 500 ms or more, and the reads that follow it count from before the stall.
 
-**Cost** (reasoned, not measured). One `getsockopt` for each request other than a GET.
+**What remains.** A shorter stall of a loop counts like a delay in the network, if the connection receives more bytes during it.
 
-**Test.** `StalledUploadTest.pipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch`,
-and `unreadPipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch`, which has the remainder as an expected failure.
+**Cost** (reasoned, not measured). One `getsockopt` for each request other than a GET, one `ioctl` whenever reading resumes, and ten timer events a second on each loop.
+A matching write that follows the order gets 503 too if it is pipelined behind a request from before the order, or if it is read within 100 ms after such a stall.
 
-**Examined, and not built.** Dating a request from the time at which reading stopped would also backdate one that the client sends much later on that connection, and refuse it.
+**Test.** `StalledUploadTest.pipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch` and `unreadPipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch`, and `ArrivalTrackerTest`.

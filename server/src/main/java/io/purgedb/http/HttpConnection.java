@@ -43,12 +43,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   /** The user event with which a stopping server closes the connections that have no request. */
   static final Object CLOSE_IF_IDLE = new Object();
 
-  /** The resolution of the times in {@code TCP_INFO}. */
-  private static final long MAX_KERNEL_TICK_MILLIS = 10;
-
-  /** Exceeds that resolution, so that a request that is read at once is never backdated. */
-  private static final long MIN_UNREAD_MILLIS = 5 * MAX_KERNEL_TICK_MILLIS;
-
   private static final long LINGER_SECONDS = 5;
   private static final int MIN_PROGRESSIVE_WRITE_BYTES = 64 << 10;
 
@@ -57,6 +51,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private final HttpServer server;
   private final SocketChannel channel;
   private final RequestDecoder decoder;
+  private final ArrivalTracker arrivals;
   private final InputBudget.Usage inputUsage;
   private final HttpLoops loops;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
@@ -88,6 +83,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       HttpServer server,
       SocketChannel channel,
       RequestDecoder decoder,
+      ArrivalTracker arrivals,
       HttpLoops loops,
       LoadShedder shedder) {
     this.shedder = shedder;
@@ -99,6 +95,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     this.server = server;
     this.channel = channel;
     this.decoder = decoder;
+    this.arrivals = arrivals;
     inputUsage = server.inputBudget.createUsage(channel);
     channel.closeFuture().addListener(_ -> releaseInputMemory());
   }
@@ -219,24 +216,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
         inboundNanos = System.nanoTime();
       }
       if (message instanceof HttpRequest head && !head.method().equals(HttpMethod.GET)) {
-        inboundNanos = Math.min(inboundNanos, estimateReceiveNanos());
+        inboundNanos = Math.min(inboundNanos, arrivals.estimateArrivalNanos());
       }
       inbound.add(message);
       processInbound();
     }
-  }
-
-  /**
-   * Returns when the kernel last received data of the connection, which precedes the read by the
-   * time that the process or the connection's input was paused.
-   */
-  private long estimateReceiveNanos() {
-    long nowNanos = System.nanoTime();
-    long unreadMillis =
-        channel.isActive() ? ((EpollSocketChannel) channel).tcpInfo().lastDataRecv() : 0;
-    return unreadMillis < MIN_UNREAD_MILLIS
-        ? nowNanos
-        : nowNanos - TimeUnit.MILLISECONDS.toNanos(unreadMillis + MAX_KERNEL_TICK_MILLIS);
   }
 
   @Override
@@ -298,9 +282,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
         requireLoop(loops.overflow());
       }
     }
-    if (channel.config().isAutoRead() != inbound.isEmpty()) {
-      channel.config().setAutoRead(inbound.isEmpty());
-    }
+    arrivals.setReading(inbound.isEmpty());
     if (targetLoop != loop && exchange == null && !isClosing && !server.isStopping) {
       moveToTargetLoop();
     }

@@ -215,12 +215,7 @@ final class StalledUploadTest {
 
       int status = cluster.sendGet(0, ADMIN, "/db/visit").getStatus();
 
-      assertThat(status).isIn(200, 404);
-      if (sendsLaterBytes) {
-        KnownBugs.expectFailure("N163", () -> assertThat(status).isEqualTo(404));
-      } else {
-        assertThat(status).isEqualTo(404);
-      }
+      assertThat(status).isEqualTo(404);
     }
   }
 

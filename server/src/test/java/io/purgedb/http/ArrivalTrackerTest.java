@@ -1,0 +1,83 @@
+package io.purgedb.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.purgedb.http.TestConnection.formatHead;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.InMemoryMetadataService;
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+final class ArrivalTrackerTest {
+  private static final String WRITE_HEAD = formatHead("PUT", "/arrival", "Content-Length: 2");
+
+  private final BlockingQueue<CompletableFuture<Response>> responses = new LinkedBlockingQueue<>();
+  private TestServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    RouteTable routes = new RouteTable();
+    Handler reportArrival =
+        request -> completedFuture(Response.serializeJson(200, request.getArrivalNanos()));
+    routes.add(new Route(PUT, "/arrival", Access.PUBLIC, 2, false, reportArrival));
+    routes.add(GET, "/pending", Access.PUBLIC, _ -> HttpServerTestBase.addPendingFuture(responses));
+    routes.add(
+        GET,
+        "/block",
+        Access.PUBLIC,
+        _ -> completedFuture(HttpServerTestBase.addPendingFuture(responses).join()));
+    server = new TestServer(routes, new InMemoryMetadataService(1), HttpLimits.DEFAULT);
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void headThatAStalledLoopLeftUnreadDoesNotCountFromItsBody() throws Exception {
+    TestConnection client = server.connect();
+    client.sendJson("PUT", "/arrival", "{}");
+    server.connect().writeText(formatHead("GET", "/block"));
+    CompletableFuture<Response> stall = responses.take();
+    client.writeText(WRITE_HEAD);
+    long sentNanos = System.nanoTime();
+    Thread.sleep(1000);
+
+    client.writeText("{}");
+    stall.complete(Response.createOk(200));
+
+    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
+  }
+
+  @Test
+  void writeThatFollowsTheResponsesOfAPipelineIsNotBackdated() throws Exception {
+    TestConnection client = server.connect();
+    client.writeText(formatHead("GET", "/pending") + WRITE_HEAD + "{}");
+    CompletableFuture<Response> pending = responses.take();
+    client.writeText(WRITE_HEAD + "{}");
+    long sentNanos = System.nanoTime();
+    Thread.sleep(3000);
+    pending.complete(Response.createOk(200));
+    client.readReply();
+    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
+    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
+
+    client.writeText(WRITE_HEAD + "{}");
+
+    assertThat(readArrivalNanos(client)).isGreaterThan(sentNanos);
+  }
+
+  private static long readArrivalNanos(TestConnection client) throws IOException {
+    return client.readReply().parseJson().asLong();
+  }
+}
