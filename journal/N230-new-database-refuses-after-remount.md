@@ -15,3 +15,5 @@
 **Cost** (reasoned). Two marker fields, written for each metadata version.
 
 **Test.** `NewDatabaseRecoveryTest`. A failed scenario now reports its last step and each node's last error.
+
+[N350](N350-refused-copies-count-as-lost.md) and [N351](N351-new-database-lost-before-registration.md) fix two further cases.

@@ -5,6 +5,7 @@ package io.purgedb.storage;
  * a reboot.
  *
  * @param instanceId see {@link ReplacedDirectory#computeInstanceId}
- * @param version the highest metadata version that this or an earlier store applied
+ * @param version a metadata version such that neither this nor an earlier store had an active copy
+ *     of a later database
  */
 public record AppliedMetadata(long instanceId, long version) {}

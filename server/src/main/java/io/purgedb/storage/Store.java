@@ -67,7 +67,7 @@ public interface Store {
   /** Returns what the marker held when this store was opened. */
   AppliedMetadata getPreviouslyAppliedMetadata();
 
-  /** Updates the marker. Call it before any copy of that metadata version is created. */
+  /** Updates the marker. Its version never decreases. */
   void recordAppliedMetadata(AppliedMetadata applied);
 
   /** Returns the bytes of the last {@link #setAttribute} for {@code name}, or null. */

@@ -66,6 +66,9 @@ public final class LocalCopies {
   private long horizon = UNKNOWN_HORIZON;
   private long appliedVersion;
 
+  /** The horizon that this process read, until the metadata names no other store. */
+  private long otherStoreHorizon = UNKNOWN_HORIZON;
+
   public LocalCopies(EventLoop loop, Rpc rpc, Store store, int workerIndex, int workerCount) {
     this.loop = loop;
     this.rpc = rpc;
@@ -180,6 +183,7 @@ public final class LocalCopies {
     }
     continuityId = store.getContinuityId();
     horizon = Math.max(latestVersion, appliedVersion);
+    otherStoreHorizon = horizon;
     clearLossesOfIncomingCopies();
     save();
   }
@@ -204,10 +208,15 @@ public final class LocalCopies {
     if (savedClusterId == null) {
       store.setAttribute(CLUSTER_ATTRIBUTE, clusterId.getBytes(UTF_8));
     }
-    store.recordAppliedMetadata(new AppliedMetadata(identity.storeId(), metadata.version()));
     long otherStoreVersion = computeOtherStoreVersion(metadata);
     boolean hasOtherStore = identity.hasOtherStore(metadata);
+    if (!hasOtherStore) {
+      otherStoreHorizon = UNKNOWN_HORIZON;
+    }
     long lossProofId = store.getLossProofId(clusterId);
+    // A store with a loss proof may never activate its new copies, so it records each separately.
+    recordHeldDatabases(
+        lossProofId == 0 ? metadata.version() : Math.min(otherStoreVersion, metadata.version()));
     boolean isRolledBack = StorePositionRecorder.consumeRollbackProof(store, identity, metadata);
     // Both proofs also cover damage in place, which leaves no other directory behind.
     if ((lossProofId != 0 || isRolledBack) && !store.hasDamagedLog()) {
@@ -258,6 +267,14 @@ public final class LocalCopies {
     clearLossesOfIncomingCopies();
     save();
     return true;
+  }
+
+  /**
+   * Records in the marker that this store may hold saved changes of the databases through {@code
+   * maxDatabaseId}. Call it before such a copy becomes active.
+   */
+  public void recordHeldDatabases(long maxDatabaseId) {
+    store.recordAppliedMetadata(new AppliedMetadata(identity.storeId(), maxDatabaseId));
   }
 
   /** Returns whether {@code metadataVersion} may name a position that the store has not checked. */
@@ -314,8 +331,8 @@ public final class LocalCopies {
   }
 
   /**
-   * Returns the highest metadata version that another store of this worker may have applied, or 0
-   * if none is registered. That store held no copy of a later database.
+   * Returns a metadata version such that no other store of this worker had an active copy of a
+   * later database, or 0 if none is registered.
    */
   private long computeOtherStoreVersion(ClusterMetadata metadata) {
     if (!identity.hasOtherStore(metadata)) {
@@ -325,7 +342,7 @@ public final class LocalCopies {
     return new StoreIdentity(identity.nodeId(), workerIndex, previous.instanceId())
             .isRegistered(metadata)
         ? previous.version()
-        : Long.MAX_VALUE;
+        : otherStoreHorizon;
   }
 
   private CopyRole.@Nullable Assignment findAssignment(DatabaseInfo database, int shardIndex) {
@@ -370,6 +387,9 @@ public final class LocalCopies {
               && database.id() > horizon
               && assignment.generation() == 0
               && assignment.kind() == CopyRole.Kind.HOLDER;
+      if (isFresh || stored != null) {
+        recordHeldDatabases(database.id());
+      }
       copy =
           new ShardCopy(
               existing != null ? existing : store.createShard(shard),

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * change may be on no disk, so the copy takes no incarnation and keeps asking.
  *
  * <p>Copies that recover together may have been rolled back together, with their metadata caches.
- * They wait for the latest metadata, whose recorded positions would prove that.
+ * They wait for the latest metadata, whose recorded positions would prove that. So does a copy with
+ * a lost peer, which may have been the only one to see its later state.
  */
 public final class CopyRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRecovery.class);
@@ -162,7 +163,7 @@ public final class CopyRecovery {
     boolean awaitsPeers = copy.requiresIntactPeers() && copy.role.isMember() && !arePeersActive;
     copy.awaitsHorizon =
         copy.role.getKind() == CopyRole.Kind.HOLDER
-            && !arePeersActive
+            && (!arePeersActive || copy.hasLostPeer)
             && !copies.hasReachedHorizon();
     boolean awaitsMetadata =
         copy.role.getKind() == CopyRole.Kind.HOLDER
@@ -189,6 +190,7 @@ public final class CopyRecovery {
   }
 
   private void startIncarnation(ShardCopy copy, int highestKnown) {
+    copies.recordHeldDatabases(copy.getShard().databaseId());
     int highest = Math.max(highestKnown, copy.getHighestOwnIncarnation());
     int provisional = copy.role.provisionalIncarnation;
     if (provisional != 0 && highestKnown >= provisional) {

@@ -19,6 +19,7 @@ public final class CachedMetadata implements MetadataService {
   private final Set<Integer> declaredNodeIds = new TreeSet<>();
   private ClusterMetadata current;
   private boolean isConnected = true;
+  private boolean refusesCommands;
 
   CachedMetadata(MetadataService group) {
     this.group = group;
@@ -29,6 +30,11 @@ public final class CachedMetadata implements MetadataService {
   public void setConnected(boolean isConnected) {
     this.isConnected = isConnected;
     followGroup();
+  }
+
+  /** While it is set, {@link #submit} fails, and reads still succeed. */
+  public void setRefusesCommands(boolean refusesCommands) {
+    this.refusesCommands = refusesCommands;
   }
 
   /** Replaces the cache of a node that is down, and cuts the node off from the group. */
@@ -68,7 +74,7 @@ public final class CachedMetadata implements MetadataService {
 
   @Override
   public CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
-    return isConnected ? group.submit(command) : createFailure();
+    return isConnected && !refusesCommands ? group.submit(command) : createFailure();
   }
 
   @Override

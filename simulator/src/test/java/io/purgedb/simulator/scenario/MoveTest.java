@@ -153,14 +153,14 @@ class MoveTest {
     scenario.first.crashProcess();
     startMove(true);
     scenario.first.declareLost();
-    Stream.of(scenario.second, scenario.third).forEach(node -> node.metadata.setConnected(false));
     target.crashProcess();
-    advanceMove();
-    assertThat(getMove().isCutOver()).isTrue();
     scenario.runForSeconds(1);
     scenario.second.cutPower();
     scenario.startNode(scenario.second);
     scenario.scheduler.runUntil(() -> getCopy(scenario.second).isServing());
+    Stream.of(scenario.second, scenario.third).forEach(node -> node.metadata.setConnected(false));
+    advanceMove();
+    assertThat(getMove().isCutOver()).isTrue();
     scenario.runForSeconds(1);
 
     Stream.of(scenario.second, scenario.third).forEach(node -> node.metadata.setConnected(true));

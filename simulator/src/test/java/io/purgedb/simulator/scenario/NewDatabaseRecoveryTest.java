@@ -2,10 +2,11 @@ package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.util.List;
 
-/** Databases that are created while the metadata names the stores of two empty mount points. */
+/** Databases that are created while the metadata names the stores of empty mount points. */
 class NewDatabaseRecoveryTest {
   private Scenario scenario;
   private List<SimulatedNode> unmountedNodes;
@@ -30,13 +31,69 @@ class NewDatabaseRecoveryTest {
     assertThat(unmountedNodes).noneMatch(SimulatedNode::isUp);
   }
 
+  @SeededTest
+  void databaseThatBothMountPointsRefusedServesAfterTheRemount(long seed) {
+    unmountDirectories(seed);
+    createDatabase();
+    startNodes();
+    assertThat(scenario.first.getCopies()).hasSize(2).noneMatch(SimulatedCopy::isServing);
+
+    unmountedNodes.forEach(SimulatedNode::remountDirectory);
+    startNodes();
+
+    assertThat(scenario.simulation.cluster.nodes).allMatch(SimulatedNode::isUp);
+  }
+
+  @SeededTest
+  void databaseThatRecoveredOnBothMountPointsRefusesServiceAfterTheRemount(long seed) {
+    unmountDirectories(seed);
+    createDatabase();
+    startNodes();
+    scenario.scheduler.await(scenario.third.callAdmin(admin -> admin.acceptLoss("visits", false)));
+    scenario.runForSeconds(5);
+    assertThat(scenario.first.getCopies()).anyMatch(SimulatedCopy::isServing);
+
+    // Only the marker can then prove the loss.
+    scenario.third.crashProcess();
+    unmountedNodes.forEach(SimulatedNode::remountDirectory);
+    startNodes();
+
+    assertThat(scenario.first.getCopies()).anyMatch(copy -> copy.status().hasLostState());
+  }
+
+  @SeededTest
+  void databaseCreatedBeforeARebootedStoreHasRegisteredSurvivesALostPeer(long seed) {
+    scenario = new Scenario(seed);
+    unmountedNodes = List.of(scenario.first);
+    scenario.runForSeconds(2);
+    scenario.first.unmountDirectory();
+    startNodes();
+    scenario.first.cutPower();
+    scenario.first.remountDirectory();
+    scenario.first.metadata.setRefusesCommands(true);
+    startNodes();
+    assertThat(scenario.first.isUp()).isTrue();
+
+    scenario.third.crashProcess();
+    createDatabase();
+    scenario.first.metadata.setRefusesCommands(false);
+    scenario.third.declareLost();
+    scenario.runForSeconds(8);
+
+    assertThat(scenario.first.getCopies()).hasSize(2).allMatch(SimulatedCopy::isServing);
+  }
+
   private void startOnMountPoints(long seed) {
+    unmountDirectories(seed);
+    startNodes();
+  }
+
+  private void unmountDirectories(long seed) {
     scenario = new Scenario(seed);
     unmountedNodes = List.of(scenario.first, scenario.second);
     scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(2);
     unmountedNodes.forEach(SimulatedNode::unmountDirectory);
-    startNodes();
   }
 
   private void createDatabase() {

@@ -326,6 +326,39 @@ class OperatorMistakeTest {
   }
 
   @SeededTest
+  void rolledBackCopyWithALostPeerWaitsForUnreachableMetadata(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    scenario.network.isolate(scenario.third.id);
+    scenario.third.metadata.setConnected(false);
+    SimulatedFileSystem.Snapshot snapshot = scenario.first.disk.createSnapshot();
+    ClusterMetadata state = scenario.first.metadata.getCurrent();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.runForSeconds(65);
+
+    scenario.second.crashProcess();
+    scenario.first.cutPower();
+    scenario.first.mountOtherDirectory(snapshot);
+    scenario.first.metadata.rollBack(state);
+    scenario.startNode(scenario.first);
+    scenario.network.heal();
+    scenario.second.declareLost();
+    scenario.runForSeconds(8);
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+
+    Stream.of(scenario.first, scenario.third).forEach(node -> node.metadata.setConnected(true));
+    scenario.runForSeconds(8);
+    assertThat(getCopy(scenario.first).status().hasUnacceptedLoss()).isTrue();
+
+    restartNodes(SimulatedNode::remountDirectory, scenario.first);
+    scenario.second.declareLost();
+    scenario.runForSeconds(8);
+    assertThat(getCopy(scenario.first).status().hasLostState()).isFalse();
+    assertThat(scenario.readLeaves(scenario.third)).isEmpty();
+  }
+
+  @SeededTest
   void noPositionIsRecordedWhileAMemberHasAFullDisk(long seed) {
     scenario = new Scenario(seed);
     scenario.saveUpdate(scenario.first, null);
