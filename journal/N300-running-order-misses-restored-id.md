@@ -6,8 +6,8 @@
 
 **Cause** (read from the code). The restore covers only the ids whose backup numbers were stored before its freeze. The order resumes with the epochs that it fixed at its submission.
 
-**Fix.** After its freeze, the restore also covers the re-created documents that a running order names, if that order follows the second in which the backup ended.
+**Fix.** After its freeze, the restore also covers the re-created documents that a running order names, if that order follows the end of the backup. The first version skipped the orders of 0.1.0, whose receipts have no `kind`.
 
 **Cost** (reasoned). If the backup has a re-created document, the freeze includes one read of each running order.
 
-**Test.** `ReplacedDatabaseTest.runningOrderAppliesOnlyToAnEarlierBackupOfAnotherCluster` covers the server's part. The command's part has no test in the project.
+**Test.** `ReplacedDatabaseTest.runningOrderAppliesOnlyToAnEarlierBackupOfAnotherCluster` covers the server's part. `UnnumberedBackupTest` covers the command's part.

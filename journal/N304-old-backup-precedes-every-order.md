@@ -10,4 +10,4 @@
 
 **Cost** (reasoned). The hidden database holds those documents until that step.
 
-**Test.** `ReplacedDatabaseTest.backupWithoutANumberDoesNotPrecedeEveryPurge` covers the server's part. The command's part has no test in the project.
+**Test.** `ReplacedDatabaseTest.backupWithoutANumberDoesNotPrecedeEveryPurge` covers the server's part. `UnnumberedBackupTest` covers the command's part.

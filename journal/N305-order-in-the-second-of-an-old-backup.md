@@ -6,6 +6,9 @@
 
 **Cause.** That backup's header has only whole seconds, and an order of the same second counts as earlier.
 
-**Open, with no attempt yet.** Counting it as later would reopen N304 for that second. It could count as earlier only if the backup holds its receipt.
+**Fix.** An order of the same second counts as later, as for a numbered backup. Only an order that a release before 0.4.0 accepted is dated one second earlier: no other can be in such a backup, so [N304](N304-old-backup-precedes-every-order.md) stays fixed.
+Running and finished orders now use the same comparison.
 
-**Test.** `ReplacedDatabaseTest.expectedFailureOrderAppliesToABackupWithoutANumberOfTheSameSecond`.
+**Cost** (reasoned). None. An order of an earlier release in that second remains a case of [N1](N1-standby-restore-returns-erased-patient.md).
+
+**Tests.** `UnnumberedBackupTest`, and `ReplacedDatabaseTest.orderAppliesOnlyToAnEarlierBackupWithoutANumber`.

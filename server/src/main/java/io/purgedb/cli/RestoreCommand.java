@@ -273,7 +273,7 @@ final class RestoreCommand implements Callable<Integer> {
     RegistryObserver backupObserver = new RegistryObserver();
     BackupInventory inventory = new BackupInventory(targetName);
     if (header.getBackupNumber() == 0) {
-      inventory.setEndNumber(ErasedIds.estimateBackupNumber(header.time()));
+      inventory.setEndNumber(ErasedIds.computeNumber(header.time()));
     }
     if (!replacesSurvivor) {
       long entryCount = staging.loadBackup(backup, backupObserver, inventory);

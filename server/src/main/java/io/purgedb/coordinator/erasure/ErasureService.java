@@ -19,7 +19,6 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import java.math.BigInteger;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -270,9 +269,7 @@ public final class ErasureService {
         .visitOrders(
             null,
             order -> {
-              if (order.receipt().kind() == Receipt.Kind.IDS
-                  && endNumber
-                      < ErasedIds.computeNumber(Instant.parse(order.receipt().createdAt()))) {
+              if (order.selector() == null && endNumber <= order.computeLastBackupNumber()) {
                 order
                     .targets()
                     .forEach(

@@ -3,8 +3,10 @@ package io.purgedb.coordinator.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.selector.Selector;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,15 @@ record Order(
   /** Returns whether the order has a scan that is running or has succeeded. */
   boolean dependsOnScan() {
     return selector != null || (searchSelector != null && error == null);
+  }
+
+  /**
+   * Returns the highest number of a backup that precedes this order by id. A release before 0.4.0
+   * did not raise the backup counter, so its backup of the same second may follow its order.
+   */
+  int computeLastBackupNumber() {
+    int number = ErasedIds.computeNumber(Instant.parse(receipt.createdAt()));
+    return databaseInstance != null ? number : number - 1;
   }
 
   long resolveMatchLimit() {

@@ -15,7 +15,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -128,7 +127,7 @@ final class OrderPurger {
     return new ErasedIds(loop, records.documents(), records.database())
         .recordIds(
             order.targets().stream().map(target -> target.computeKey(records.database())).toList(),
-            Instant.parse(order.receipt().createdAt()),
+            order.computeLastBackupNumber(),
             resources.counterEdits());
   }
 

@@ -29,28 +29,20 @@ public final class ErasedIds {
     return database.properties().containsKey(RestoreRules.INSTANCE_PROPERTY);
   }
 
-  /**
-   * Keeps the ids with {@code keys} out of each backup that began before {@code orderTime}.
-   * Idempotent.
-   */
+  /** Keeps the ids with {@code keys} out of each backup up to {@code number}. Idempotent. */
   public CompletableFuture<?> recordIds(
-      List<DocumentKey> keys, Instant orderTime, SharedCounterEdits counterEdits) {
+      List<DocumentKey> keys, int number, SharedCounterEdits counterEdits) {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    int number = computeNumber(orderTime);
     return counterEdits
         .raiseCounter(records.documents(), records.database(), number)
         .thenCompose(_ -> records.mapConcurrently(keys, key -> recordKey(key, number)));
   }
 
-  public static int computeNumber(Instant orderTime) {
-    return BackupNumbers.computeSuccessor(orderTime.toEpochMilli(), 0);
-  }
-
-  /** Dates a backup before format 3. An order of the same second counts as earlier. */
-  public static int estimateBackupNumber(Instant backupTime) {
-    return computeNumber(backupTime) + 1;
+  /** Returns the number that the clock gives an order or a backup at {@code time}. */
+  public static int computeNumber(Instant time) {
+    return BackupNumbers.computeSuccessor(time.toEpochMilli(), 0);
   }
 
   /** The counter of {@link BackupNumbers} must have reached {@code number}. */

@@ -275,17 +275,10 @@ class ReplacedDatabaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-2000, 0", "2000, 1"})
+  @CsvSource({"-2000, 0", "0, 0", "1000, 1", "2000, 1"})
   void orderAppliesOnlyToAnEarlierBackupWithoutANumber(
       int backupOffsetMillis, int expectedLeafCount) {
     assertThat(restoreBackupWithoutANumber(backupOffsetMillis)).hasSize(expectedLeafCount);
-  }
-
-  @Test
-  void expectedFailureOrderAppliesToABackupWithoutANumberOfTheSameSecond() {
-    List<Leaf> leaves = restoreBackupWithoutANumber(0);
-
-    KnownBugs.expectFailure("N305", () -> assertThat(leaves).isEmpty());
   }
 
   /** Returns the leaves of an ordered id. The offset is from the order to the backup's header. */
@@ -301,8 +294,7 @@ class ReplacedDatabaseTest {
                     .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
     fixture.waitForState(receipt.id(), Receipt.State.SAVED);
     int endNumber =
-        ErasedIds.estimateBackupNumber(
-            Instant.parse(receipt.createdAt()).plusMillis(backupOffsetMillis));
+        ErasedIds.computeNumber(Instant.parse(receipt.createdAt()).plusMillis(backupOffsetMillis));
     DatabaseInfo staging = beginRestore();
     List<Document> registry = fixture.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN);
     fixture.callBackups(backups -> backups.storeDocuments(staging, registry));

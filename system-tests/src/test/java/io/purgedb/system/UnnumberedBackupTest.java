@@ -1,0 +1,154 @@
+package io.purgedb.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Content;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Revision;
+import io.purgedb.model.Routing;
+import io.purgedb.model.Verdict;
+import io.purgedb.shard.StateScan;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Orders by id, and the restore of a backup of format 2, which only its header dates. */
+class UnnumberedBackupTest extends BackupTestBase {
+  private static final String ORDER_ID = "0123456789abcdef0123456789ab";
+
+  private BackupProtocol.Header header;
+
+  @BeforeEach
+  void readHeader() throws Exception {
+    sendRequest("GET", "", null, 200);
+    header =
+        BackupProtocol.decodeBody(
+            BackupProtocol.HEADER, sendBytes("GET", database.getPath("_backup"), new byte[0]));
+  }
+
+  @Test
+  void orderAppliesToABackupOfTheSameSecond() throws IOException {
+    Object order = Map.of("ids", List.of("visit"), "reference", "case 18");
+    String orderId = sendRequest("POST", "_erasures", order, 202).path("id").asString();
+    JsonNode receipt = waitForReceipt("_erasures/" + orderId, "erased");
+    writeBackup(
+        backup, Instant.parse(receipt.path("created_at").asString()), createRecreatedStates());
+
+    restoreBackup(404);
+  }
+
+  @Test
+  void runningOrderOfTheFirstReleaseAppliesToAnEarlierBackup() throws IOException {
+    String registry = backup + ".registry";
+    writeBackup(backup, header.time().minusSeconds(1), createRecreatedStates());
+    writeBackup(registry, header.time(), createRunningOrder());
+
+    restoreBackup(404, "--registry", registry);
+  }
+
+  @Test
+  void runningOrderThatTheBackupHoldsSparesItsRecreatedDocument() throws IOException {
+    List<Document> states = new ArrayList<>(createRecreatedStates());
+    states.addAll(createRunningOrder());
+    writeBackup(backup, header.time(), states);
+
+    restoreBackup(200);
+    waitForReceipt("_erasures/" + ORDER_ID, "erased");
+    restoreBackup(200);
+  }
+
+  private void restoreBackup(int expectedStatus, String... options) {
+    List<String> arguments = new ArrayList<>(List.of("restore", backup, "--replace"));
+    arguments.addAll(List.of(options));
+    node.runCommand(0, arguments.toArray(String[]::new));
+    sendRequest("GET", "visit", null, expectedStatus);
+    sendRequest("GET", "spared", null, 200);
+  }
+
+  private List<Document> createRecreatedStates() {
+    return Stream.of("visit", "spared")
+        .map(id -> id.getBytes(UTF_8))
+        .map(
+            id ->
+                createState(new Edit.PurgeAll(id), new Edit.Update(id, null, createContent("{}"))))
+        .toList();
+  }
+
+  /** Returns the records that release 0.1.0 stores at the time of {@link #header}. */
+  private List<Document> createRunningOrder() {
+    String receipt =
+        """
+        {"id":"%s","reference":"case 18","state":"running","created_at":"%s","target_count":1,
+         "matched_count":1,"purged_count":0,"shards":[0,1],"owed":[]}"""
+            .formatted(ORDER_ID, header.time());
+    String order =
+        "{\"receipt\":%s,\"targets\":[{\"id\":\"visit\",\"epoch\":0}],\"since\":\"0\"}"
+            .formatted(receipt);
+    return List.of(
+        createRecord("erasure/open/" + ORDER_ID + "/order", order),
+        createRecord("erasure/receipt/" + ORDER_ID, receipt));
+  }
+
+  private Document createRecord(String recordName, String body) {
+    return createState(
+        new Edit.Replicate(
+            HiddenIds.createId(recordName), List.of(new Revision(1, 0, 1)), createContent(body)));
+  }
+
+  private Document createState(Edit... edits) {
+    Document state =
+        Document.createAbsent(
+            Routing.computeKey(header.hashKey(), header.shardCount(), edits[0].id()));
+    for (Edit edit : edits) {
+      state = ((Verdict.Admitted) EditRules.evaluate(state, edit, 1)).mutation().applyTo(state);
+    }
+    return state;
+  }
+
+  private static Content createContent(String body) {
+    return new Content(false, body.getBytes(UTF_8), new byte[0]);
+  }
+
+  private void writeBackup(String path, Instant time, List<Document> states) throws IOException {
+    BackupProtocol.Header fileHeader =
+        new BackupProtocol.Header(
+            header.databaseId(), name, time, header.hashKey(), header.shardCount(), 1000, Map.of());
+    CRC32C checksum = new CRC32C();
+    try (DataOutputStream output = new DataOutputStream(Files.newOutputStream(Path.of(path)))) {
+      output.writeBytes("PurgeDB\n");
+      output.writeInt(2);
+      for (byte[] frame :
+          List.of(
+              encodeFrame('B', BackupProtocol.encodeBody(BackupProtocol.HEADER, fileHeader)),
+              encodeFrame('S', BackupProtocol.encodeBody(StateScan.DOCUMENTS, states)),
+              encodeFrame('E', new byte[0]))) {
+        checksum.update(frame);
+        output.write(frame);
+        output.writeInt((int) checksum.getValue());
+      }
+    }
+  }
+
+  private static byte[] encodeFrame(char type, byte[] payload) {
+    return ByteBuffer.allocate(1 + Integer.BYTES + payload.length)
+        .put((byte) type)
+        .putInt(payload.length)
+        .put(payload)
+        .array();
+  }
+}
