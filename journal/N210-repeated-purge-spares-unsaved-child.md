@@ -12,6 +12,9 @@ A descendant that only a restore or a deletion of the database removed leaves no
 **Rejected on paper.** Marking the covers that a restore inherits: the exports of 0.3.0 lack such marks, and N191 would return for them.
 Covering the subtree with the purge of the child: after a restore, that would drop a sibling that only a later backup holds.
 
+**What cannot be fixed.** Without the marker, the covers equal those of a database in which the child had a saved sibling that a restore by 0.3.0 removed. Covering the subtree would drop that sibling from a later backup.
+
 **Cost** (reasoned, not measured). One more cover for each such revision. If 0.3.0 purged the child, there is no marker, and a repetition after the upgrade covers no unsaved child.
 
 **Tests.** `RandomPurgeHistoryTest.repeatedPurgeRemovesAnUnsavedChild` and `repeatedPurgeAfterARestoreSparesTheSiblingOfAPurgedChild`.
+Open part: `expectedFailureRepeatedPurgeOfAnEarlierReleaseRemovesAnUnsavedChild`.

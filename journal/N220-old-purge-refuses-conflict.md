@@ -16,3 +16,4 @@ Descendants inherit both, so neither stemming nor the origin of the covers matte
 **Cost** (reasoned, not measured). About 11 bytes in each such leaf, in data files, messages and backups. An edit of a document with exact covers scans them once or twice more.
 
 **Tests.** `RandomPurgeHistoryTest.conflictOfABranchThatAnEarlierReleaseSparedIsAdmitted` and `purgeOfAConflictOfASparedBranchRefusesNoOtherConflict`.
+Open part: `expectedFailureConflictWithAnEditOfAnEarlierReleaseIsAdmitted`.

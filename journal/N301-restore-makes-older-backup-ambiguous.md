@@ -6,6 +6,9 @@
 
 **Cause.** That fix stores a stem boundary in the restore, so the unknown revision counts as a possible descendant of the older leaf. It may be one.
 
-**Open, with no attempt yet.** The fix stays, because N292 returned purged content, and this refusal precedes any effect.
+**Fix.** The restore marks each purge for which it adds a boundary (`UnknownPurgeMarkers`). Such a purge found no stemmed history, and covers no ancestor, so an older backup is restored as it was before the later one.
+Devices are still refused, as [N292](N292-restore-admits-ancestor-of-unknown-purge.md) needs. A repetition of the purge that finds a stemmed history overrides the marker.
 
-**Test.** `RandomPurgeHistoryTest.expectedFailureRestoreOfALaterBackupLeavesAnOlderOneUnambiguous`.
+**Cost** (reasoned, not measured). Up to two more covers for each such purge.
+
+**Test.** `RandomPurgeHistoryTest.olderBackupIsAmbiguousOnlyIfAPurgeFoundAStemmedHistory`.

@@ -6,6 +6,8 @@
 
 **Cause.** `computeStemGeneration` applies the former boundary also to purges that follow the restore.
 
-**Open, with no attempt yet.** The fix stays, because N293 returned purged content.
+**Fix.** The first purge of an unknown revision below a boundary is marked if no current history is stemmed above it (`UnknownPurgeMarkers`). The boundary then does not apply to it, until a restore loads such a history.
 
-**Test.** `RandomPurgeHistoryTest.expectedFailureBoundaryOfARemovedLeafRefusesNoConflict`.
+**Cost** (reasoned, not measured). One more cover for each such purge, and one more pass over the covers for a replicated conflict of a stemmed document.
+
+**Tests.** `RandomPurgeHistoryTest.boundaryRefusesAConflictOnlyIfItsLeafWasStoredSinceThePurge` and `repeatedPurgeAfterARestoreAdmitsNoAncestorOfAStemmedRevision`.

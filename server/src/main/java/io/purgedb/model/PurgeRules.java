@@ -44,6 +44,7 @@ public final class PurgeRules {
       covers =
           covers
               .merge(computeStemBoundaries(remaining, subtrees))
+              .merge(UnknownPurgeMarkers.computePurgeMarkers(document, covers))
               .merge(UnresolvedPurges.computeIntentMarkers(purge.id(), subtrees))
               .merge(UnresolvedPurges.computeMarkers(remaining))
               .merge(computeEmptySubtreeMarkers(document, remaining));
@@ -227,9 +228,7 @@ public final class PurgeRules {
   }
 
   private static long countUnknownRevisions(Covers covers) {
-    return covers.exactCovers().stream()
-        .filter(cover -> !cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED))
-        .count();
+    return UnknownPurgeMarkers.listUnknownPurges(covers).size();
   }
 
   /** Returns whether no open epoch can hold {@code revision}, as when a purge is repeated. */

@@ -85,16 +85,15 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
         listUnknownPurges(backupCovers, restored.covers())
             .filter(cover -> cover.keyedHash().generation() >= boundaryGeneration)
             .toList();
-    if (purges.isEmpty()) {
-      return restored;
-    }
-    return restored.applyCovers(PurgeRules.computeStemBoundaries(restored, purges));
+    Covers boundaries = PurgeRules.computeStemBoundaries(restored, purges);
+    Covers added =
+        boundaries.merge(UnknownPurgeMarkers.computeRestoreMarkers(restored, boundaries));
+    return added.isEmpty() ? restored : restored.applyCovers(added);
   }
 
   /** Returns the covers of the unknown revisions that purges since {@code previous} named. */
   private static Stream<ExactCover> listUnknownPurges(Covers previous, Covers current) {
-    return current.exactCovers().stream()
-        .filter(cover -> !cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED))
+    return UnknownPurgeMarkers.listUnknownPurges(current).stream()
         .filter(cover -> !previous.hasExactCover(cover));
   }
 
@@ -230,6 +229,7 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
     Set<Revision> previousHashes = collectHashes(previous);
     return current.exactCovers().stream()
         .filter(cover -> !previousHashes.contains(cover.keyedHash()))
+        .filter(cover -> !UnknownPurgeMarkers.isMarker(cover))
         .filter(
             cover ->
                 cover.hasKnownEpoch() ? cover.epoch() == epoch : !cover.includesKind(Kind.NAMED))
@@ -248,6 +248,7 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
             .max()
             .orElse(0);
     return listUnknownPurges(previous, current)
+        .filter(new UnknownPurgeMarkers(current)::mayHaveBeenStemmedAtPurge)
         .mapToInt(cover -> cover.keyedHash().generation())
         .anyMatch(
             generation -> generation > leaf.revision().generation() && generation < maxGeneration);

@@ -32,11 +32,11 @@ final class StemmedAncestors {
     }
     int generation = path.getFirst().generation();
     if (attachedLeaf == null) {
-      return !listPurgesAboveGap(document.covers(), generation, Integer.MAX_VALUE).isEmpty();
+      return !listPurgesAboveGap(document.covers(), generation, _ -> true).isEmpty();
     }
     Revision base = path.get(baseIndex);
     return document.findLeaf(base) == null
-        && !listPurgesAboveGap(document.covers(), generation, computeStemGeneration(document))
+        && !listPurgesAboveGap(document.covers(), generation, createStemmedFilter(document))
             .isEmpty()
         && !isSpared(document, attachedLeaf, base);
   }
@@ -48,7 +48,7 @@ final class StemmedAncestors {
     if (document.stemVersion() == 0) {
       return generation;
     }
-    return listPurgesAboveGap(covers, generation, Integer.MAX_VALUE).stream()
+    return listPurgesAboveGap(covers, generation, _ -> true).stream()
         .mapToInt(purge -> Math.min(purge.generation() + 1, Covers.MAX_ROOT_GENERATION))
         .max()
         .orElse(generation);
@@ -126,24 +126,38 @@ final class StemmedAncestors {
   }
 
   /**
-   * Returns the generation from which no purged, unknown revision is a stemmed ancestor of a leaf.
-   * A stem boundary stands for a leaf that a restore may have removed.
+   * Selects the purged, unknown revisions that may be stemmed ancestors of a leaf. A stem boundary
+   * stands for a leaf that a restore may have removed since the purge.
    */
-  private static int computeStemGeneration(Document document) {
-    int generation =
-        document.leaves().stream()
-            .mapToInt(leaf -> leaf.revision().generation() - leaf.getAncestorCount())
-            .max()
-            .orElse(0);
-    return Math.max(
-        findBoundaryGeneration(document.covers()),
-        Math.min(generation, findMaxKnownGeneration(document.covers())));
+  private static Predicate<ExactCover> createStemmedFilter(Document document) {
+    Covers covers = document.covers();
+    int stemGeneration = computeStemGeneration(document, covers);
+    int boundaryGeneration = findBoundaryGeneration(covers);
+    UnknownPurgeMarkers markers = new UnknownPurgeMarkers(covers);
+    return purge ->
+        purge.keyedHash().generation() < stemGeneration
+            || markers.mayHaveBeenStemmedSincePurge(purge, boundaryGeneration);
+  }
+
+  /**
+   * Returns the generation from which no purged, unknown revision is a stemmed ancestor of a leaf.
+   */
+  static int computeStemGeneration(Document document, Covers covers) {
+    return Math.min(findMaxHistoryStart(document), findMaxKnownGeneration(covers));
+  }
+
+  /** Returns the highest generation at which the history of a leaf starts, or 0. */
+  static int findMaxHistoryStart(Document document) {
+    return document.leaves().stream()
+        .mapToInt(leaf -> leaf.revision().generation() - leaf.getAncestorCount())
+        .max()
+        .orElse(0);
   }
 
   /**
    * The result exceeds each revision that was stemmed at its purge, which stored a stem boundary.
    */
-  private static int findMaxKnownGeneration(Covers covers) {
+  static int findMaxKnownGeneration(Covers covers) {
     return findMaxGeneration(covers, ExactCover::hasKnownEpoch);
   }
 
@@ -153,20 +167,21 @@ final class StemmedAncestors {
 
   /** Depends on no leaf, so that only a purge changes the result. */
   private static List<Revision> listPurgesAboveGap(Covers covers, int generation) {
-    return listPurgesAboveGap(covers, generation, findMaxKnownGeneration(covers));
+    int maxKnownGeneration = findMaxKnownGeneration(covers);
+    return listPurgesAboveGap(
+        covers, generation, purge -> purge.keyedHash().generation() < maxKnownGeneration);
   }
 
   /**
    * Returns the hashes of the named revisions that a gap separates from {@code generation}, without
-   * the unknown ones from {@code stemGeneration} on. A purge of a stemmed revision covers no
+   * the unknown ones that {@code mayBeStemmed} rejects. A purge of a stemmed revision covers no
    * ancestor, so a gap always precedes it.
    */
   private static List<Revision> listPurgesAboveGap(
-      Covers covers, int generation, int stemGeneration) {
+      Covers covers, int generation, Predicate<ExactCover> mayBeStemmed) {
     Predicate<ExactCover> isPurge =
         cover ->
-            cover.includesKind(Kind.NAMED)
-                && (cover.hasKnownEpoch() || cover.keyedHash().generation() < stemGeneration);
+            cover.includesKind(Kind.NAMED) && (cover.hasKnownEpoch() || mayBeStemmed.test(cover));
     if (listHashes(covers, isPurge).noneMatch(hash -> hash.generation() > generation)) {
       return List.of();
     }

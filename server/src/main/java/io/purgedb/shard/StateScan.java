@@ -10,6 +10,7 @@ import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.UnknownPurgeMarkers;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
@@ -173,7 +174,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
    */
   private static Document createRegistryEntry(Document document) {
     Document entry = document.toRegistryEntry();
-    Covers covers = entry.covers();
+    Covers covers = entry.covers().merge(UnknownPurgeMarkers.computeRegistryMarkers(document));
     long stemVersion = covers.getExactCount() > 0 ? document.stemVersion() : entry.stemVersion();
     long version = Math.max(entry.version(), stemVersion);
     return new Document(entry.key(), entry.id(), List.of(), covers, version, stemVersion);

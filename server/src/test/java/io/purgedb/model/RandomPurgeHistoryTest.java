@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks edits, purges and restores of random revision trees against their unstemmed history. */
@@ -326,12 +327,72 @@ final class RandomPurgeHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void restoreOfAnUnstemmedHistoryAdmitsNoAncestorOfAPurgedStemmedRevision(
-      boolean hasPurgedBranch) {
-    Revision root = resetDocument(0);
-    Revision conflict = appendRevisions(root, 1);
+      boolean hasPurgedBranch, boolean isEarlierRelease) {
+    Revision conflict = appendRevisions(resetDocument(0), 1);
     Document older = state;
+    Revision ancestor = purgeStemmedRevision(hasPurgedBranch);
+    if (isEarlierRelease) {
+      removeGenerationMarkers();
+    }
+
+    state = restoreBackup(older, List.of(conflict)).state();
+
+    assertThat(listLeaves(state)).containsExactly(conflict);
+    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
+    assertConflictIsAdmitted(conflict);
+  }
+
+  @Test
+  void expectedFailureRestoreByAnEarlierReleaseAdmitsNoAncestorOfAPurgedStemmedRevision() {
+    Revision conflict = appendRevisions(resetDocument(0), 1);
+    Document older = state;
+    Revision ancestor = purgeStemmedRevision(true);
+    state = restoreBackup(older, List.of(conflict)).state();
+    removeGenerationMarkers();
+
+    Verdict verdict = evaluatePush(ancestor);
+
+    KnownBugs.expectFailure("N293", () -> assertThat(verdict).isInstanceOf(Verdict.Refused.class));
+  }
+
+  @Test
+  void expectedFailureRepeatedPurgeOfAnEarlierReleaseRemovesAnUnsavedChild() {
+    Revision parent = resetDocument(0);
+    Revision conflict = appendRevisions(null, 1);
+    Document thirdCopy =
+        ((Verdict.Admitted) evaluatePush(createChild(parent))).mutation().applyTo(state);
+    Revision child = appendRevisions(parent, 1);
+    Stream.of(parent, child).forEach(revision -> purgeRevisions(List.of(revision)));
+    removeMarkers();
+
+    purgeRevisions(List.of(parent));
+
+    List<Revision> leaves = listLeaves(state.merge(thirdCopy));
+    KnownBugs.expectFailure("N210", () -> assertThat(leaves).containsExactly(conflict));
+  }
+
+  @Test
+  void expectedFailureConflictWithAnEditOfAnEarlierReleaseIsAdmitted() {
+    Revision root = resetDocument(0);
+    Revision spared = appendRevisions(root, 1);
+    purgeRevisions(List.of(appendRevisions(root, 200)));
+    removeMarkers();
+    // Without covers, the edit stores no spared ancestor, as in release 0.3.0.
+    List<ExactCover> covers = state.covers().exactCovers();
+    replaceCovers(List.of());
+    appendRevisions(spared, 1);
+    replaceCovers(covers);
+
+    Verdict verdict = evaluatePush(createChild(spared));
+
+    KnownBugs.expectFailure("N220", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
+  }
+
+  /** Returns the parent of the purged revision, which is on a new branch of the root. */
+  private Revision purgeStemmedRevision(boolean hasPurgedBranch) {
+    Revision root = revisions.getFirst();
     Revision branch = appendRevisions(root, 1);
     Revision ancestor = appendRevisions(root, 2);
     Revision purged = appendRevisions(ancestor, 1);
@@ -342,32 +403,34 @@ final class RandomPurgeHistoryTest {
       purgeRevisions(List.of(parents.get(branch)));
     }
     purgeRevisions(List.of(purged));
-
-    state = restoreBackup(older, List.of(conflict)).state();
-
-    assertThat(listLeaves(state)).containsExactly(conflict);
-    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
-    assertConflictIsAdmitted(conflict);
+    return ancestor;
   }
 
-  @Test
-  void expectedFailureRestoreOfALaterBackupLeavesAnOlderOneUnambiguous() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderBackupIsAmbiguousOnlyIfAPurgeFoundAStemmedHistory(boolean repeatsPurge) {
     Revision root = resetDocument(0);
     Revision leaf = appendRevisions(root, 4);
     Document older = state;
     appendRevisions(leaf, 95);
     Document later = state;
     state = older;
-    purgeRevisions(List.of(new Revision(7, 1, 1)));
+    List<Revision> unknown = List.of(new Revision(7, 1, 1));
+    purgeRevisions(unknown);
     state = restoreBackup(later).state();
+    if (repeatsPurge) {
+      purgeRevisions(unknown);
+    }
 
-    boolean isAmbiguous = restoreBackup(older).isAmbiguous();
+    RestoreMerge merge = restoreBackup(older);
 
-    KnownBugs.expectFailure("N301", () -> assertThat(isAmbiguous).isFalse());
+    assertThat(merge.isAmbiguous()).isEqualTo(repeatsPurge);
+    assertThat(listLeaves(merge.state())).isEqualTo(repeatsPurge ? List.of() : List.of(leaf));
   }
 
-  @Test
-  void expectedFailureBoundaryOfARemovedLeafRefusesNoConflict() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundaryRefusesAConflictOnlyIfItsLeafWasStoredSinceThePurge(boolean restoresLeaf) {
     Revision root = resetDocument(0);
     Revision parent = appendRevisions(root, 3);
     Revision leaf = appendRevisions(parent, 1);
@@ -375,13 +438,29 @@ final class RandomPurgeHistoryTest {
     Revision conflict = appendRevisions(root, 1);
     appendRevisions(leaf, 95);
     purgeRevisions(List.of(conflict));
+    Document later = state;
     state = restoreBackup(older).state();
-    assertThat(listLeaves(state)).containsExactly(leaf);
     purgeRevisions(List.of(new Revision(7, 1, 1)));
+    if (restoresLeaf) {
+      Stream.of(later, older).forEach(backup -> state = restoreBackup(backup).state());
+    }
 
-    Verdict verdict = evaluatePush(createChild(parent));
+    assertThat(listLeaves(state)).containsExactly(leaf);
+    assertThat(evaluatePush(createChild(parent)))
+        .isInstanceOf(restoresLeaf ? Verdict.Refused.class : Verdict.Admitted.class);
+  }
 
-    KnownBugs.expectFailure("N302", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
+  @Test
+  void repeatedPurgeAfterARestoreAdmitsNoAncestorOfAStemmedRevision() {
+    Revision conflict = appendRevisions(resetDocument(0), 1);
+    Document older = state;
+    Revision ancestor = purgeStemmedRevision(false);
+    Revision purged = revisions.get(revisions.indexOf(ancestor) + 1);
+    state = restoreBackup(older, List.of(conflict)).state();
+
+    purgeRevisions(List.of(purged));
+
+    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
   }
 
   private Revision createRoot() {
@@ -412,11 +491,23 @@ final class RandomPurgeHistoryTest {
 
   /** Retains only the covers of revisions, which release 0.3.0 stored for these purges. */
   private void removeMarkers() {
-    List<ExactCover> covers =
+    replaceCovers(
         revisions.stream()
             .map(revision -> state.covers().findExactCover(ID, revision))
             .filter(Objects::nonNull)
-            .toList();
+            .toList());
+  }
+
+  /** As {@link #removeMarkers}, but retains the stem boundaries, which 0.3.0 stored too. */
+  private void removeGenerationMarkers() {
+    replaceCovers(
+        state.covers().exactCovers().stream()
+            .filter(cover -> cover.keyedHash().hashHigh() != 0)
+            .filter(cover -> !UnknownPurgeMarkers.isMarker(cover))
+            .toList());
+  }
+
+  private void replaceCovers(List<ExactCover> covers) {
     state =
         new Document(
             state.key(),
