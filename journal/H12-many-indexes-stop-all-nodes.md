@@ -14,4 +14,6 @@
 
 **Second fix.** Every index segment stayed open, so many databases could still exhaust the limit. `OpenFileCache` now closes the least recently read segments of a worker.
 Reasoned, not measured: each read takes the worker's lock twice, and one of a closed file leaves the event loop. `OpenFileCountTest` and `OpenFileCacheTest` show it.
-Log and registry files still stay open.
+
+**Still open.** Log and registry files stay open, and a node stops when it cannot open another. `OpenStoreFileTest` has the expected failures.
+The cache was not extended to them: log files are overwritten and renamed while they are read, and a failed reopen of either kind would stop the node on a read.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.purgedb.runtime.io.DescriptorLimitException;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
@@ -77,6 +78,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private boolean isCrashed;
   int processGeneration;
   int openHandleCount;
+  private int maxOpenHandleCount = Integer.MAX_VALUE;
   private long fileId = 1;
 
   public SimulatedFileSystem(RandomGenerator random) {
@@ -157,6 +159,10 @@ public final class SimulatedFileSystem implements FileSystem {
 
   public int getOpenHandleCount() {
     return openHandleCount;
+  }
+
+  public void setMaxOpenHandleCount(int maxOpenHandleCount) {
+    this.maxOpenHandleCount = maxOpenHandleCount;
   }
 
   public Snapshot createSnapshot() {
@@ -265,6 +271,9 @@ public final class SimulatedFileSystem implements FileSystem {
   @Override
   public FileHandle open(Path path) throws IOException {
     checkAlive();
+    if (openHandleCount >= maxOpenHandleCount) {
+      throw new DescriptorLimitException(path, "Too many open files");
+    }
     if (tree.find(path) == null) {
       beginMutation();
       tree.setEntry(path, new FileInode());

@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.model.Checksums;
+import io.purgedb.runtime.io.DescriptorLimitException;
 import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,17 +34,19 @@ public interface RegionReader {
     return read(segment, offset, length);
   }
 
-  static byte[] readRegion(Path path, ByteSource file, long offset, int length)
-      throws CorruptIndexException {
+  static byte[] readRegion(Path path, ByteSource file, long offset, int length) throws IOException {
     byte[] region = new byte[length + Bytes.PADDING];
     readBytes(path, file, ByteBuffer.wrap(region, 0, length + Integer.BYTES), offset);
     return verifyRegion(path, region, offset, length);
   }
 
   static void readBytes(Path path, ByteSource file, ByteBuffer target, long offset)
-      throws CorruptIndexException {
+      throws IOException {
     try {
       file.readBytes(target, offset);
+    } catch (DescriptorLimitException exception) {
+      // The file is intact, and a later read opens it again.
+      throw exception;
     } catch (IOException exception) {
       throw new CorruptIndexException(path, "cannot read at offset " + offset, exception);
     }

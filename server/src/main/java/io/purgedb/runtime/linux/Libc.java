@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.purgedb.runtime.io.DescriptorLimitException;
 import io.purgedb.runtime.io.DiskFullException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -48,6 +49,8 @@ final class Libc {
   private static final int EINTR = 4;
   private static final int EACCES = 13;
   private static final int EEXIST = 17;
+  private static final int ENFILE = 23;
+  private static final int EMFILE = 24;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = 122;
 
@@ -372,6 +375,7 @@ final class Libc {
     String reason = function + " failed: " + describeErrno(errno);
     return switch (errno) {
       case ENOSPC, EDQUOT -> new DiskFullException(path);
+      case ENFILE, EMFILE -> new DescriptorLimitException(path, reason);
       case ENOENT -> new NoSuchFileException(path.toString(), null, reason);
       case EACCES -> new AccessDeniedException(path.toString(), null, reason);
       default -> new FileSystemException(path.toString(), null, reason);
