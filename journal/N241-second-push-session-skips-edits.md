@@ -8,8 +8,11 @@
 
 **Fix.** The stored history prefixes the id of an unverified session, so that it matches none on the device. If that session writes again, all others become unverified too.
 
-**Remains.** A second session from before the restore counts if the first writes no checkpoint after it. Its write equals that of a new session whose first batch ends at that position.
+The stored history also keeps the unverified position. A further session counts only if its first write is below it, as that of a session that starts at 0 is, or if it is the fifth.
+The first write of a checkpoint never counts, because its history may come from the replaced database.
 
-**Cost** (reasoned, not measured). A device with concurrent pushes may compare its documents once more.
+**Remains.** A second session from before the restore counts if it lags behind the first or its source is a server, and the first writes no checkpoint after it. Its write equals that of a new session whose first batch ends at that position.
+
+**Cost** (reasoned, not measured). A device with concurrent pushes may compare its documents once more. A device whose documents fit one batch compares them in four sessions after the first write.
 
 **Tests.** `LocalDocumentsTest`, with an expected failure.

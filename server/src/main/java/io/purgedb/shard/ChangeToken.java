@@ -90,6 +90,16 @@ public final class ChangeToken {
     return token;
   }
 
+  /**
+   * Returns whether this instance of {@code database} issued {@code text}, which may be any text.
+   */
+  public static boolean isIssuedBy(DatabaseInfo database, String text) {
+    String initial = new String(createInitial(database).format(), StandardCharsets.US_ASCII);
+    // Each initial shard takes one character.
+    String prefix = initial.substring(1, initial.length() - database.getShardCount());
+    return text.startsWith(prefix, text.indexOf('-'));
+  }
+
   public ShardPosition getPosition(int shard) {
     return positions[shard];
   }

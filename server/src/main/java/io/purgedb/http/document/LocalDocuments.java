@@ -111,7 +111,9 @@ public final class LocalDocuments extends DocumentServiceDecorator {
     return cleanup.thenCompose(
         _ -> {
           if (!update.content().isDeleted()) {
-            Content content = PushCheckpoints.removeUnverifiedPosition(database, update.content());
+            Content content =
+                PushCheckpoints.removeUnverifiedPosition(
+                    database, update.content(), lastWrite != null);
             return documents.edit(database, new Edit.Update(update.id(), parent, content));
           }
           if (lastWrite == null || lastWrite.isDeleted()) {

@@ -13,6 +13,7 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.shard.ChangeToken;
 import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,11 +62,18 @@ final class LocalDocumentsTest {
   @CsvSource({
     "true, pouchdb, 7, A, false",
     "true, pouchdb, 7, AAA, false",
-    "true, pouchdb, 7, ABB, true",
-    "true, pouchdb, 7, ABAB, false",
-    "true, pouchdb, 7, ABABC, true",
+    "true, pouchdb, 700 100 800, ABB, true",
+    "true, pouchdb, 700 100 800 200, ABAB, false",
+    "true, pouchdb, 700 100 800 200 100, ABABC, true",
+    "true, pouchdb, 7000, AB, false",
+    "true, pouchdb, 7000 7001 7002, ABB, false",
+    "true, pouchdb, 7000 7000 100 7001, ABCC, true",
+    "true, pouchdb, 7, ABCD, false",
+    "true, pouchdb, 7, ABCDEE, true",
     "false, pouchdb, 7, A, true",
-    "true, pouchdb, \"7-token\", A, true",
+    "true, pouchdb, \"7-token\", A, false",
+    "true, pouchdb, \"7-token\", ABB, true",
+    "true, pouchdb, own, A, true",
     "true, other, 7, A, true"
   })
   void pushSessionsThatMayPrecedeARestoreLoseTheirPosition(
@@ -82,31 +90,51 @@ final class LocalDocumentsTest {
 
   @Test
   void historyOfALaterSessionDoesNotMatchTheFirstSession() {
-    assertThat(writeCheckpoints(true, "pouchdb", "7", "AB").path("history"))
+    assertThat(writeCheckpoints(true, "pouchdb", "700 100", "AB").path("history"))
         .extracting(entry -> entry.path("session_id").stringValue())
         .contains("B")
         .doesNotContain("A");
   }
 
   @Test
-  void expectedFailureSecondSessionFromBeforeTheRestoreLosesItsPosition() {
-    JsonNode checkpoint = writeCheckpoints(true, "pouchdb", "7000", "AB");
+  void longTokenOfAnotherDatabaseIsRemoved() {
+    String token = '"' + "7-" + "A".repeat(20_000) + '"';
+
+    assertThat(writeCheckpoints(true, "pouchdb", token, "A").has("last_seq")).isFalse();
+  }
+
+  @Test
+  void historyFromTheReplacedDatabaseVerifiesNoSession() {
+    String body =
+        """
+        {"replicator":"pouchdb","last_seq":7,"history":[{"session_id":"B"},{"session_id":"A"}]}""";
+
+    byte[] storedBody = writeBody(markRestored(true), body.getBytes(UTF_8));
+
+    assertThat(Json.parse(storedBody).has("last_seq")).isFalse();
+  }
+
+  @Test
+  void expectedFailureLaggingSessionFromBeforeTheRestoreLosesItsPosition() {
+    JsonNode checkpoint = writeCheckpoints(true, "pouchdb", "7001 7000", "AB");
 
     KnownBugs.expectFailure("N241", () -> assertThat(checkpoint.has("last_seq")).isFalse());
   }
 
-  /** Updates the checkpoint as PouchDB does, for each one-letter id in {@code sessions}. */
+  /**
+   * Updates the checkpoint as PouchDB does, for each one-letter id in {@code sessions}.
+   *
+   * @param sequences one for all writes or one for each; {@code own} is a token of the database
+   */
   private JsonNode writeCheckpoints(
-      boolean isRestored, String replicator, String sequence, String sessions) {
-    DatabaseInfo target =
-        metadata
-            .submit(
-                new SetDatabaseProperty(
-                    database.id(), RestoreRules.INSTANCE_PROPERTY, isRestored ? "1" : null))
-            .join()
-            .getCurrentState(database);
+      boolean isRestored, String replicator, String sequences, String sessions) {
+    DatabaseInfo target = markRestored(isRestored);
     JsonNode stored = Json.parse("{}".getBytes(UTF_8));
-    for (String session : sessions.chars().mapToObj(Character::toString).toList()) {
+    String ownToken = '"' + new String(ChangeToken.createInitial(target).format(), UTF_8) + '"';
+    List<String> positions = List.of(sequences.replace("own", ownToken).split(" "));
+    for (int index = 0; index < sessions.length(); index++) {
+      String session = sessions.substring(index, index + 1);
+      String sequence = positions.get(index % positions.size());
       List<Object> history = new ArrayList<>(List.of(Map.of("session_id", session)));
       stored
           .path("history")
@@ -125,12 +153,9 @@ final class LocalDocumentsTest {
                   position,
                   "history",
                   history));
-      documents
-          .edit(target, new Edit.Update(ID, null, new Content(false, body, new byte[0])))
-          .join();
-      byte[] storedBody = store.read(target, ID, false).join().leaves().getFirst().content().body();
+      byte[] storedBody = writeBody(target, body);
       stored = Json.parse(storedBody);
-      if (!isRestored || !replicator.equals("pouchdb") || !position.isNumber()) {
+      if (!isRestored || !replicator.equals("pouchdb") || sequence.equals(ownToken)) {
         assertThat(storedBody).isEqualTo(body);
       }
       assertThat(stored.path("replicator").stringValue()).isEqualTo(replicator);
@@ -141,6 +166,21 @@ final class LocalDocumentsTest {
     }
     assertThat(stored.path("history")).hasSize((int) sessions.chars().distinct().count());
     return stored;
+  }
+
+  private DatabaseInfo markRestored(boolean isRestored) {
+    return metadata
+        .submit(
+            new SetDatabaseProperty(
+                database.id(), RestoreRules.INSTANCE_PROPERTY, isRestored ? "1" : null))
+        .join()
+        .getCurrentState(database);
+  }
+
+  /** Returns the stored body. */
+  private byte[] writeBody(DatabaseInfo target, byte[] body) {
+    documents.edit(target, new Edit.Update(ID, null, new Content(false, body, new byte[0]))).join();
+    return store.read(target, ID, false).join().leaves().getFirst().content().body();
   }
 
   private CompletableFuture<Revision> writeContent(Content content) {
