@@ -171,6 +171,22 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
                     .toList()));
   }
 
+  /**
+   * Returns whether {@code stored} closes the epoch of a re-created leaf of {@code backup},
+   * although no purge has seen a revision of its tree, which would have raised the purged
+   * generation.
+   */
+  public static boolean closesUnseenTree(Covers stored, Document backup) {
+    int generation = stored.getHighestGeneration();
+    return generation <= backup.covers().getHighestGeneration()
+        && backup.leaves().stream()
+            .anyMatch(
+                leaf ->
+                    leaf.epoch() > 0
+                        && leaf.getPosition() <= stored.watermark()
+                        && generation < leaf.revision().generation() - leaf.getAncestorCount());
+  }
+
   /** Returns a registry entry that covers the leaves of {@code state} and their descendants. */
   public static Document createSubtreeEntry(Document state) {
     List<ExactCover> covers =

@@ -96,6 +96,13 @@ abstract class BackupTestBase {
             .asString();
   }
 
+  /** Returns the final receipt of an order for {@code id}. */
+  JsonNode eraseId(String id) {
+    Object order = Map.of("ids", List.of(id), "reference", "case 18");
+    String orderId = sendRequest("POST", "_erasures", order, 202).path("id").asString();
+    return waitForReceipt("_erasures/" + orderId, "erased");
+  }
+
   JsonNode waitForReceipt(String path, String expectedState) {
     return Polling.waitUntil(
         "the state " + expectedState,

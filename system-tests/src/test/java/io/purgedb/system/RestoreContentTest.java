@@ -142,12 +142,7 @@ class RestoreContentTest extends BackupTestBase {
   @Test
   void orderByIdAndPurgeApplyToAnEpochThatOnlyAnEarlierBackupKnows() {
     restoreBackupBeforeRecreation();
-    String orderId =
-        sendRequest(
-                "POST", "_erasures", Map.of("ids", List.of("visit"), "reference", "case 18"), 202)
-            .path("id")
-            .asString();
-    waitForReceipt("_erasures/" + orderId, "erased");
+    eraseId("visit");
     sendRequest("POST", "_purge", Map.of("purged", "*"), 201);
 
     node.runCommand(0, "restore", backup + ".second", "--replace");
@@ -160,6 +155,41 @@ class RestoreContentTest extends BackupTestBase {
     node.runCommand(0, "restore", backup + ".third", "--replace");
     sendRequest("GET", "purged", null, 200);
     sendRequest("GET", "visit", null, 200);
+  }
+
+  @Test
+  void documentThatMayFollowARepeatedOrderStopsTheRestoreUntilItMayBeDropped() {
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    eraseId("visit");
+    eraseId("visit");
+    node.runCommand(0, "export-registry", name, backup + ".standby");
+    // As the primary, the database purges the id only once.
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+    eraseId("visit");
+    createDocument("visit");
+    String later = backup + ".later";
+    node.runCommand(0, "backup", name, later);
+
+    assertThat(node.runCommand(1, "restore", later, "--replace", "--registry", backup + ".standby"))
+        .contains("[visit]", "--drop-ambiguous");
+    sendRequest("GET", "visit", null, 200);
+
+    node.runCommand(
+        0, "restore", later, "--replace", "--registry", backup + ".standby", "--drop-ambiguous");
+    sendRequest("GET", "visit", null, 404);
+  }
+
+  @Test
+  void purgeOfARecreatedDocumentIsNotAmbiguous() {
+    eraseId("visit");
+    createDocument("visit");
+    node.runCommand(0, "backup", name, backup);
+    sendRequest("POST", "_purge", Map.of("visit", "*"), 201);
+
+    node.runCommand(0, "restore", backup, "--replace");
+
+    sendRequest("GET", "visit", null, 404);
   }
 
   @Test

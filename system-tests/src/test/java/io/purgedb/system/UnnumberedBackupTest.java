@@ -43,9 +43,7 @@ class UnnumberedBackupTest extends BackupTestBase {
 
   @Test
   void orderAppliesToABackupOfTheSameSecond() throws IOException {
-    Object order = Map.of("ids", List.of("visit"), "reference", "case 18");
-    String orderId = sendRequest("POST", "_erasures", order, 202).path("id").asString();
-    JsonNode receipt = waitForReceipt("_erasures/" + orderId, "erased");
+    JsonNode receipt = eraseId("visit");
     writeBackup(
         backup, Instant.parse(receipt.path("created_at").asString()), createRecreatedStates());
 

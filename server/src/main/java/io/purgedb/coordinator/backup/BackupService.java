@@ -72,6 +72,13 @@ public final class BackupService {
             staging,
             backupNumber,
             documents.stream().filter(each -> !isReplicationCheckpoint(each)).toList())
+        .thenCompose(
+            states ->
+                dropsAmbiguous
+                    ? completedFuture(states)
+                    : new ErasedIds(getLoop(), coordinator, staging)
+                        .checkRecreatedStates(states, backupNumber)
+                        .thenApply(_ -> states))
         .thenCompose(states -> storeDocuments(staging, states, dropsAmbiguous));
   }
 

@@ -3,15 +3,20 @@ package io.purgedb.coordinator.suppression;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.runtime.EventLoop;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Dates the orders by id, and in a restored database all purges of whole ids. Another cluster may
@@ -65,18 +70,57 @@ public final class ErasedIds {
       List<DocumentKey> keys, int backupNumber) {
     return records
         .mapConcurrently(
-            keys,
-            key ->
-                records
-                    .documents()
-                    .read(records.database(), createRecordId(key), false)
-                    .thenApply(
-                        entry ->
-                            !entry.covers().isEmpty()
-                                && backupNumber <= entry.covers().getRootEpoch()))
+            keys, key -> readNumber(key).thenApply(number -> number > 0 && backupNumber <= number))
         .thenApply(
             isErasedByKey ->
                 keys.stream().filter(key -> isErasedByKey.getOrDefault(key, false)).toList());
+  }
+
+  /** Returns 0 if no purge of {@code key} is dated. */
+  private CompletableFuture<Integer> readNumber(DocumentKey key) {
+    return records.readCounter(createRecordId(key));
+  }
+
+  /**
+   * Fails with {@link RestoreMerge#AMBIGUITY_ERROR} if a purge from before the backup would drop
+   * one of {@code states} that it never saw. Another cluster may have created it after that purge.
+   */
+  public CompletableFuture<Void> checkRecreatedStates(List<Document> states, int backupNumber) {
+    List<Document> candidates =
+        states.stream().filter(state -> isRecreated(state) && !state.isLocal()).toList();
+    if (candidates.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return records
+        .mapConcurrently(
+            IntStream.range(0, candidates.size()).boxed().toList(),
+            index -> findAmbiguousId(candidates.get(index), backupNumber))
+        .thenAccept(
+            idsByIndex -> {
+              List<String> ids = idsByIndex.values().stream().flatMap(Optional::stream).toList();
+              if (!ids.isEmpty()) {
+                throw new DatabaseException(
+                    409,
+                    RestoreMerge.AMBIGUITY_ERROR,
+                    "Another cluster may have created " + ids + " after their purge in this one.");
+              }
+            });
+  }
+
+  private CompletableFuture<Optional<String>> findAmbiguousId(Document state, int backupNumber) {
+    return records
+        .documents()
+        .read(records.database(), state.id(), false)
+        .thenCompose(
+            stored ->
+                RestoreMerge.closesUnseenTree(stored.covers(), state)
+                    ? readNumber(state.key())
+                    : CompletableFuture.completedFuture(0))
+        .thenApply(
+            number ->
+                number > 0 && number < backupNumber
+                    ? Optional.of(new String(state.id(), StandardCharsets.UTF_8))
+                    : Optional.empty());
   }
 
   /** Returns {@code states}, without the leaves of the ids that were purged after the backup. */

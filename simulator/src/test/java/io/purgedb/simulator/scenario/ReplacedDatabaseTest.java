@@ -224,6 +224,18 @@ class ReplacedDatabaseTest {
     KnownBugs.expectFailure("N1", () -> assertThat(leaves).isEmpty());
   }
 
+  @Test
+  void expectedFailureRepeatedPurgeSparesADocumentThatAnotherClusterCreatedLater() {
+    startCluster(1);
+    purgeId("visit");
+    purgeId("visit");
+
+    fixture.replaceDatabase(2_000_000_000, List.of(createRecreatedState("visit")));
+
+    List<Leaf> leaves = fixture.readDocument("visit").leaves();
+    KnownBugs.expectFailure("N311", () -> assertThat(leaves).hasSize(1));
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 0", "2000000000, 1"})
   void runningOrderAppliesOnlyToAnEarlierBackupOfAnotherCluster(
