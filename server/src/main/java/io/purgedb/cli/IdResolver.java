@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which id each entry of a list means. Quotes and spaces are valid in an id, so a padded
- * entry has two candidates, of which the database must know at most one.
+ * entry has up to three candidates, of which the database must know at most one.
  *
  * @param isVerbatim whether the text of an entry is its only candidate
  */
@@ -25,7 +26,7 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
   Set<String> listCandidateIds() {
     Set<String> ids = new LinkedHashSet<>();
     for (Entry entry : entries) {
-      for (String id : List.of(entry.text(), stripEntry(entry))) {
+      for (String id : listCandidates(entry)) {
         try {
           DocumentIds.encode(id);
         } catch (DatabaseException error) {
@@ -49,21 +50,22 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
                 .formatted(quoteId(entry.text())));
       }
     }
-    Set<String> listedTexts = entries.stream().map(Entry::text).collect(Collectors.toSet());
+    Set<String> listedIds =
+        entries.stream().map(entry -> selectId(entry, unknownIds)).collect(Collectors.toSet());
     Map<String, Entry> entriesById = new LinkedHashMap<>();
     for (Entry entry : entries) {
       if (!unknownIds.containsAll(listValidEmbeddedIds(entry))) {
         throw file.createError(entry.lineNumber(), IdListFile.STRAY_QUOTE_PROBLEM);
       }
-      String stripped = stripEntry(entry);
-      boolean isTextKnown = !unknownIds.contains(entry.text());
-      if (isTextKnown && !unknownIds.contains(stripped) && !listedTexts.contains(stripped)) {
-        throw file.createError(
-            entry.lineNumber(),
-            "both %s and %s are ids; correct the line, or pass --verbatim for the first"
-                .formatted(quoteId(entry.text()), quoteId(stripped)));
+      String id = selectId(entry, unknownIds);
+      for (String otherId : listCandidates(entry)) {
+        if (!unknownIds.contains(otherId) && !listedIds.contains(otherId)) {
+          throw file.createError(
+              entry.lineNumber(),
+              "both %s and %s are ids; correct the line, or pass --verbatim for the first"
+                  .formatted(quoteId(id), quoteId(otherId)));
+        }
       }
-      String id = isTextKnown ? entry.text() : stripped;
       if (unknownIds.contains(id)) {
         checkUnknownId(entry, id);
       }
@@ -77,7 +79,13 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
   }
 
   private List<Entry> listValidSkippedEntries() {
-    return file.getSkippedEntries().stream().filter(entry -> isValidId(entry.text())).toList();
+    return file.getSkippedEntries().stream()
+        .flatMap(
+            entry ->
+                Stream.of(
+                    entry, new Entry(entry.lineNumber(), IdPadding.stripQuotes(entry.text()))))
+        .filter(entry -> isValidId(entry.text()))
+        .toList();
   }
 
   private static boolean isValidId(String id) {
@@ -106,7 +114,20 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
     }
   }
 
-  private String stripEntry(Entry entry) {
-    return isVerbatim ? entry.text() : IdPadding.stripPadding(entry.text());
+  /** Returns the first known candidate, or else the last. */
+  private String selectId(Entry entry, Set<String> unknownIds) {
+    List<String> candidates = listCandidates(entry);
+    return candidates.stream()
+        .filter(id -> !unknownIds.contains(id))
+        .findFirst()
+        .orElse(candidates.getLast());
+  }
+
+  /** The candidates are in descending order of their padding. */
+  private List<String> listCandidates(Entry entry) {
+    String text = entry.text();
+    return isVerbatim
+        ? List.of(text)
+        : List.of(text, IdPadding.stripQuotes(text), IdPadding.stripPadding(text));
   }
 }

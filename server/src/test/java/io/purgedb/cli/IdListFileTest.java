@@ -38,6 +38,23 @@ final class IdListFileTest {
   }
 
   @Test
+  void refusesAQuotedBlankRowThatIsAKnownId() throws IOException {
+    assertThat(readIds("p1\n\" \"\n\"\"\n", null, false)).containsExactly("p1");
+    for (boolean isVerbatim : List.of(false, true)) {
+      assertThatThrownBy(() -> readIds("p1\n\"\u0001\"\n", null, isVerbatim))
+          .hasMessageContaining("line 2: the row looks blank");
+    }
+  }
+
+  @Test
+  void retainsPaddingInsideQuotesIfItIsPartOfAKnownId() throws IOException {
+    assertThat(readIds("\" padded\"\n\"p1 \"\n", null, false)).containsExactly(" padded", "p1");
+    assertThatThrownBy(() -> readIds("p1\n\"both \"\n", null, false))
+        .hasMessageContaining("line 2: both");
+    assertThat(readIds("\"both \"\n\"both\"\n", null, false)).containsExactly("both ", "both");
+  }
+
+  @Test
   void readsTheNamedColumnWithAnyDelimiter() throws IOException {
     for (String delimiter : List.of(",", ";", "\t")) {
       String text = "Export\n\nname|ID\n\"Doe, J\"|p1 \n|\nRoe|\"p2\"\n".replace("|", delimiter);

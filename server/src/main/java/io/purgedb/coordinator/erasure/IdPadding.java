@@ -8,11 +8,16 @@ public final class IdPadding {
 
   /** Strips white space, invisible characters and one pair of enclosing quotes. */
   public static String stripPadding(String text) {
+    return stripInvisibleCharacters(stripQuotes(text));
+  }
+
+  /** Returns the text inside one pair of enclosing quotes, or {@code text} if it has none. */
+  public static String stripQuotes(String text) {
     String stripped = stripInvisibleCharacters(text);
     int lastIndex = stripped.length() - 1;
     return lastIndex > 0 && isQuote(stripped.charAt(0)) && isQuote(stripped.charAt(lastIndex))
-        ? stripInvisibleCharacters(stripped.substring(1, lastIndex).replace("\"\"", "\""))
-        : stripped;
+        ? stripped.substring(1, lastIndex).replace("\"\"", "\"")
+        : text;
   }
 
   private static String stripInvisibleCharacters(String text) {
