@@ -21,4 +21,6 @@ It now covers the leaf's epoch, which a purge raises, and the member `account_ge
 `AuthenticatorTest.cookieStaysVoidIfTheUserIsRecreatedWithItsHash` shows it.
 At first a re-creation with `password` did not set it, and an independent test, run by a model, wrote the former hash afterwards: `cookieStaysVoidIfTheHashReturnsAfterATemporaryPassword`.
 
-A re-creation that CouchDB replicates lacks the member, because a replicated body must not change. Its history does not mark the deleted ancestor, so it equals an ordinary edit.
+A re-creation that CouchDB replicates lacks the member, because a replicated body must not change. So before a replicated revision is stored over a deleted user, `UserWriter` ends every session that started earlier, in all buckets of the logouts:
+`cookieStaysVoidIfAReplicationRecreatesTheUser`. That costs one quorum read for each replicated user, and 32 writes and a second for a re-creation. Like a cookie's expiry, it compares the clocks of two nodes.
+If the source replicates only the re-creation, this cluster never stores the deletion, and sees an ordinary edit.

@@ -76,7 +76,12 @@ public final class SessionCookies {
   /** Returns a {@code Set-Cookie} value that starts a session. */
   public String formatLoginHeader(Account account) {
     int randomBits = ThreadLocalRandom.current().nextInt(1, 1 << RANDOM_ID_BITS);
-    return formatSessionHeader(account, (clock.millis() << RANDOM_ID_BITS) | randomBits);
+    return formatSessionHeader(account, computeMinSessionId(clock.instant()) | randomBits);
+  }
+
+  /** Returns a value above the ids of the sessions that started before {@code loginTime}. */
+  static long computeMinSessionId(Instant loginTime) {
+    return loginTime.toEpochMilli() << RANDOM_ID_BITS;
   }
 
   Instant getTime() {

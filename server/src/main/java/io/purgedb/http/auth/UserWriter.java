@@ -11,7 +11,9 @@ import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.Leaf;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -26,13 +28,19 @@ public final class UserWriter extends DocumentServiceDecorator {
   private final UserDeletions deletions;
   private final int iterationCount;
   private final Executor afterLease;
+  private final InstantSource clock;
 
   /** Only the server administrator's edits use it, and the in-flight budget bounds those. */
   private final Executor hashExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("password-hash", true));
 
   public UserWriter(DocumentService documents, int iterationCount, Duration lease) {
+    this(documents, iterationCount, lease, InstantSource.system());
+  }
+
+  UserWriter(DocumentService documents, int iterationCount, Duration lease, InstantSource clock) {
     super(documents);
+    this.clock = clock;
     deletions = new UserDeletions(documents);
     this.iterationCount = iterationCount;
     afterLease = LeasedDocuments.createExpiryExecutor(lease);
@@ -51,10 +59,32 @@ public final class UserWriter extends DocumentServiceDecorator {
                     switch (prepared) {
                       case Edit.Update update -> deletions.saveUpdate(database, update);
                       case Edit.Purge purge -> deletions.savePurge(database, purge);
+                      case Edit.Replicate replicate when !replicate.content().isDeleted() ->
+                          endSessionsIfDeleted(database, replicate)
+                              .thenCompose(_ -> documents.edit(database, replicate));
                       default -> documents.edit(database, prepared);
                     });
     boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
     return isCreation ? saved : saved.thenApplyAsync(result -> result, afterLease);
+  }
+
+  /**
+   * A replicated body cannot take a new {@link UserDocuments#GENERATION_MEMBER}, so the sessions of
+   * a deleted user end on every node before {@code edit} re-creates it.
+   */
+  private CompletableFuture<Void> endSessionsIfDeleted(DatabaseInfo database, Edit.Replicate edit) {
+    return documents
+        .read(database, edit.id(), true)
+        .thenCompose(
+            document -> {
+              Leaf winner = document.getWinner();
+              return winner == null
+                      || !winner.isDeleted()
+                      || document.findDescendant(edit.path().getFirst()) != null
+                  ? completedFuture(null)
+                  : LogoutStore.endEarlierSessions(documents, database, edit.id(), clock.instant())
+                      .thenRunAsync(() -> {}, afterLease);
+            });
   }
 
   /** Design documents and local documents. */

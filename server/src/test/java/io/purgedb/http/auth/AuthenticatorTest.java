@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +49,8 @@ final class AuthenticatorTest {
   private final InMemoryMetadataService metadata = new InMemoryMetadataService(1);
   private final DatabaseInfo database = metadata.createDatabase("_users", 1);
   private final InMemoryDocumentService store = new InMemoryDocumentService();
-  private final UserWriter writer = new UserWriter(store, 10, Duration.ZERO);
+  private final UserWriter writer =
+      new UserWriter(store, 10, Duration.ZERO, () -> Instant.EPOCH.plus(this.time));
   private final Account admin =
       Account.createServerAdmin("admin", PasswordHash.create("pä:ss", 10));
   private Duration time = Duration.ZERO;
@@ -543,6 +545,29 @@ final class AuthenticatorTest {
       assertThat(voidCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
       assertThat(getCookieCaller(newCookie).usesCookie()).isTrue();
     }
+  }
+
+  @Test
+  void cookieStaysVoidIfAReplicationRecreatesTheUser() {
+    Revision root = saveUser("ann", null, "old", "[]");
+    Edit.Replicate copy = createSiblingEdit("ann");
+    List<String> oldCookies =
+        IntStream.range(0, 100).mapToObj(_ -> createCookie("ann:old")).toList();
+    List<Revision> path =
+        List.of(new Revision(4, 0, 4), new Revision(3, 0, 3), new Revision(2, 0, 2), root);
+    replicateTombstone(path.get(2), root);
+    time = time.plusMinutes(1);
+
+    writer.edit(database, new Edit.Replicate(copy.id(), path.subList(1, 4), copy.content())).join();
+
+    time = time.plusSeconds(1);
+    assertThat(oldCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
+    String newCookie = createCookie("ann:old");
+    time = time.plusMinutes(1);
+    writer.edit(database, new Edit.Replicate(copy.id(), path, copy.content())).join();
+    time = time.plusMinutes(1);
+    assertThat(getCookieCaller(newCookie).usesCookie()).isTrue();
+    assertThat(oldCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
   }
 
   @Test
