@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,39 @@ class MetadataErasureTest {
       group.scheduler.runFor(Duration.ofMillis(1));
     }
     assertThat(group.disks[nodeId].findFilesContaining(DESIGN_ID)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "3"})
+  void expectedFailureRemovedNodeRetainsNoDatabase(int nodeId) {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(4);
+    group.createDatabase(1, "qzclinic");
+
+    removeNode(group, nodeId);
+
+    List<?> files = List.copyOf(group.disks[nodeId].findFilesContaining("qzclinic"));
+    KnownBugs.expectFailure("N331", () -> assertThat(files).isEmpty());
+  }
+
+  private static void removeNode(SimulatedMetadataGroup group, int nodeId) {
+    ClusterMetadata state =
+        group.submit(1, new MetadataCommand.ChangeNodes(List.of(), List.of(nodeId), false));
+    while (!state.removedNodeIds().contains(nodeId)) {
+      List<MetadataCommand.AdvanceMoves.Step> steps =
+          state.databases().values().stream()
+              .flatMap(
+                  database ->
+                      database.moves().values().stream()
+                          .map(move -> new MetadataCommand.AdvanceMoves.Step(database.id(), move)))
+              .toList();
+      group.submit(
+          1,
+          steps.isEmpty()
+              ? new MetadataCommand.ConfirmErasure(nodeId)
+              : new MetadataCommand.AdvanceMoves(steps));
+      group.scheduler.runFor(Duration.ofSeconds(10));
+      state = group.readLatest(1);
+    }
   }
 
   @Test
