@@ -75,6 +75,7 @@ public final class RaftMetadataService implements MetadataService {
   private final LeaderClient leader;
   private final MetadataLossGuard lossGuard;
 
+  private final Revocations revocations = new Revocations();
   private final VoterHost voterHost;
   private final VoterReplacement voterReplacement;
   private final SingleFlight<String, Optional<ClusterMetadata>> readAttempts = new SingleFlight<>();
@@ -365,7 +366,7 @@ public final class RaftMetadataService implements MetadataService {
                     .thenCompose(_ -> distributor.broadcastState())
                     .thenCompose(
                         confirmedIds ->
-                            Revocations.awaitEffect(
+                            revocations.awaitEffect(
                                 loop, command, latest, reply.state(), confirmedIds))
                     .thenApply(_ -> reply.state()));
   }

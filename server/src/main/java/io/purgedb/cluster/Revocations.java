@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,10 @@ public final class Revocations {
   /** The margin covers different clock rates of the nodes. */
   private static final long DELAY_NANOS = MetadataService.ACCESS_LEASE.toNanos() * 51 / 50;
 
-  private Revocations() {}
+  /** The departed nodes whose leases are known to have expired. They get no further one. */
+  private final Set<Integer> expiredNodeIds = new HashSet<>();
+
+  Revocations() {}
 
   /**
    * Completes once {@code command} is in effect for every request, or fails with status 503.
@@ -28,7 +32,7 @@ public final class Revocations {
    * @param previous a state before {@code command}
    * @param state a state that includes {@code command}, and that {@code confirmedIds} have cached
    */
-  static CompletableFuture<Void> awaitEffect(
+  CompletableFuture<Void> awaitEffect(
       EventLoop loop,
       MetadataCommand command,
       ClusterMetadata previous,
@@ -37,8 +41,15 @@ public final class Revocations {
     List<DatabaseInfo> databases = listAffectedDatabases(previous, command);
     List<Integer> missingIds =
         state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
-    if (databases.isEmpty() || missingIds.isEmpty()) {
+    if (databases.isEmpty()) {
       return CompletableFuture.completedFuture(null);
+    }
+    if (missingIds.isEmpty()) {
+      // A departed node confirms nothing, and may hold a lease from before its removal.
+      Set<Integer> departedIds = state.listDepartedNodeIds();
+      return expiredNodeIds.containsAll(departedIds)
+          ? CompletableFuture.completedFuture(null)
+          : loop.delay(DELAY_NANOS).thenRun(() -> expiredNodeIds.addAll(departedIds));
     }
     if (state.hasVoterMajority(missingIds::contains)
         || !databases.stream()

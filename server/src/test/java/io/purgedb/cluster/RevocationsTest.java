@@ -50,6 +50,26 @@ final class RevocationsTest {
     awaitLogout(Set.of(0, 1, 2, 3, 4));
   }
 
+  @Test
+  void onlyTheFirstRevocationAfterARemovalWaitsForTheLeaseOfThatNode() {
+    SimulatedMetadataGroup cluster = startGroup(4);
+    cluster.submit(0, new MetadataCommand.ChangeNodes(List.of(), List.of(3), false));
+    cluster.submit(0, new MetadataCommand.ConfirmErasure(3));
+    ClusterMetadata state = cluster.createDatabase(0, "db");
+    assertThat(state.removedNodeIds()).containsExactly(3);
+    long databaseId = state.databases().get("db").id();
+
+    for (boolean isFirst : List.of(true, false)) {
+      long startNanos = cluster.scheduler.getNanos();
+      cluster.submit(
+          0,
+          new MetadataCommand.SetDatabaseProperty(
+              databaseId, DatabaseInfo.SECURITY_PROPERTY, "{}"));
+      long durationNanos = cluster.scheduler.getNanos() - startNanos;
+      assertThat(durationNanos > MetadataService.ACCESS_LEASE.toNanos()).isEqualTo(isFirst);
+    }
+  }
+
   private void awaitLogout(Set<Integer> confirmedIds) {
     awaitCommand(
         new MetadataCommand.SetClusterProperty("admin_logouts-0", null, "{}"),
@@ -73,12 +93,13 @@ final class RevocationsTest {
       DatabaseInfo current,
       Set<Integer> confirmedIds) {
     group.scheduler.await(
-        Revocations.awaitEffect(
-            group.scheduler.createProcess("submitter").createLoop(),
-            command,
-            createState(previous),
-            createState(current),
-            confirmedIds));
+        new Revocations()
+            .awaitEffect(
+                group.scheduler.createProcess("submitter").createLoop(),
+                command,
+                createState(previous),
+                createState(current),
+                confirmedIds));
   }
 
   private ClusterMetadata createState(DatabaseInfo database) {
