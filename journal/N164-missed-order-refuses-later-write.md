@@ -8,8 +8,11 @@
 
 **Fix.** A refusal lists the copy's last 64 fence numbers with their ages. A number that is older than the write shows that its order preceded the write.
 
-**What remains.** The refusal still occurs if the copy learned that number after the write's arrival, or if the write overlaps 64 later raises.
+That left two cases: the copy learned the number after the write's arrival, or the write overlapped 64 later raises. So before a stalled write is refused,
+its coordinator asks all copies for the numbers that they knew at its arrival, and repeats the check with the highest. A copy retains the times of its last 4,096 raises.
 
-**Cost** (reasoned, not measured). Up to 768 bytes in each refusal, and 2 KB of memory for each copy.
+**Limit.** The refusal is still needed if no reachable copy has run since before the write arrived.
 
-**Test.** `OpenOrderBugTest.missedOrderDoesNotRefuseALaterUnrelatedWrite`, which has 70 later raises as an expected failure.
+**Cost** (reasoned, not measured). Up to 768 bytes in each refusal, 12 bytes of memory for each raise of a copy, and one round trip before a stalled write gets 503.
+
+**Test.** `OpenOrderBugTest.missedOrderDoesNotRefuseALaterUnrelatedWrite` and `missedOrderDoesNotRefuseAWriteThatPrecedesTheCatchUpOfItsCopy`.

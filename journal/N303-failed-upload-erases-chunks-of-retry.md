@@ -6,6 +6,9 @@
 
 **Cause.** A failed write that overlapped any selector order erases its unused chunks, and the retry shares them.
 
-**Open, with no attempt yet.** The fix stays, because N250 kept erased bytes under a signed receipt. The erasure could be limited to writes that may match.
+**Fix.** The chunks are erased only if an order refused the write, if it matches an overlapping selector, or if such a selector reads `_attachments`.
+In those cases a concurrent retry can still get 503, as [the manual](../docs/reference/attachments.md) says.
 
-**Test.** `StalledUploadTest.expectedFailureRetryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder`.
+**Cost** (reasoned, not measured). One more test of the overlapping selectors for a failed upload.
+
+**Test.** `StalledUploadTest.retryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder`.

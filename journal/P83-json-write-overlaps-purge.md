@@ -1,4 +1,4 @@
-# P83: a JSON write whose body ends after a purge creates the document (open)
+# P83: a JSON write whose body ends after a purge creates the document
 
 **Found by** an independent test of uploads on real processes, run by a model.
 
@@ -7,7 +7,13 @@ No purged revision returns: with the same stall, an update gets 409 and a replic
 
 **Cause.** A JSON write first reads its document when its body is complete, so it counts as a creation that follows the purge.
 
-**Examined, and not built.** A streamed upload compares the document's covers before and after its body. For a JSON `PUT`, that adds a quorum read before the body,
-and `POST` and `_bulk_docs` have no id until then. A fix for those needs a fence for each purge, as a selector order has.
+**Fix.** A copy already returns the creation of a purged id to its coordinator once. If the body took over 250 ms, the coordinator then asks the copies whether they had those covers when the request started.
+One confirmation suffices, because the third copy may apply an earlier purge late. Without one, the write gets 503. A write with chunks asks before it stores them.
 
-**Test.** `StalledUploadTest.jsonUploadThatOverlapsAPurgeCreatesNoDocument` is expected to fail.
+Each worker remembers when it applied its last 12,000 purges. It takes any other purge to be as recent as the last one that it forgot, or as its start.
+
+**Limit.** A purge during a body of under 250 ms counts as preceding the write, as it would if the network had delayed the request.
+
+**Cost** (reasoned, not measured). Up to 400 KB for each worker, and one round trip for the slow creation of a purged id. That creation gets 503 if every reachable copy restarted or applied over 12,000 purges during its body.
+
+**Test.** `StalledUploadTest.jsonUploadThatOverlapsAPurgeCreatesNoDocument` and `OpenOrderBugTest.slowCreationIsRefusedOnlyIfNoCopyAppliedThePurgeBeforeIt`.

@@ -49,6 +49,7 @@ public final class Request {
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
   long arrivalNanos;
+  @Nullable Long slowBodyStartNanos;
 
   volatile boolean isAborted;
 
@@ -101,13 +102,17 @@ public final class Request {
 
   /**
    * Returns {@code documents} with the caller's rights, for edits whose ids are not in the path.
-   * Each write gets the arrival time of this request.
+   * Each write gets the arrival times of this request.
    */
   public DocumentService restrict(DocumentService documents) {
     return new DocumentServiceDecorator(isAdmin ? documents : new MemberDocuments(documents)) {
       @Override
       public CompletableFuture<EditResult> edit(DatabaseInfo target, Edit edit) {
-        return this.documents.edit(target, edit.withArrivalNanos(arrivalNanos));
+        Edit timed =
+            edit instanceof Edit.Update update
+                ? update.withSlowBodyStartNanos(slowBodyStartNanos)
+                : edit;
+        return this.documents.edit(target, timed.withArrivalNanos(arrivalNanos));
       }
     };
   }

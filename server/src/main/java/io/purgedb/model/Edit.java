@@ -19,7 +19,9 @@ public sealed interface Edit {
   /** Returns this edit with {@link #arrivalNanos}, if it is a write. */
   default Edit withArrivalNanos(long nanos) {
     return switch (this) {
-      case Update update -> new Update(update.id(), update.parent(), update.content(), nanos);
+      case Update update ->
+          new Update(
+              update.id(), update.parent(), update.content(), nanos, update.slowBodyStartNanos());
       case Replicate replicate ->
           new Replicate(replicate.id(), replicate.path(), replicate.content(), nanos);
       case Purge _, PurgeAll _ -> this;
@@ -35,11 +37,35 @@ public sealed interface Edit {
     };
   }
 
-  /** An ordinary write. Without {@code parent} it creates the document or extends a tombstone. */
-  record Update(byte[] id, @Nullable Revision parent, Content content, @Nullable Long arrivalNanos)
+  /**
+   * An ordinary write. Without {@code parent} it creates the document or extends a tombstone.
+   *
+   * @param slowBodyStartNanos when the coordinator began to wait for the request's body, or null
+   *     unless that took long. A later purge of {@code id} refuses a creation. No message carries
+   *     it
+   */
+  record Update(
+      byte[] id,
+      @Nullable Revision parent,
+      Content content,
+      @Nullable Long arrivalNanos,
+      @Nullable Long slowBodyStartNanos)
       implements Edit {
     public Update(byte[] id, @Nullable Revision parent, Content content) {
       this(id, parent, content, null);
+    }
+
+    public Update(
+        byte[] id, @Nullable Revision parent, Content content, @Nullable Long arrivalNanos) {
+      this(id, parent, content, arrivalNanos, null);
+    }
+
+    public Update withContent(Content replacement) {
+      return new Update(id, parent, replacement, arrivalNanos, slowBodyStartNanos);
+    }
+
+    public Update withSlowBodyStartNanos(@Nullable Long nanos) {
+      return new Update(id, parent, content, arrivalNanos, nanos);
     }
   }
 

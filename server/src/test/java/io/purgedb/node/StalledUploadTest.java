@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
-import io.purgedb.testing.KnownBugs;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -219,33 +218,52 @@ final class StalledUploadTest {
     }
   }
 
-  @Test
-  void jsonUploadThatOverlapsAPurgeCreatesNoDocument(@TempDir Path directory) throws Exception {
-    String body = "{\"_attachments\":{\"scan\":{\"data\":\"c2Nhbg==\"}}}";
-    String head =
-        "PUT /db/visit"
-            + HEADERS
-            + "Expect: 100-continue\r\nContent-Length: %d\r\n\r\n".formatted(body.length());
+  @ParameterizedTest
+  @CsvSource({"PUT /db/visit,1", "PUT /db/visit,2000", "POST /db,1", "POST /db/_bulk_docs,1"})
+  void jsonUploadThatOverlapsAPurgeCreatesNoDocument(
+      String target, int repeatCount, @TempDir Path directory) throws Exception {
+    String data = Base64.getEncoder().encodeToString("qzscan".repeat(repeatCount).getBytes(UTF_8));
+    String document = "{\"_id\":\"visit\",\"_attachments\":{\"scan\":{\"data\":\"" + data + "\"}}}";
+    String body = target.endsWith("_bulk_docs") ? "{\"docs\":[" + document + "]}" : document;
     try (LocalCluster cluster = new LocalCluster(directory, 1)) {
       cluster.startNodes().createDatabase("db");
-      try (Socket upload = openSocket(cluster);
-          BufferedReader response =
-              new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8))) {
-        upload.getOutputStream().write(head.getBytes(UTF_8));
-        assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
-        assertThat(response.readLine()).isEmpty();
-        cluster.send(0, ADMIN, "POST", "/db/_purge", "{\"visit\":\"*\"}").expectStatus(201);
-        upload.getOutputStream().write(body.getBytes(UTF_8));
-        String statusLine = response.readLine();
 
-        assertThat(statusLine).matches("HTTP/1.1 (201|503).*");
-        KnownBugs.expectFailure("P83", () -> assertThat(statusLine).startsWith("HTTP/1.1 503"));
-      }
+      assertThat(sendSlowBody(cluster, target, body, "visit"))
+          .contains("A purge of the document overlapped");
+
+      assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
+      assertThat(mayContainScan(directory)).isFalse();
+      assertThat(sendSlowBody(cluster, target, body, "other")).startsWith("HTTP/1.1 201");
+      cluster.sendGet(0, ADMIN, "/db/visit").expectStatus(200);
+    }
+  }
+
+  /** Purges {@code purgedId} between the head and {@code body}, and returns the response. */
+  private static String sendSlowBody(
+      LocalCluster cluster, String target, String body, String purgedId) throws Exception {
+    String head =
+        target
+            + HEADERS
+            + "Connection: close\r\nContent-Type: application/json\r\n"
+            + "Expect: 100-continue\r\nContent-Length: %d\r\n\r\n".formatted(body.length());
+    try (Socket upload = openSocket(cluster);
+        BufferedReader response =
+            new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8))) {
+      upload.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+      assertThat(response.readLine()).isEmpty();
+      // A copy may measure the age of a purge too high by the delay of the query.
+      Thread.sleep(2000);
+      cluster
+          .send(0, ADMIN, "POST", "/db/_purge", "{\"" + purgedId + "\":\"*\"}")
+          .expectStatus(201);
+      upload.getOutputStream().write(body.getBytes(UTF_8));
+      return response.readAllAsString();
     }
   }
 
   @Test
-  void expectedFailureRetryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder(@TempDir Path directory)
+  void retryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder(@TempDir Path directory)
       throws Exception {
     String scan = "qzscan".repeat(100_000);
     String head = "PUT /db/visit/scan" + HEADERS + "Content-Length: " + scan.length() + "\r\n";
@@ -274,10 +292,7 @@ final class StalledUploadTest {
           retry.getOutputStream().write('n');
           String statusLine = new String(retry.getInputStream().readNBytes(12), UTF_8);
 
-          // The retry succeeds if it stores its chunks only after their erasure.
-          assumeFalse(statusLine.equals("HTTP/1.1 201"));
-          assertThat(statusLine).isEqualTo("HTTP/1.1 503");
-          KnownBugs.expectFailure("N303", () -> assertThat(statusLine).isEqualTo("HTTP/1.1 201"));
+          assertThat(statusLine).isEqualTo("HTTP/1.1 201");
         }
       }
     }

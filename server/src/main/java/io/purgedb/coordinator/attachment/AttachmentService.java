@@ -3,6 +3,7 @@ package io.purgedb.coordinator.attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.ChunkFence;
 import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
@@ -59,31 +60,45 @@ public final class AttachmentService extends DocumentServiceDecorator {
     return 2 * WINDOW_CHUNK_COUNT * sizes.chunkSizeBytes();
   }
 
-  /** {@code owner} is the result of a {@link #read} that preceded the upload. */
-  public AttachmentUpload startUpload(DatabaseInfo database, Document owner, Attachment declared) {
-    return new AttachmentUpload(chunks, sizes, database, owner, declared);
+  /**
+   * @param owner the result of a {@link #read} that preceded the upload
+   * @param edit the write that will use the attachment
+   */
+  public AttachmentUpload startUpload(
+      DatabaseInfo database, Document owner, Edit edit, Attachment declared) {
+    ChunkFence fence = new ChunkFence(edit.arrivalNanos(), createChunkCheck(database, edit));
+    return new AttachmentUpload(chunks, sizes, database, owner, edit, fence, declared);
   }
 
   /**
-   * Runs {@code write}, which adds each upload that it starts to its argument. If it fails and a
-   * selector order overlapped it, their chunks are erased before the result fails, because the
-   * order's audit may have preceded them. Other unused chunks expire, because a concurrent upload
-   * of the same bytes shares them.
+   * Runs {@code write}, which adds each upload of its edit to its argument. If it fails and may
+   * match a selector order that overlapped it, their chunks are erased before the result fails,
+   * because the order's audit may have preceded them. Other unused chunks expire, because a
+   * concurrent upload of the same bytes shares them.
    */
   public <T> CompletableFuture<T> runUploads(
-      DatabaseInfo database,
-      @Nullable Long arrivalNanos,
-      Function<List<AttachmentUpload>, CompletableFuture<T>> write) {
+      DatabaseInfo database, Function<List<AttachmentUpload>, CompletableFuture<T>> write) {
     List<AttachmentUpload> uploads = new ArrayList<>();
     CompletableFuture<T> result = write.apply(uploads);
     return result.exceptionallyCompose(
         failure ->
-            arrivalNanos != null && overlapsSelectorOrder(database, arrivalNanos, failure)
-                ? Futures.awaitAll(
-                        uploads.stream().map(AttachmentUpload::eraseUnusedChunks).toList())
+            uploads.isEmpty()
+                ? result
+                : eraseMatchingChunks(database, uploads, failure)
                     .exceptionally(_ -> null)
-                    .thenCompose(_ -> result)
-                : result);
+                    .thenCompose(_ -> result));
+  }
+
+  private CompletableFuture<Void> eraseMatchingChunks(
+      DatabaseInfo database, List<AttachmentUpload> uploads, Throwable failure) {
+    return mayMatchOverlappingOrder(database, uploads.getFirst().getEdit(), failure)
+        .exceptionally(_ -> true)
+        .thenCompose(
+            mayMatch ->
+                mayMatch
+                    ? Futures.awaitAll(
+                        uploads.stream().map(AttachmentUpload::eraseUnusedChunks).toList())
+                    : completedFuture(null));
   }
 
   /**
@@ -155,8 +170,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
   public static Edit withAttachments(Edit edit, List<Attachment> attachments) {
     Content content = getContent(edit).withAttachments(attachments);
     return switch (edit) {
-      case Edit.Update update ->
-          new Edit.Update(update.id(), update.parent(), content, edit.arrivalNanos());
+      case Edit.Update update -> update.withContent(content);
       case Edit.Replicate replicate ->
           new Edit.Replicate(replicate.id(), replicate.path(), content, edit.arrivalNanos());
       case Edit.Purge _, Edit.PurgeAll _ -> throw new IllegalArgumentException("edit is a purge");
@@ -186,9 +200,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
   private CompletableFuture<EditResult> saveEdit(
       DatabaseInfo database, Document owner, Edit edit, List<Attachment> attachments) {
     return runUploads(
-        database,
-        edit.arrivalNanos(),
-        startedUploads -> saveEdit(database, owner, edit, attachments, startedUploads));
+        database, startedUploads -> saveEdit(database, owner, edit, attachments, startedUploads));
   }
 
   private CompletableFuture<EditResult> saveEdit(
@@ -206,7 +218,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
     for (Attachment attachment : attachments) {
       uploads =
           uploads
-              .thenCompose(_ -> storeAttachment(database, owner, attachment, startedUploads))
+              .thenCompose(_ -> storeAttachment(database, owner, edit, attachment, startedUploads))
               .thenAccept(stored::add);
     }
     return uploads.thenCompose(
@@ -252,6 +264,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
   private CompletableFuture<Attachment> storeAttachment(
       DatabaseInfo database,
       Document owner,
+      Edit edit,
       Attachment attachment,
       List<AttachmentUpload> uploads) {
     if (attachment.location() instanceof Attachment.Following) {
@@ -262,7 +275,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
         || !(attachment.location() instanceof Attachment.Inline(byte[] bytes))) {
       return completedFuture(attachment);
     }
-    AttachmentUpload upload = startUpload(database, owner, attachment);
+    AttachmentUpload upload = startUpload(database, owner, edit, attachment);
     uploads.add(upload);
     CompletableFuture<Void> progress = completedFuture(null);
     for (int offset = 0; offset < bytes.length; offset += sizes.chunkSizeBytes()) {

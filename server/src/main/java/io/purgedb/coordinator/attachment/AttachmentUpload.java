@@ -3,11 +3,13 @@ package io.purgedb.coordinator.attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.ChunkFence;
 import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
 import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -25,6 +27,8 @@ public final class AttachmentUpload {
   private final AttachmentService.Sizes sizes;
   private final DatabaseInfo database;
   private final Document owner;
+  private final Edit edit;
+  private final ChunkFence fence;
   private final Attachment declared;
   private final MessageDigest md5 = createMd5();
   private final LongList chunkIds = new LongArrayList();
@@ -38,12 +42,20 @@ public final class AttachmentUpload {
       AttachmentService.Sizes sizes,
       DatabaseInfo database,
       Document owner,
+      Edit edit,
+      ChunkFence fence,
       Attachment declared) {
     this.chunks = chunks;
     this.sizes = sizes;
     this.database = database;
     this.owner = owner.toRegistryEntry();
+    this.edit = edit;
+    this.fence = fence;
     this.declared = declared;
+  }
+
+  Edit getEdit() {
+    return edit;
   }
 
   /**
@@ -67,7 +79,7 @@ public final class AttachmentUpload {
     chunkIds.add(hash.id());
     checksums.add(hash.checksumHigh());
     checksums.add(hash.checksumLow());
-    pendingStores.add(chunks.storeChunk(database, owner, hash.id(), bytes));
+    pendingStores.add(chunks.storeChunk(database, owner, hash.id(), bytes, fence));
     return pendingStores.size() < AttachmentService.WINDOW_CHUNK_COUNT
         ? completedFuture(null)
         : pendingStores.remove();

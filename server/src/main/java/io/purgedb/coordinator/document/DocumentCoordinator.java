@@ -13,6 +13,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.quorum.CopyPolls;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each document request on the worker that owns its shard. */
 public final class DocumentCoordinator implements DocumentService, ChunkService {
@@ -80,9 +82,9 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         edit,
         createFence(
             database,
-            edit,
+            edit.arrivalNanos(),
             () -> CompletableFuture.completedFuture(null),
-            (_, _) -> CompletableFuture.completedFuture(null)));
+            LateWriteCheck.NONE));
   }
 
   /**
@@ -94,20 +96,20 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
       Edit edit,
       Supplier<CompletableFuture<Void>> check,
       LateWriteCheck lateCheck) {
-    EditFence fence = createFence(database, edit, check, lateCheck);
+    EditFence fence = createFence(database, edit.arrivalNanos(), check, lateCheck);
     return check.get().thenCompose(_ -> forwardEdit(database, edit, fence));
   }
 
   private EditFence createFence(
       DatabaseInfo database,
-      Edit edit,
+      @Nullable Long knownArrivalNanos,
       Supplier<CompletableFuture<Void>> check,
       LateWriteCheck lateCheck) {
     KnownFenceNumbers numbers =
         fenceNumbersByDatabaseId.computeIfAbsent(database.id(), _ -> new KnownFenceNumbers());
     long arrivalNanos =
         Objects.requireNonNullElseGet(
-            edit.arrivalNanos(), workers.getFirst().getContext().loop()::getNanos);
+            knownArrivalNanos, workers.getFirst().getContext().loop()::getNanos);
     return new EditFence(
         numbers.getNumberAt(arrivalNanos), numbers, arrivalNanos, check, lateCheck);
   }
@@ -145,12 +147,40 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   }
 
   @Override
+  public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
+    Long startNanos = PurgeOverlapCheck.findStartNanos(edit);
+    return startNanos == null || document.covers().isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : runOnWorker(
+            database.getShard(document.key()),
+            (worker, replicaSet) ->
+                PurgeOverlapCheck.checkCreation(
+                    new CopyPolls(worker.getContext(), replicaSet),
+                    document.key(),
+                    document.computeRemovalDigest(),
+                    startNanos));
+  }
+
+  @Override
   public CompletableFuture<Void> storeChunk(
-      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkFence fence) {
     return runOnWorker(
         database.getShard(owner.key()),
-        (worker, replicaSet) ->
-            worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes));
+        (worker, replicaSet) -> {
+          if (fence.current == null) {
+            fence.current =
+                createFence(
+                    database,
+                    fence.arrivalNanos,
+                    () -> CompletableFuture.completedFuture(null),
+                    fence.lateCheck);
+          }
+          return fence.storeChunk(
+              new CopyPolls(worker.getContext(), replicaSet),
+              number ->
+                  worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes, number),
+              worker.getContext().loop().getNanos());
+        });
   }
 
   @Override

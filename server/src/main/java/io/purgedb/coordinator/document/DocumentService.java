@@ -41,12 +41,17 @@ public interface DocumentService {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Returns the check of the chunks of {@code edit}, whose attachments are unfinished. */
+  default LateWriteCheck createChunkCheck(DatabaseInfo database, Edit edit) {
+    return LateWriteCheck.NONE;
+  }
+
   /**
-   * Returns whether a selector order is known to have overlapped a write that ended with {@code
-   * failure}.
+   * Returns whether {@code edit}, which ended with {@code failure}, may match a selector order that
+   * is known to have overlapped it.
    */
-  default boolean overlapsSelectorOrder(
-      DatabaseInfo database, long arrivalNanos, Throwable failure) {
-    return false;
+  default CompletableFuture<Boolean> mayMatchOverlappingOrder(
+      DatabaseInfo database, Edit edit, Throwable failure) {
+    return CompletableFuture.completedFuture(false);
   }
 }

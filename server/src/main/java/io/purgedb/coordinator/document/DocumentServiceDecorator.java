@@ -26,9 +26,14 @@ public abstract class DocumentServiceDecorator implements DocumentService {
   }
 
   @Override
-  public boolean overlapsSelectorOrder(
-      DatabaseInfo database, long arrivalNanos, Throwable failure) {
-    return documents.overlapsSelectorOrder(database, arrivalNanos, failure);
+  public LateWriteCheck createChunkCheck(DatabaseInfo database, Edit edit) {
+    return documents.createChunkCheck(database, edit);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayMatchOverlappingOrder(
+      DatabaseInfo database, Edit edit, Throwable failure) {
+    return documents.mayMatchOverlappingOrder(database, edit, failure);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.purgedb.coordinator.document;
 
+import io.purgedb.replication.quorum.CopyPolls;
 import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -18,8 +20,13 @@ record EditFence(
     Supplier<CompletableFuture<Void>> check,
     LateWriteCheck lateCheck) {
 
-  /** Runs the checks, and returns a fence with the number of {@code refusal}. */
-  CompletableFuture<EditFence> renewNumber(EditProtocol.Fenced refusal, long nowNanos) {
+  /**
+   * Runs the checks, and returns a fence with the number of {@code refusal}. Starts and completes
+   * on the loop of {@code polls}.
+   */
+  CompletableFuture<EditFence> renewNumber(EditProtocol.Fenced refusal, CopyPolls polls) {
+    EventLoop loop = polls.context().loop();
+    long nowNanos = loop.getNanos();
     long editAgeNanos = nowNanos - arrivalNanos;
     long fenceAgeNanos = refusal.ageNanosByNumber().getOrDefault(refusal.fenceNumber(), 0L);
     // The delay of the refusal can only lower the second number.
@@ -29,9 +36,29 @@ record EditFence(
     boolean isStalled = editAgeNanos > Math.max(fenceAgeNanos, LateWriteCheck.MIN_STALL_NANOS);
     CompletableFuture<Void> checked = check.get();
     return checked
-        .thenCompose(_ -> lateCheck.checkWrite(arrivalNumber, isStalled))
+        .thenCompose(
+            _ ->
+                isStalled
+                    ? checkStalledWrite(arrivalNumber, polls)
+                    : lateCheck.checkWrite(arrivalNumber, false))
+        .whenCompleteAsync((_, _) -> {}, loop)
         .thenApply(
             _ ->
                 new EditFence(refusal.fenceNumber(), knownNumbers, arrivalNanos, check, lateCheck));
+  }
+
+  /**
+   * Before a refusal, asks all copies whether a higher number than {@code arrivalNumber} preceded
+   * the write.
+   */
+  private CompletableFuture<Void> checkStalledWrite(int arrivalNumber, CopyPolls polls) {
+    CompletableFuture<Void> result = lateCheck.checkWrite(arrivalNumber, true);
+    return result.exceptionallyComposeAsync(
+        _ ->
+            polls
+                .findFenceNumberAt(arrivalNanos)
+                .thenCompose(
+                    number -> number > arrivalNumber ? lateCheck.checkWrite(number, true) : result),
+        polls.context().loop());
   }
 }

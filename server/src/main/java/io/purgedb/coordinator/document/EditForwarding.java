@@ -10,6 +10,7 @@ import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ResponseTimes;
+import io.purgedb.replication.quorum.CopyPolls;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Hands one edit to a copy of its shard, and bypasses a copy that declines it or falls silent. */
 final class EditForwarding implements HedgeTimer.Operation {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** A saturated copy falls silent briefly, and bypassing it then would double its set's work. */
   private static final long BYPASS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -135,7 +136,7 @@ final class EditForwarding implements HedgeTimer.Operation {
             // Every attempt that can have an effect names this epoch.
             edit = new Edit.PurgeAll(edit.id(), Math.toIntExact(assumption));
           }
-          sendTo(targetIndex);
+          resendAfterPurgeCheck();
         }
       }
       case EditProtocol.Fenced fenced -> {
@@ -147,20 +148,36 @@ final class EditForwarding implements HedgeTimer.Operation {
     }
   }
 
+  private void resendAfterPurgeCheck() {
+    Long bodyStartNanos = PurgeOverlapCheck.findStartNanos(edit);
+    if (bodyStartNanos == null) {
+      sendTo(targetIndex);
+    } else {
+      resendAfter(
+          PurgeOverlapCheck.checkCreation(
+              new CopyPolls(context, replicaSet), key, assumption, bodyStartNanos));
+    }
+  }
+
   private void resendWithNumber(EditProtocol.Fenced refusal) {
     if (context.loop().getNanos() - startNanos >= TIMEOUT_NANOS) {
       result.completeExceptionally(
           Refusals.createUnknownOutcome("The write timed out during an erasure order."));
       return;
     }
+    resendAfter(
+        fence
+            .renewNumber(refusal, new CopyPolls(context, replicaSet))
+            .thenAccept(renewed -> fence = renewed));
+  }
+
+  /** {@code check} completes on the loop. */
+  private void resendAfter(CompletableFuture<Void> check) {
     int copyIndex = targetIndex;
     targetIndex = -1;
     context.handleOutcome(
-        fence
-            .renewNumber(refusal, context.loop().getNanos())
-            .whenCompleteAsync((_, _) -> {}, context.loop()),
-        renewed -> {
-          fence = renewed;
+        check,
+        _ -> {
           if (!result.isDone()) {
             sendTo(copyIndex);
           }

@@ -9,6 +9,8 @@ public interface LateWriteCheck {
   /** The delay of a refusal makes a younger write appear to precede a fence that it followed. */
   long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  LateWriteCheck NONE = (_, _) -> CompletableFuture.completedFuture(null);
+
   /**
    * Fails if the write may match a selector order that followed its arrival.
    *

@@ -17,6 +17,14 @@ record LateWriteMatcher(
 
   /** Without an order's notice it uses the order's entry, and without both it refuses any write. */
   CompletableFuture<Void> checkWrite(long arrivalNanos, int arrivalNumber, boolean isStalled) {
+    return mayMatchAny(notices.listSelectors(records.database(), arrivalNanos))
+        .thenAccept(LateWriteMatcher::refuseWriteIf)
+        .thenCompose(_ -> checkMissingNotices(arrivalNanos, arrivalNumber, isStalled));
+  }
+
+  /** Tests the orders whose selectors this node has missed or evicted. */
+  CompletableFuture<Void> checkMissingNotices(
+      long arrivalNanos, int arrivalNumber, boolean isStalled) {
     Function<Boolean, CompletableFuture<Boolean>> findMissingNotice =
         hasEntry -> {
           if (notices.hasEvictedNotice(records.database(), hasEntry, arrivalNanos)) {
@@ -26,9 +34,8 @@ record LateWriteMatcher(
               ? notices.hasMissedNotice(records, hasEntry, arrivalNumber)
               : completedFuture(false);
         };
-    return mayMatchAny(notices.listSelectors(records.database(), arrivalNanos))
-        .thenAccept(LateWriteMatcher::refuseWriteIf)
-        .thenCompose(_ -> findMissingNotice.apply(false))
+    return findMissingNotice
+        .apply(false)
         .thenAccept(LateWriteMatcher::refuseWriteIf)
         .thenCompose(_ -> findMissingNotice.apply(true))
         .thenCompose(
@@ -43,9 +50,24 @@ record LateWriteMatcher(
   CompletableFuture<Void> checkNotices(long startNanos) {
     return mayMatchAny(
             notices.listSelectors(records.database(), startNanos).stream()
-                .filter(selector -> !selector.getMemberNames().contains("_attachments"))
+                .filter(selector -> !readsAttachments(selector))
                 .toList())
         .thenAccept(LateWriteMatcher::refuseWriteIf);
+  }
+
+  /**
+   * Returns whether some attachments make the revision match a selector received from {@code
+   * startNanos} on.
+   */
+  CompletableFuture<Boolean> mayMatchFinishedUpload(long startNanos) {
+    List<Selector> selectors = notices.listSelectors(records.database(), startNanos);
+    return selectors.stream().anyMatch(LateWriteMatcher::readsAttachments)
+        ? completedFuture(true)
+        : mayMatchAny(selectors);
+  }
+
+  private static boolean readsAttachments(Selector selector) {
+    return selector.getMemberNames().contains("_attachments");
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.LateWriteCheck;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -63,7 +64,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     }
     return switch (edit) {
       case Edit.Replicate external -> saveExternalRevision(database, external);
-      case Edit.Update(byte[] id, _, Content content, _) ->
+      case Edit.Update(byte[] id, _, Content content, _, _) ->
           sendWrite(
               database,
               edit,
@@ -79,7 +80,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
       Edit edit,
       Supplier<CompletableFuture<Void>> check,
       IncomingRevision revision) {
-    long arrivalNanos = Objects.requireNonNullElseGet(edit.arrivalNanos(), loop::getNanos);
+    long arrivalNanos = getArrivalNanos(edit);
     return coordinator.editAfterCheck(
         database,
         edit.withArrivalNanos(pauses.estimateEarliestArrival(arrivalNanos)),
@@ -141,7 +142,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
   @Override
   public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
     if (!(edit instanceof Edit.Replicate external) || !IncomingRevision.isSelectable(edit.id())) {
-      return completedFuture(null);
+      return documents.checkContent(database, document, edit);
     }
     Leaf stored = document.findLeaf(external.path().getFirst());
     if (stored != null) {
@@ -167,26 +168,55 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
   }
 
   @Override
-  public boolean overlapsSelectorOrder(
-      DatabaseInfo database, long arrivalNanos, Throwable failure) {
-    return !notices.listSelectors(database, arrivalNanos).isEmpty()
-        || (DatabaseException.unwrap(failure) instanceof DatabaseException error
-            && LateWriteMatcher.REASON.equals(error.getReason()));
+  public CompletableFuture<Boolean> mayMatchOverlappingOrder(
+      DatabaseInfo database, Edit edit, Throwable failure) {
+    if (DatabaseException.unwrap(failure) instanceof DatabaseException error
+        && LateWriteMatcher.REASON.equals(error.getReason())) {
+      return completedFuture(true);
+    }
+    LateWriteMatcher matcher = createUploadMatcher(database, edit);
+    return matcher == null
+        ? completedFuture(false)
+        : matcher.mayMatchFinishedUpload(getArrivalNanos(edit));
   }
 
   @Override
   public CompletableFuture<Void> checkNewOrders(DatabaseInfo database, Edit edit, long startNanos) {
+    LateWriteMatcher matcher = createUploadMatcher(database, edit);
+    return matcher == null ? completedFuture(null) : matcher.checkNotices(startNanos);
+  }
+
+  @Override
+  public LateWriteCheck createChunkCheck(DatabaseInfo database, Edit edit) {
+    long arrivalNanos = getArrivalNanos(edit);
+    return (arrivalNumber, isStalled) -> {
+      LateWriteMatcher matcher = createUploadMatcher(database, edit);
+      return matcher == null
+          ? completedFuture(null)
+          : matcher
+              .checkNotices(arrivalNanos)
+              .thenCompose(
+                  _ -> matcher.checkMissingNotices(arrivalNanos, arrivalNumber, isStalled));
+    };
+  }
+
+  private long getArrivalNanos(Edit edit) {
+    return Objects.requireNonNullElseGet(edit.arrivalNanos(), loop::getNanos);
+  }
+
+  /** Returns a matcher of {@code edit} without its attachments, or null if no order tests it. */
+  private @Nullable LateWriteMatcher createUploadMatcher(DatabaseInfo database, Edit edit) {
     IncomingRevision revision =
         switch (edit) {
           case Edit.Replicate(byte[] id, List<Revision> path, Content content, _) ->
-              new IncomingRevision(id, path.getFirst(), content);
-          case Edit.Update(byte[] id, _, Content content, _) ->
-              new IncomingRevision(id, UNASSIGNED_REVISION, content);
+              new IncomingRevision(id, path.getFirst(), content.withAttachments(List.of()));
+          case Edit.Update(byte[] id, _, Content content, _, _) ->
+              new IncomingRevision(id, UNASSIGNED_REVISION, content.withAttachments(List.of()));
           case Edit.Purge _, Edit.PurgeAll _ -> null;
         };
     return revision != null && IncomingRevision.isSelectable(edit.id())
-        ? createMatcher(database, revision).checkNotices(startNanos)
-        : completedFuture(null);
+        ? createMatcher(database, revision)
+        : null;
   }
 
   private CompletableFuture<Boolean> isSuppressed(

@@ -171,9 +171,7 @@ final class AttachmentRoutes {
 
   private CompletableFuture<Response> putAttachment(Request request) {
     return attachments.runUploads(
-        request.getDatabase(),
-        request.getArrivalNanos(),
-        uploads -> saveAttachment(request, uploads));
+        request.getDatabase(), uploads -> saveAttachment(request, uploads));
   }
 
   private CompletableFuture<Response> saveAttachment(
@@ -213,13 +211,7 @@ final class AttachmentRoutes {
               next.removeIf(inherited -> inherited.name().equals(declared.name()));
               next.add(
                   UploadStream.storeAttachment(
-                      attachments,
-                      database,
-                      owner,
-                      declared,
-                      body,
-                      UploadStream.createOrderCheck(request, attachments, edit),
-                      uploads));
+                      attachments, request, owner, edit, declared, body, uploads));
               return AttachmentService.withAttachments(edit, next);
             })
         .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));

@@ -104,12 +104,11 @@ final class MultipartUpload {
       // No leaf would use the parts, which may be the erased bytes of a purged ancestor.
       return edit;
     }
-    Runnable orderCheck = UploadStream.createOrderCheck(request, attachments, edit);
     List<Attachment> stored = new ArrayList<>();
     for (Attachment declared : Attachment.decodeAll(AttachmentService.getContent(edit))) {
       stored.add(
           declared.location() instanceof Attachment.Following(boolean isCompressed)
-              ? storePart(owner, orderCheck, declared, isCompressed)
+              ? storePart(owner, edit, declared, isCompressed)
               : declared);
     }
     if (advanceToNextPart()) {
@@ -118,17 +117,16 @@ final class MultipartUpload {
     return AttachmentService.withAttachments(edit, stored);
   }
 
-  private Attachment storePart(
-      Document owner, Runnable orderCheck, Attachment declared, boolean isCompressed)
+  private Attachment storePart(Document owner, Edit edit, Attachment declared, boolean isCompressed)
       throws IOException {
     Attachment stored =
         UploadStream.storeAttachment(
             attachments,
-            request.getDatabase(),
+            request,
             owner,
+            edit,
             declared,
             UploadStream.decompress(getNextPart(), isCompressed),
-            orderCheck,
             uploads);
     // CouchDB reports the compressed length of an attachment that was uploaded compressed.
     if (!isCompressed && declared.length() >= 0 && declared.length() != stored.length()) {

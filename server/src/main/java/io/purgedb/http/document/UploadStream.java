@@ -1,7 +1,6 @@
 package io.purgedb.http.document;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.http.BodySource;
@@ -121,7 +120,8 @@ final class UploadStream extends InputStream {
   }
 
   /** Returns a blocking task that tests {@code edit} against the orders since its previous run. */
-  static Runnable createOrderCheck(Request request, AttachmentService attachments, Edit edit) {
+  private static Runnable createOrderCheck(
+      Request request, AttachmentService attachments, Edit edit) {
     AtomicLong lastCheckNanos = new AtomicLong(request.getArrivalNanos());
     return () ->
         attachments
@@ -141,19 +141,25 @@ final class UploadStream extends InputStream {
   }
 
   /**
-   * Stores the rest of {@code input} as the bytes of {@code declared}, and runs {@code chunkCheck}
-   * before each chunk. Adds its upload to {@code uploads}. Blocks.
+   * Stores the rest of {@code input} as the bytes of {@code declared}, unless {@code edit} matches
+   * a new order. Adds its upload to {@code uploads}. Blocks.
    */
   static Attachment storeAttachment(
       AttachmentService attachments,
-      DatabaseInfo database,
+      Request request,
       Document owner,
+      Edit edit,
       Attachment declared,
       InputStream input,
-      Runnable chunkCheck,
       List<AttachmentUpload> uploads)
       throws IOException {
-    AttachmentUpload upload = attachments.startUpload(database, owner, declared);
+    AttachmentUpload upload =
+        attachments.startUpload(
+            request.getDatabase(),
+            owner,
+            edit.withArrivalNanos(request.getArrivalNanos()),
+            declared);
+    Runnable chunkCheck = createOrderCheck(request, attachments, edit);
     uploads.add(upload);
     for (byte[] chunk = input.readNBytes(attachments.getChunkSizeBytes());
         chunk.length > 0;

@@ -39,7 +39,6 @@ final class WriteHandlers {
       if (MultipartUpload.isMultipart(request)) {
         return attachments.runUploads(
             request.getDatabase(),
-            request.getArrivalNanos(),
             uploads ->
                 MultipartUpload.readEdit(
                         attachments,

@@ -9,9 +9,11 @@ import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -19,6 +21,9 @@ import java.util.stream.IntStream;
 
 /** Stores and reads chunks for the coordinator of one worker. */
 public final class ChunkClient {
+  public static final String PURGE_OVERLAP_REASON =
+      "A purge of the document overlapped the upload.";
+
   /** Keeps a slow peer's queue from filling up. It fetches what it missed with the leaf. */
   private static final int MAX_PENDING_COUNT_PER_NODE = 32;
 
@@ -39,11 +44,22 @@ public final class ChunkClient {
    */
   public CompletableFuture<Void> storeChunk(
       ReplicaSet replicaSet, Document owner, long chunkId, byte[] bytes) {
+    return storeChunk(replicaSet, owner, chunkId, bytes, Integer.MAX_VALUE).thenApply(_ -> null);
+  }
+
+  /**
+   * As the other overload, but returns the refusal of a copy whose fence exceeds {@code
+   * fenceNumber}.
+   */
+  public CompletableFuture<Optional<EditProtocol.Fenced>> storeChunk(
+      ReplicaSet replicaSet, Document owner, long chunkId, byte[] bytes, int fenceNumber) {
     Upload upload =
         new Upload(
             replicaSet,
-            new ChunkProtocol.StoreRequest(
-                new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId), bytes));
+            new ChunkStoreProtocol.Request(
+                new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId),
+                bytes,
+                fenceNumber));
     upload.sendToCopies();
     return upload.result;
   }
@@ -116,10 +132,10 @@ public final class ChunkClient {
 
   /** The attempts to store one chunk. */
   private final class Upload {
-    final CompletableFuture<Void> result = new CompletableFuture<>();
+    final CompletableFuture<Optional<EditProtocol.Fenced>> result = new CompletableFuture<>();
 
     private final ReplicaSet replicaSet;
-    private final ChunkProtocol.StoreRequest request;
+    private final ChunkStoreProtocol.Request request;
     private final long startNanos = context.loop().getNanos();
     private DatabaseException lastError =
         Refusals.createCopyUnavailable("The copies are overloaded.");
@@ -131,7 +147,7 @@ public final class ChunkClient {
 
     private boolean isRetryScheduled;
 
-    Upload(ReplicaSet replicaSet, ChunkProtocol.StoreRequest request) {
+    Upload(ReplicaSet replicaSet, ChunkStoreProtocol.Request request) {
       this.replicaSet = replicaSet;
       this.request = request;
     }
@@ -158,9 +174,13 @@ public final class ChunkClient {
       pendingCopies |= copyBit;
       pendingCountsByNode.mergeInt(nodeId, 1, Integer::sum);
       context.handleOutcome(
-          context.rpc().call(nodeId, ChunkProtocol.STORE, request, ChunkProtocol.TIMEOUT_NANOS),
-          isStored -> {
-            if (isStored) {
+          context
+              .rpc()
+              .call(nodeId, ChunkStoreProtocol.STORE, request, ChunkProtocol.TIMEOUT_NANOS),
+          response -> {
+            if (response.fenced() != null) {
+              result.complete(Optional.of(response.fenced()));
+            } else if (response.isStored()) {
               storedCopies |= copyBit;
             } else {
               purgedCopies |= copyBit;
@@ -185,10 +205,9 @@ public final class ChunkClient {
     private void checkProgress() {
       int minorityCount = replicaSet.getCopyCount() / 2;
       if (Integer.bitCount(storedCopies) > minorityCount) {
-        result.complete(null);
+        result.complete(Optional.empty());
       } else if (purgedCopies != 0) {
-        result.completeExceptionally(
-            DatabaseException.createUnavailable("A purge of the document overlapped the upload."));
+        result.completeExceptionally(DatabaseException.createUnavailable(PURGE_OVERLAP_REASON));
       } else if (!isRetryScheduled
           && !result.isDone()
           && Integer.bitCount(storedCopies | pendingCopies) <= minorityCount) {

@@ -11,6 +11,7 @@ import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ public final class ChunkReplica {
   }
 
   public void registerMethods(Rpc rpc) {
-    rpc.register(ChunkProtocol.STORE, this::storeChunk);
+    rpc.register(ChunkStoreProtocol.STORE, this::storeChunk);
     rpc.register(ChunkProtocol.READ, this::readChunk);
     rpc.register(ChunkProtocol.ERASE_UNUSED, this::eraseUnusedChunks);
   }
@@ -41,18 +42,22 @@ public final class ChunkReplica {
         .thenApply(_ -> true);
   }
 
-  private CompletableFuture<Boolean> storeChunk(ChunkProtocol.StoreRequest request) {
+  private CompletableFuture<ChunkStoreProtocol.Response> storeChunk(
+      ChunkStoreProtocol.Request request) {
     ChunkAddress address = request.address();
     ShardCopy copy = copies.getServingCopy(address.shard());
+    if (request.fenceNumber() < copy.fence.getNumber()) {
+      return completedFuture(
+          new ChunkStoreProtocol.Response(
+              false,
+              new EditProtocol.Fenced(copy.fence.getNumber(), copy.fence.getAgeNanos(), false)));
+    }
     return applyCovers(copy, address.owner())
         .thenCompose(
             _ ->
                 writer.storeChunk(
-                    copy,
-                    address.owner(),
-                    address.chunkId(),
-                    request.bytes(),
-                    MergePolicy.DEFAULT));
+                    copy, address.owner(), address.chunkId(), request.bytes(), MergePolicy.DEFAULT))
+        .thenApply(isStored -> new ChunkStoreProtocol.Response(isStored, null));
   }
 
   /** A copy that refuses service answers too: it may be the source of a recovery or a move. */

@@ -23,8 +23,6 @@ public final class ChunkProtocol {
    */
   public record ChunkAddress(ShardId shard, Document owner, long chunkId) {}
 
-  public record StoreRequest(ChunkAddress address, byte[] bytes) {}
-
   public record EraseRequest(ShardId shard, DocumentKey owner, long[] chunkIds) {}
 
   /**
@@ -34,19 +32,6 @@ public final class ChunkProtocol {
    * @param isLost whether the copy lacks the chunk although one of its leaves uses it
    */
   public record ReadResponse(byte[] bytes, boolean isLost) {}
-
-  /** Answers false if the owner has covers that the request lacks; the chunk is then not stored. */
-  public static final Method<StoreRequest, Boolean> STORE =
-      new Method<StoreRequest, Boolean>(
-              96,
-              new Codec<>(
-                  (buffer, request) -> {
-                    writeAddress(buffer, request.address());
-                    Encoding.writeBytes(buffer, request.bytes());
-                  },
-                  buffer -> new StoreRequest(readAddress(buffer), Encoding.readBytes(buffer))),
-              Codec.BOOLEAN)
-          .withRouting(WorkerRouting.toOwner(request -> request.address().shard()));
 
   public static final Method<ChunkAddress, ReadResponse> READ =
       new Method<ChunkAddress, ReadResponse>(
@@ -80,13 +65,13 @@ public final class ChunkProtocol {
 
   private ChunkProtocol() {}
 
-  private static void writeAddress(ByteBuf buffer, ChunkAddress address) {
+  public static void writeAddress(ByteBuf buffer, ChunkAddress address) {
     DocumentCodec.writeShard(buffer, address.shard());
     DocumentCodec.writeKeyedDocument(buffer, address.owner());
     buffer.writeLong(address.chunkId());
   }
 
-  private static ChunkAddress readAddress(ByteBuf buffer) {
+  public static ChunkAddress readAddress(ByteBuf buffer) {
     return new ChunkAddress(
         DocumentCodec.readShard(buffer),
         DocumentCodec.readKeyedDocument(buffer),

@@ -3,9 +3,12 @@ package io.purgedb.replication.copy;
 import io.purgedb.model.Document;
 import io.purgedb.model.Mutation;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -17,11 +20,16 @@ import java.util.function.LongSupplier;
  */
 public final class CopyFence {
   private static final String ATTRIBUTE = "fence";
-  private static final int MAX_RAISE_COUNT = 64;
+
+  /** A fence rises about once a second at most, and a node retains a selector for an hour. */
+  private static final int MAX_RAISE_COUNT = 4096;
+
+  private static final int MAX_REPORTED_COUNT = 64;
 
   private final ShardStore store;
   private final LongSupplier clock;
-  private final NavigableMap<Integer, Long> raiseNanosByNumber = new TreeMap<>();
+  private final IntList raisedNumbers = new IntArrayList(1);
+  private final LongList raiseNanos = new LongArrayList(1);
   private int number;
   private int syncedNumber;
 
@@ -40,17 +48,31 @@ public final class CopyFence {
 
   /** Returns for how long this process has known each of its latest numbers. */
   public Map<Integer, Long> getAgeNanos() {
+    return getAgeNanos(0);
+  }
+
+  /** Returns the ages of the latest numbers that are at least {@code minAgeNanos} old. */
+  public Map<Integer, Long> getAgeNanos(long minAgeNanos) {
     long nowNanos = clock.getAsLong();
-    Map<Integer, Long> ageNanosByNumber = new TreeMap<>(raiseNanosByNumber);
-    ageNanosByNumber.replaceAll((_, raiseNanos) -> nowNanos - raiseNanos);
+    Map<Integer, Long> ageNanosByNumber = new TreeMap<>();
+    for (int index = raisedNumbers.size() - 1;
+        index >= 0 && ageNanosByNumber.size() < MAX_REPORTED_COUNT;
+        index--) {
+      long ageNanos = nowNanos - raiseNanos.getLong(index);
+      if (ageNanos >= minAgeNanos) {
+        ageNanosByNumber.put(raisedNumbers.getInt(index), ageNanos);
+      }
+    }
     return ageNanosByNumber;
   }
 
   private void recordRaise() {
-    raiseNanosByNumber.put(number, clock.getAsLong());
-    if (raiseNanosByNumber.size() > MAX_RAISE_COUNT) {
-      raiseNanosByNumber.pollFirstEntry();
+    if (raisedNumbers.size() == MAX_RAISE_COUNT) {
+      raisedNumbers.removeInt(0);
+      raiseNanos.removeLong(0);
     }
+    raisedNumbers.add(number);
+    raiseNanos.add(clock.getAsLong());
   }
 
   /** Selector orders do not test local documents, so their writes pass with any number. */

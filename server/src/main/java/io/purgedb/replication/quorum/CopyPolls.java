@@ -1,6 +1,7 @@
 package io.purgedb.replication.quorum;
 
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
@@ -15,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** The questions that an edit asks every copy of its shard. A copy that fails confirms nothing. */
-record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
+public record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
   /** Returns whether a copy applied {@code revision} for the request with {@code requestId}. */
   CompletableFuture<Boolean> isAppliedOnAnyCopy(long requestId, Revision revision) {
     AppliedQuery query =
@@ -32,6 +33,35 @@ record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
             replicaSet.getShard(), document.key(), Detail.DIGEST, false, ReadRequest.ANY_DIGEST),
         response -> response.digest() == digest,
         replicaSet.getCopyCount());
+  }
+
+  /**
+   * Returns whether a copy had the covers of {@code removalDigest} at {@code startNanos}. Two
+   * copies apply a purge before its response, and the third may do so much later.
+   */
+  public CompletableFuture<Boolean> hasOnlyEarlierPurges(
+      DocumentKey key, long removalDigest, long startNanos) {
+    QuorumProtocol.PurgeAgeQuery query =
+        new QuorumProtocol.PurgeAgeQuery(
+            replicaSet.getShard(), key, removalDigest, context.loop().getNanos() - startNanos);
+    return pollCopies(QuorumProtocol.QUERY_PURGE_AGE, query, isEarlier -> isEarlier, 1);
+  }
+
+  /** Returns the highest fence number that a copy knew at {@code startNanos}, or 0. */
+  public CompletableFuture<Integer> findFenceNumberAt(long startNanos) {
+    AtomicInteger number = new AtomicInteger();
+    return pollCopies(
+            QuorumProtocol.QUERY_FENCE_AGES,
+            new QuorumProtocol.FenceAgeQuery(
+                replicaSet.getShard(), context.loop().getNanos() - startNanos),
+            ages -> {
+              // The delay of the response can only lower the number.
+              number.accumulateAndGet(
+                  ages.findNumberOlderThan(context.loop().getNanos() - startNanos), Math::max);
+              return true;
+            },
+            replicaSet.getCopyCount())
+        .thenApply(_ -> number.get());
   }
 
   private <Q, R> CompletableFuture<Boolean> pollCopies(

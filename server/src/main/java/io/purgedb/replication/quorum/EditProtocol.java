@@ -118,15 +118,24 @@ public final class EditProtocol {
         writeRevisions(buffer, result.remaining());
       }
       case Resend(long assumption) -> buffer.writeByte(RESEND_TAG).writeLong(assumption);
-      case Fenced(int fenceNumber, Map<Integer, Long> ageNanosByNumber, boolean mayBeStored) -> {
-        buffer.writeByte(FENCED_TAG).writeInt(fenceNumber);
-        Encoding.writeList(
-            buffer,
-            List.copyOf(ageNanosByNumber.entrySet()),
-            (target, age) -> target.writeInt(age.getKey()).writeLong(age.getValue()));
-        buffer.writeBoolean(mayBeStored);
-      }
+      case Fenced fenced -> writeFenced(buffer.writeByte(FENCED_TAG), fenced);
     }
+  }
+
+  public static void writeFenced(ByteBuf buffer, Fenced fenced) {
+    Encoding.writeList(
+        buffer.writeInt(fenced.fenceNumber()),
+        List.copyOf(fenced.ageNanosByNumber().entrySet()),
+        (target, age) -> target.writeInt(age.getKey()).writeLong(age.getValue()));
+    buffer.writeBoolean(fenced.mayBeStored());
+  }
+
+  public static Fenced readFenced(ByteBuf buffer) {
+    return new Fenced(
+        buffer.readInt(),
+        Encoding.readList(buffer, source -> Map.entry(source.readInt(), source.readLong())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        buffer.readBoolean());
   }
 
   private static Response readResponse(ByteBuf buffer) {
@@ -134,13 +143,7 @@ public final class EditProtocol {
     return switch (tag) {
       case SAVED_TAG -> new Saved(new EditResult(readRevisions(buffer), readRevisions(buffer)));
       case RESEND_TAG -> new Resend(buffer.readLong());
-      case FENCED_TAG ->
-          new Fenced(
-              buffer.readInt(),
-              Encoding.readList(buffer, source -> Map.entry(source.readInt(), source.readLong()))
-                  .stream()
-                  .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-              buffer.readBoolean());
+      case FENCED_TAG -> readFenced(buffer);
       default -> throw new IllegalArgumentException("unknown edit response tag " + tag);
     };
   }

@@ -57,6 +57,15 @@ public final class QuorumProtocol {
   record AppliedQuery(ShardId shard, long tag) {}
 
   /**
+   * Asks whether a copy has {@link Document#computeRemovalDigest removalDigest}, and has applied no
+   * purge of {@code key} in the last {@code ageNanos}.
+   */
+  record PurgeAgeQuery(ShardId shard, DocumentKey key, long removalDigest, long ageNanos) {}
+
+  /** Asks for the latest fence numbers that a copy has known for {@code minAgeNanos}. */
+  record FenceAgeQuery(ShardId shard, long minAgeNanos) {}
+
+  /**
    * Asks a copy to merge {@code document}.
    *
    * @param isUnanimousPurge whether it is the second phase of a purge whose first phase matched the
@@ -184,6 +193,36 @@ public final class QuorumProtocol {
                   buffer -> new AppliedQuery(readShard(buffer), buffer.readLong())),
               Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(AppliedQuery::shard));
+
+  static final Method<PurgeAgeQuery, Boolean> QUERY_PURGE_AGE =
+      new Method<PurgeAgeQuery, Boolean>(
+              101,
+              new Codec<>(
+                  (buffer, query) -> {
+                    writeShard(buffer, query.shard());
+                    writeKey(buffer, query.key());
+                    buffer.writeLong(query.removalDigest()).writeLong(query.ageNanos());
+                  },
+                  buffer ->
+                      new PurgeAgeQuery(
+                          readShard(buffer),
+                          readKey(buffer),
+                          buffer.readLong(),
+                          buffer.readLong())),
+              Codec.BOOLEAN)
+          .withRouting(WorkerRouting.toOwner(PurgeAgeQuery::shard));
+
+  static final Method<FenceAgeQuery, EditProtocol.Fenced> QUERY_FENCE_AGES =
+      new Method<FenceAgeQuery, EditProtocol.Fenced>(
+              102,
+              new Codec<>(
+                  (buffer, query) -> {
+                    writeShard(buffer, query.shard());
+                    buffer.writeLong(query.minAgeNanos());
+                  },
+                  buffer -> new FenceAgeQuery(readShard(buffer), buffer.readLong())),
+              new Codec<>(EditProtocol::writeFenced, EditProtocol::readFenced))
+          .withRouting(WorkerRouting.toOwner(FenceAgeQuery::shard));
 
   /** Makes a copy refuse the proposals for a key that still wait for its disk. */
   static final Method<DocumentKey, Boolean> WITHDRAW =

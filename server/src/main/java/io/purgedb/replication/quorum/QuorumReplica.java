@@ -5,6 +5,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.UnresolvedPurges;
+import io.purgedb.replication.copy.CopyFence;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
@@ -62,8 +63,29 @@ public final class QuorumReplica {
     rpc.register(
         QuorumProtocol.QUERY_APPLIED,
         query -> CompletableFuture.completedFuture(appliedRequests.containsTag(query.tag())));
+    rpc.register(QuorumProtocol.QUERY_PURGE_AGE, this::servePurgeAgeQuery);
+    rpc.register(QuorumProtocol.QUERY_FENCE_AGES, this::serveFenceAgeQuery);
     rpc.register(QuorumProtocol.WITHDRAW, this::refuseWaitingProposals);
     rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
+  }
+
+  private CompletableFuture<Boolean> servePurgeAgeQuery(QuorumProtocol.PurgeAgeQuery query) {
+    ShardCopy copy = getServingCopy(query.shard());
+    boolean mayBeRecent =
+        writer.getPurgeTimes().mayHavePurgedWithin(query.shard(), query.key(), query.ageNanos());
+    return copy.store
+        .load(query.key(), false)
+        .thenApply(
+            document ->
+                document.computeRemovalDigest() == query.removalDigest()
+                    && (document.covers().isEmpty() || !mayBeRecent));
+  }
+
+  private CompletableFuture<EditProtocol.Fenced> serveFenceAgeQuery(
+      QuorumProtocol.FenceAgeQuery query) {
+    CopyFence fence = getServingCopy(query.shard()).fence;
+    return CompletableFuture.completedFuture(
+        new EditProtocol.Fenced(fence.getNumber(), fence.getAgeNanos(query.minAgeNanos()), false));
   }
 
   private CompletableFuture<ReadResponse> serveReadRequest(ReadRequest request) {

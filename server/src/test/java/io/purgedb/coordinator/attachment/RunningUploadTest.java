@@ -28,6 +28,7 @@ class RunningUploadTest {
         attachments.startUpload(
             database,
             cluster.await(attachments.read(database, "scan".getBytes(UTF_8), false)),
+            new Edit.Update("scan".getBytes(UTF_8), null, QueryCluster.createContent("{}")),
             PHOTO);
     Attachment uploaded =
         cluster.await(upload.appendChunk(BYTES).thenCompose(_ -> upload.finishUpload()));

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentDownload;
+import io.purgedb.coordinator.document.ChunkFence;
+import io.purgedb.coordinator.document.LateWriteCheck;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
@@ -274,7 +276,8 @@ class AttachmentTest extends AttachmentTestBase {
                     cluster.getDatabase(),
                     Document.createAbsent(collidingKey),
                     Chunks.computeHash(collidingKey, bytes).id(),
-                    bytes));
+                    bytes,
+                    new ChunkFence(null, LateWriteCheck.NONE)));
 
     // No id with such a key is known, so the purge goes to the copy by key.
     SimulatedCopy copy = Scenario.getCopy(second);
@@ -303,7 +306,11 @@ class AttachmentTest extends AttachmentTestBase {
             () ->
                 getChunks(node)
                     .storeChunk(
-                        cluster.getDatabase(), Document.createAbsent(key), chunkId, bytes)));
+                        cluster.getDatabase(),
+                        Document.createAbsent(key),
+                        chunkId,
+                        bytes,
+                        new ChunkFence(null, LateWriteCheck.NONE))));
   }
 
   private void sendRandomRequests(CompletableFuture<Void> completion) {

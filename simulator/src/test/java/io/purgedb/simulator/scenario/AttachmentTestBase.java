@@ -116,7 +116,12 @@ abstract class AttachmentTestBase {
     return node.call(
         () -> {
           AttachmentUpload upload =
-              node.getAttachments().startUpload(cluster.getDatabase(), owner, createData(name));
+              node.getAttachments()
+                  .startUpload(
+                      cluster.getDatabase(),
+                      owner,
+                      new Edit.Update(owner.id(), null, Content.TOMBSTONE),
+                      createData(name));
           return upload.appendChunk(createBytes(name)).thenCompose(_ -> upload.finishUpload());
         });
   }

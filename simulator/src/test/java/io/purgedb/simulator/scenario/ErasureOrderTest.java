@@ -200,7 +200,13 @@ class ErasureOrderTest {
     Document owner = fixture.readDocument("uploaded");
     Attachment declared = new Attachment("scan", "a/b", 0, "", false, -1, new Attachment.Stub());
     AttachmentUpload upload =
-        node.getAttachments().startUpload(fixture.getDatabase(), owner, declared);
+        node.getAttachments()
+            .startUpload(
+                fixture.getDatabase(),
+                owner,
+                new Edit.Update(
+                    "uploaded".getBytes(UTF_8), null, SuppressionFixture.createContent("{}")),
+                declared);
     Attachment stored =
         fixture.callNode(
             1, () -> upload.appendChunk(new byte[200]).thenCompose(_ -> upload.finishUpload()));

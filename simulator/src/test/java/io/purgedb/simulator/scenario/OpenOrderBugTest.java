@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
@@ -129,50 +130,80 @@ class OpenOrderBugTest {
 
   @Test
   void uploadIsNotTestedWithItsUnknownLength() {
-    SimulatedNode node = holders.get(1);
-    AttachmentService attachments =
-        new AttachmentService(
-            fixture.createGuard(node),
-            fixture.createCoordinator(node),
-            new AttachmentService.Sizes(16, 128));
-    Edit edit =
-        AttachmentService.withAttachments(CREATE, List.of(AttachmentTestBase.createData("scan")))
-            .withArrivalNanos(node.getWorkers().getFirst().getLoop().getNanos());
+    Edit edit = createScanEdit(CREATE);
     fixture.saveOrder("{\"_attachments.scan.length\":{\"$lt\":1}}", true);
 
-    assertThat(
-            scheduler
-                .await(node.call(() -> attachments.edit(cluster.getDatabase(), edit)))
-                .revisions())
-        .hasSize(1);
+    assertThat(isScanSaved(edit)).isTrue();
   }
 
-  @Test
-  void refusedMatchLeavesNoChunkIfItsNodeMissedTheSelector() {
+  @ParameterizedTest
+  @CsvSource({"true,true,true", "true,false,true", "false,true,true", "true,true,false"})
+  void chunkOfAnEarlierWriteIsRefusedOnlyIfItMayMatch(
+      boolean missesNotice, boolean hasEntry, boolean isMatch) {
     SimulatedNode node = holders.get(1);
-    AttachmentService attachments =
-        new AttachmentService(
-            fixture.createGuard(node),
-            fixture.createCoordinator(node),
-            new AttachmentService.Sizes(16, 128));
-    Edit edit =
-        AttachmentService.withAttachments(CREATE, List.of(AttachmentTestBase.createData("scan")))
-            .withArrivalNanos(node.getWorkers().getFirst().getLoop().getNanos());
+    Edit edit = createScanEdit(isMatch ? CREATE : createEdit("unrelated", "{}"));
     fixture.excludedNode = node;
     cluster.network.setFilter(
         (_, targetId, message) ->
-            targetId != node.id || Scenario.getMethodId(message) != OrderNotices.METHOD.id());
-    fixture.waitUntilErased(saveOrderWithEntry());
+            !missesNotice
+                || targetId != node.id
+                || Scenario.getMethodId(message) != OrderNotices.METHOD.id());
+    fixture.waitUntilErased(hasEntry ? saveOrderWithEntry() : saveOrderWithoutEntry());
 
-    CompletableFuture<?> write = node.call(() -> attachments.edit(cluster.getDatabase(), edit));
-    scheduler.runUntil(write::isDone);
+    assertThat(isScanSaved(edit)).isEqualTo(!isMatch);
 
-    assertThat(write).isCompletedExceptionally();
-    KnownBugs.expectFailure(
-        "N250",
-        () -> assertThat(holders).noneMatch(holder -> AttachmentTestBase.hasBytes(holder, "scan")));
+    assertThat(hasScanOnAnyDisk()).isEqualTo(!isMatch);
+  }
+
+  @Test
+  void refusedMatchLeavesNoChunkIfTheSelectorReadsAttachments() {
+    Edit edit = createScanEdit(CREATE);
+    fixture.waitUntilErased(fixture.saveOrder("{\"_attachments.scan.length\":{\"$gt\":1}}", true));
+
+    assertThat(isScanSaved(edit)).isFalse();
+
+    KnownBugs.expectFailure("N250", () -> assertThat(hasScanOnAnyDisk()).isFalse());
     scheduler.runFor(Duration.ofMinutes(2));
-    assertThat(holders).noneMatch(holder -> AttachmentTestBase.hasBytes(holder, "scan"));
+    assertThat(hasScanOnAnyDisk()).isFalse();
+  }
+
+  /** Returns {@code edit} with an attachment that needs chunks, as a request that arrives now. */
+  private Edit createScanEdit(Edit edit) {
+    return AttachmentService.withAttachments(edit, List.of(AttachmentTestBase.createData("scan")))
+        .withArrivalNanos(holders.get(1).getWorkers().getFirst().getLoop().getNanos());
+  }
+
+  private boolean isScanSaved(Edit edit) {
+    SimulatedNode node = holders.get(1);
+    return isSaved(
+        new AttachmentService(
+            fixture.createGuard(node),
+            fixture.createCoordinator(node),
+            new AttachmentService.Sizes(16, 128)),
+        edit);
+  }
+
+  private boolean hasScanOnAnyDisk() {
+    return holders.stream().anyMatch(holder -> AttachmentTestBase.hasBytes(holder, "scan"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowCreationIsRefusedOnlyIfNoCopyAppliedThePurgeBeforeIt(boolean overlapsPurge) {
+    SimulatedNode lagging = holders.getFirst();
+    SimulatedNode node = holders.get(1);
+    EventLoop loop = node.getWorkers().getFirst().getLoop();
+    SuppressionGuard guard = fixture.createGuard(node);
+    cluster.network.isolate(lagging.id);
+    long beforePurgeNanos = loop.getNanos();
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(isSaved(guard, new Edit.PurgeAll(ID.getBytes(UTF_8)))).isTrue();
+    long startNanos = overlapsPurge ? beforePurgeNanos : loop.getNanos();
+    cluster.network.heal();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(isSaved(guard, ((Edit.Update) CREATE).withSlowBodyStartNanos(startNanos)))
+        .isEqualTo(!overlapsPurge);
   }
 
   @Test
@@ -209,11 +240,30 @@ class OpenOrderBugTest {
             fixture.createGuard(node),
             createEdit("unrelated", "{}").withArrivalNanos(arrivalNanos));
 
-    if (overlappingOrderCount > 64) {
-      KnownBugs.expectFailure("N164", () -> assertThat(isUnrelatedSaved).isTrue());
-    } else {
-      assertThat(isUnrelatedSaved).isTrue();
-    }
+    assertThat(isUnrelatedSaved).isTrue();
+  }
+
+  @Test
+  void missedOrderDoesNotRefuseAWriteThatPrecedesTheCatchUpOfItsCopy() {
+    SimulatedNode node = holders.getFirst();
+    fixture.excludedNode = node;
+    node.crashProcess();
+    String orderId = saveOrderWithoutEntry();
+    scheduler.runFor(Duration.ofSeconds(1));
+    long arrivalNanos = scheduler.getNanos();
+    node.start();
+    fixture.waitUntilErased(orderId);
+    scheduler.runFor(Duration.ofSeconds(1));
+    saveOrderWithEntry();
+    EventLoop loop = node.getWorkers().getFirst().getLoop();
+    Edit edit =
+        createEdit("unrelated", "{}")
+            .withArrivalNanos(loop.getNanos() - (scheduler.getNanos() - arrivalNanos));
+    SuppressionGuard guard = fixture.createGuard(node);
+
+    assertThat(
+            scheduler.await(node.call(() -> guard.edit(cluster.getDatabase(), edit))).revisions())
+        .hasSize(1);
   }
 
   @ParameterizedTest
@@ -412,8 +462,9 @@ class OpenOrderBugTest {
     return new Edit.Update(id.getBytes(UTF_8), null, createContent(body));
   }
 
-  private boolean isSaved(SuppressionGuard guard, Edit edit) {
-    CompletableFuture<?> write = holders.get(1).call(() -> guard.edit(cluster.getDatabase(), edit));
+  private boolean isSaved(DocumentService documents, Edit edit) {
+    CompletableFuture<?> write =
+        holders.get(1).call(() -> documents.edit(cluster.getDatabase(), edit));
     scheduler.runUntil(write::isDone);
     return !write.isCompletedExceptionally();
   }
