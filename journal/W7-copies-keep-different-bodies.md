@@ -20,9 +20,11 @@ that can save another. So a worker refuses every stamp up to those of its failed
 A restart with a lower clock forgot that refusal. Each worker now logs a bound of the stamps that it proposes or applies, and refuses up to it after a restart.
 A proposal does not wait for that record's sync, or one stalled disk would fail writes that its two peers can save.
 
-**What remains.** The unsaved body can still win if it has the higher stamp and further faults bypass that refusal: a participant restarts before its bound is on disk, with a clock below that stamp;
-the proposer is replaced; or the other attempt fails too, and a repair saves it. Two copies with different bodies then cannot tell which was saved.
-Closing that needs a second synced round for every replicated write, which was not built.
+A restart during such a stall still lost the bound. It is now also in a marker, which needs no disk. A reboot clears that, but then each copy recovers from both peers, and so fetches the failed attempt.
+
+**What remains.** If both attempts fail, on different copies, a repetition of the earlier one finds its revision and answers 201 after a repair. The later body then wins. The same holds if a proposal
+is delayed past the recovery of its rebooted or replaced proposer. Two copies with different bodies cannot tell which was saved.
+Closing that needs a synced round that raises the stamp of a leaf which a repetition finds. That was not built. A raise by the failed proposer alone (examined, not run) only moves the loss to a repetition that the other two copies answer.
 
 Copies that diverged under an earlier release have no stamps; `verify` reports them, and the next update replaces both bodies.
 
@@ -30,5 +32,5 @@ Copies that diverged under an earlier release have no stamps; `verify` reports t
 
 **Test.** `AttachmentTest.copiesConvergeOnTheSavedContentOfAReplicatedRevision`.
 
-`OpenEditBugTest.savedBodyWinsWithClockSkew`, `savedBodyWinsOverALaterAttemptThatOverlapsIt` and `savedBodyWinsIfAClockDecreasesDuringARestart`.
-`savedBodyWinsIfAClockDecreasesDuringARestartThatLosesTheStamp` is expected to fail.
+`OpenEditBugTest.savedBodyWinsWithClockSkew`, `savedBodyWinsOverALaterAttemptThatOverlapsIt` and `savedBodyWinsIfAClockDecreasesDuringARestart`, also `…ThatLosesTheStamp`.
+`savedBodyWinsIfARepairSavesItAfterBothAttemptsFailed` is expected to fail.

@@ -1,6 +1,7 @@
 package io.purgedb.storage;
 
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.io.Marker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -69,6 +70,9 @@ public interface Store {
 
   /** Updates the marker. Its version never decreases. */
   void recordAppliedMetadata(AppliedMetadata applied);
+
+  /** Returns a marker for the bound of content stamps, which must survive a stalled log write. */
+  Marker getStampMarker();
 
   /** Returns the bytes of the last {@link #setAttribute} for {@code name}, or null. */
   byte @Nullable [] getAttribute(String name);

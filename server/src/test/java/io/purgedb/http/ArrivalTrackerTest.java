@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class ArrivalTrackerTest {
@@ -43,17 +45,18 @@ final class ArrivalTrackerTest {
     server.close();
   }
 
-  @Test
-  void headThatAStalledLoopLeftUnreadDoesNotCountFromItsBody() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatAStalledLoopLeftUnreadCountsFromItsHead(boolean isBodyLate) throws Exception {
     TestConnection client = server.connect();
     client.sendJson("PUT", "/arrival", "{}");
     server.connect().writeText(formatHead("GET", "/block"));
     CompletableFuture<Response> stall = responses.take();
-    client.writeText(WRITE_HEAD);
+    client.writeText(WRITE_HEAD + (isBodyLate ? "" : "{}"));
     long sentNanos = System.nanoTime();
     Thread.sleep(1000);
 
-    client.writeText("{}");
+    client.writeText(isBodyLate ? "{}" : "");
     stall.complete(Response.createOk(200));
 
     assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
@@ -65,16 +68,17 @@ final class ArrivalTrackerTest {
     client.writeText(formatHead("GET", "/pending") + WRITE_HEAD + "{}");
     CompletableFuture<Response> pending = responses.take();
     client.writeText(WRITE_HEAD + "{}");
-    long sentNanos = System.nanoTime();
+    Thread.sleep(1000);
+    long waitingNanos = System.nanoTime();
     Thread.sleep(3000);
     pending.complete(Response.createOk(200));
     client.readReply();
-    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
-    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
+    assertThat(readArrivalNanos(client)).isLessThan(waitingNanos);
+    assertThat(readArrivalNanos(client)).isLessThan(waitingNanos);
 
     client.writeText(WRITE_HEAD + "{}");
 
-    assertThat(readArrivalNanos(client)).isGreaterThan(sentNanos);
+    assertThat(readArrivalNanos(client)).isGreaterThan(waitingNanos);
   }
 
   private static long readArrivalNanos(TestConnection client) throws IOException {

@@ -61,6 +61,8 @@ public final class AttachmentService extends DocumentServiceDecorator {
   }
 
   /**
+   * Starts to store the bytes of {@code declared}.
+   *
    * @param owner the result of a {@link #read} that preceded the upload
    * @param edit the write that will use the attachment
    */

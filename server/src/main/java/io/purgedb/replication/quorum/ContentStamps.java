@@ -19,6 +19,7 @@ public final class ContentStamps {
   private static final long RESERVED_STAMP_COUNT = 1000L * STAMPS_PER_MILLISECOND;
 
   private static final String ATTRIBUTE = "max_content_stamp";
+  private static final int MARKER_FIELD = 0;
 
   private final EventLoop loop;
   private final Store store;
@@ -37,7 +38,10 @@ public final class ContentStamps {
     this.loop = loop;
     this.store = store;
     byte[] saved = store.getAttribute(ATTRIBUTE);
-    maxReservedStamp = saved == null ? 0 : ByteBuffer.wrap(saved).getLong();
+    maxReservedStamp =
+        Math.max(
+            saved == null ? 0 : ByteBuffer.wrap(saved).getLong(),
+            store.getStampMarker().get(MARKER_FIELD));
     maxRefusedStamp = Math.max(maxReservedStamp, loop.getEpochMillis() * STAMPS_PER_MILLISECOND);
   }
 
@@ -50,11 +54,13 @@ public final class ContentStamps {
 
   /**
    * Makes the next process refuse the stamps up to that of {@code mutation}. It does not wait for
-   * the sync, because two peers can save a proposal while the local disk is stalled.
+   * the sync, because two peers can save a proposal while the local disk is stalled. The marker
+   * survives a restart, and after a reboot each copy fetches the proposals that its peers store.
    */
   void reserveStamp(Mutation mutation) {
     if (getStamp(mutation) > maxReservedStamp) {
       maxReservedStamp = getStamp(mutation) + RESERVED_STAMP_COUNT;
+      store.getStampMarker().set(MARKER_FIELD, maxReservedStamp);
       store.setAttribute(
           ATTRIBUTE, ByteBuffer.allocate(Long.BYTES).putLong(maxReservedStamp).array());
     }

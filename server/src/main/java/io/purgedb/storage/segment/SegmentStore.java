@@ -5,6 +5,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.Marker;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.AppliedMetadata;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -59,6 +60,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private final Scrubber scrubber;
   private final Eraser eraser;
   private final SyncMarker marker;
+  private final Marker stampMarker;
   private final AppliedMetadata previouslyAppliedMetadata;
   private final Path directory;
   private final StoreConfig config;
@@ -84,10 +86,12 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       StoreConfig config,
       Log log,
       SyncMarker marker,
+      Marker stampMarker,
       StoreRecovery recovery) {
     this.loop = loop;
     this.log = log;
     this.marker = marker;
+    this.stampMarker = stampMarker;
     this.previouslyAppliedMetadata = marker.getAppliedMetadata();
     this.directory = directory;
     this.config = config;
@@ -111,6 +115,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
       throws IOException {
     LogSegmentFiles files = new LogSegmentFiles(loop, fileSystem, directory, config);
+    Marker stampMarker = fileSystem.openMarker(directory.resolve("stamps"));
     SyncMarker marker = new SyncMarker(fileSystem.openMarker(directory));
     StoreRecovery recovery =
         StoreRecovery.run(fileSystem, directory, files, marker.getSyncedPosition());
@@ -131,7 +136,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     }
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
     SegmentStore store =
-        new SegmentStore(loop, fileSystem, directory, config, log, marker, recovery);
+        new SegmentStore(loop, fileSystem, directory, config, log, marker, stampMarker, recovery);
     store.restoreShards();
     store.registries.openFiles();
     if (!isCurrent) {
@@ -244,6 +249,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   @Override
   public AppliedMetadata getPreviouslyAppliedMetadata() {
     return previouslyAppliedMetadata;
+  }
+
+  @Override
+  public Marker getStampMarker() {
+    return stampMarker;
   }
 
   @Override

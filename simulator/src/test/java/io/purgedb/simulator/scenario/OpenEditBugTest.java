@@ -84,6 +84,33 @@ class OpenEditBugTest {
     String body =
         readBodyAfterTwoAttempts(Duration.ofMinutes(1), ProposerFault.DISK_STALL_AND_RESTART);
 
+    assertThat(body).isEqualTo(SAVED_BODY);
+  }
+
+  @Test
+  void savedBodyWinsIfARepairSavesItAfterBothAttemptsFailed() {
+    SimulatedCluster cluster = startCluster();
+    SimulatedNode first = cluster.nodes.get(0);
+    SimulatedNode second = cluster.nodes.get(1);
+    SimulatedNode third = cluster.nodes.get(2);
+    cluster.network.isolate(first.id);
+    cluster.network.blockOneWay(second.id, third.id);
+    assertThat(sendEdit(cluster, third, createReplicatedEdit(SAVED_BODY)))
+        .isCompletedExceptionally();
+    second.crashProcess();
+    cluster.network.heal();
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    cluster.network.blockOneWay(third.id, first.id);
+    assertThat(sendEdit(cluster, first, createReplicatedEdit(UNSAVED_BODY)))
+        .isCompletedExceptionally();
+    cluster.network.heal();
+    cluster.network.isolate(third.id);
+    second.start();
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(sendEdit(cluster, second, createReplicatedEdit(SAVED_BODY))).isCompleted();
+
+    String body = readConvergedBody(cluster);
+
     assertThat(body).isIn(SAVED_BODY, UNSAVED_BODY);
     KnownBugs.expectFailure("W7", () -> assertThat(body).isEqualTo(SAVED_BODY));
   }
