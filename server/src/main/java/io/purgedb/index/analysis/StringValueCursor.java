@@ -1,6 +1,7 @@
 package io.purgedb.index.analysis;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Iterates over the string values of a validated JSON object that a text index selects. */
 public final class StringValueCursor {
@@ -10,6 +11,7 @@ public final class StringValueCursor {
 
   private final byte[] json;
   private final long[] selectedHashes;
+  private final @Nullable PathMatcher matcher;
 
   /** Two entries for each open container: its path hash and its flags. */
   private long[] stack = new long[16];
@@ -21,10 +23,12 @@ public final class StringValueCursor {
   private int position;
 
   /** {@code selectedHashes} is sorted, and holds results of {@link #computeFieldHash}. */
-  StringValueCursor(byte[] json, boolean selectsAll, long[] selectedHashes) {
+  StringValueCursor(
+      byte[] json, boolean selectsAll, long[] selectedHashes, @Nullable PathMatcher matcher) {
     this.json = json;
     this.isSelected = selectsAll;
     this.selectedHashes = selectedHashes;
+    this.matcher = matcher;
   }
 
   /** Returns the hash of a dotted field path. Terms store it, so it must never change. */
@@ -53,6 +57,7 @@ public final class StringValueCursor {
         pathHash = stack[stackSize - 2];
         isSelected = (stack[stackSize - 1] & IS_SELECTED) != 0;
         expectsName = (stack[stackSize - 1] & IS_OBJECT) != 0;
+        isSelected |= matcher != null && !expectsName && matcher.enterElement();
       } else if (token == '{' || token == '[') {
         if (stackSize == stack.length) {
           stack = Arrays.copyOf(stack, stackSize * 2);
@@ -60,8 +65,15 @@ public final class StringValueCursor {
         expectsName = token == '{';
         stack[stackSize++] = pathHash;
         stack[stackSize++] = (isSelected ? IS_SELECTED : 0) | (expectsName ? IS_OBJECT : 0);
+        if (matcher != null) {
+          matcher.openContainer();
+          isSelected |= !expectsName && matcher.enterElement();
+        }
       } else if (token == '}' || token == ']') {
         stackSize -= 2;
+        if (matcher != null) {
+          matcher.closeContainer();
+        }
       }
     }
     position = offset;
@@ -92,6 +104,20 @@ public final class StringValueCursor {
 
   /** Adds the name at {@code nameOffset} to the path, and returns the offset after its quote. */
   private int enterMember(int nameOffset) {
+    if (matcher != null) {
+      long parentHash = pathHash;
+      pathHash = ROOT_HASH;
+      appendName(nameOffset);
+      isSelected |= matcher.enterMember(pathHash);
+      pathHash = parentHash;
+    }
+    int endOffset = appendName(nameOffset);
+    isSelected = isSelected || Arrays.binarySearch(selectedHashes, pathHash) >= 0;
+    return endOffset;
+  }
+
+  /** Extends {@link #pathHash} by the name at {@code nameOffset}, and returns its end offset. */
+  private int appendName(int nameOffset) {
     long hash = extendHash(pathHash, '.');
     int offset = nameOffset;
     while (json[offset] != '"') {
@@ -100,7 +126,6 @@ public final class StringValueCursor {
       offset += JsonStrings.getEncodedLength(decoded);
     }
     pathHash = hash;
-    isSelected = isSelected || Arrays.binarySearch(selectedHashes, hash) >= 0;
     return offset + 1;
   }
 

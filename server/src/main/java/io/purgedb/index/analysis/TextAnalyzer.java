@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tokenizes the string values of a document's winning revision. A field path is the dotted member
- * names from the root, arrays are transparent, and a selected path includes everything below it.
+ * names from the root, arrays are transparent, and a selected path includes everything below it. A
+ * selected path may also have the escape sequences and array indexes of a selector's path.
  */
 public final class TextAnalyzer implements Analyzer {
   /** The Java release that 0.1.0 ran on. */
@@ -17,15 +18,20 @@ public final class TextAnalyzer implements Analyzer {
   /** Counts the changes of {@link WordTokenizer} that give a text other terms. */
   private static final long TOKENIZER_REVISION = 1;
 
+  /** Marks the term version of an index that needs a {@link PathMatcher}. */
+  private static final long PATH_MATCHER_FLAG = 1L << 48;
+
   private static final int CHUNK_TERM_COUNT = 1024;
 
   private final boolean selectsAll;
   private final long[] selectedHashes;
+  private final PathMatcher.@Nullable Node pathTree;
 
   public TextAnalyzer(List<String> fields) {
     selectsAll = fields.contains("*");
     selectedHashes =
         fields.stream().mapToLong(StringValueCursor::computeFieldHash).sorted().toArray();
+    pathTree = selectsAll ? null : PathMatcher.createTree(fields);
   }
 
   @Override
@@ -71,7 +77,11 @@ public final class TextAnalyzer implements Analyzer {
         || Document.isDesignId(document.id())) {
       return null;
     }
-    return new StringValueCursor(winner.content().body(), selectsAll, selectedHashes);
+    return new StringValueCursor(
+        winner.content().body(),
+        selectsAll,
+        selectedHashes,
+        pathTree == null ? null : new PathMatcher(pathTree));
   }
 
   @Override
@@ -92,7 +102,10 @@ public final class TextAnalyzer implements Analyzer {
   /** Words and their case folding follow the Unicode version of the Java release. */
   @Override
   public long getTermVersion() {
-    return (TOKENIZER_REVISION << 32) + Runtime.version().feature() - FIRST_JAVA_RELEASE;
+    return (pathTree == null ? 0 : PATH_MATCHER_FLAG)
+        + (TOKENIZER_REVISION << 32)
+        + Runtime.version().feature()
+        - FIRST_JAVA_RELEASE;
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TextSearchTest {
   private static final String DESIGN_ID = "_design/search";
@@ -46,6 +49,41 @@ class TextSearchTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a\\\\.b    | {"a":{"b":"miss"},"a.b":"hit","c":"miss"}
+          x.a\\\\.b  | {"x":[{},{"a\\u002eb":[{"c":"hit"}]},"miss"]}
+          \\\\$x     | {"x":"miss","$x":"hit"}
+          l.100.t    | {"l":[PREFIX{"u":"miss","t":"hit"},{"t":"miss"}],"t":"miss"}
+          l.100      | {"l":[PREFIX["hit"],"miss"]}
+          l.100      | {"l":[[PREFIX"miss"],{"100":"hit"}]}
+          l.100.100  | {"e":[],"l":[PREFIX[PREFIX"hit","miss"]]}
+          x.l.100    | {"x":[{"l":["miss"]},{"l":[PREFIX"hit"]}]}
+          m.2024     | {"m":{"2023":"miss","2024":"hit"}}
+          m.00100    | {"m":[PREFIX"miss",{"00100":"hit"}]}
+          a..b       | {"a":{"":{"b":"hit"},"b":"miss"}}
+          """)
+  void fieldSelectsExactlyTheValuesAtItsPath(String field, String body) {
+    cluster.write(DESIGN_ID, NOTE_INDEX.replace("note", field));
+    cluster.write("id", body.replace("PREFIX", "{\"t\":\"miss\"},".repeat(100)));
+
+    assertThat(cluster.await(startSearch(0, "hit", 0)).totalCount()).isEqualTo(1);
+    assertThat(cluster.await(startSearch(0, "miss", 0)).totalCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"name.family,false", "2024.a,false", "a..b,false", "l.100.t,true", "a\\.b,true"})
+  void onlyAnArrayIndexOrEscapeSequenceChangesTheTermVersion(String field, boolean isChanged) {
+    long plainVersion = new TextAnalyzer(List.of("*")).getTermVersion();
+
+    assertThat(new TextAnalyzer(List.of(field)).getTermVersion() != plainVersion)
+        .isEqualTo(isChanged);
+    assertThat(new TextAnalyzer(List.of(field, "*")).getTermVersion()).isEqualTo(plainVersion);
   }
 
   @Test
