@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,16 @@ final class DocumentParser {
   static final int MAX_REQUEST_BYTES = 2 * MAX_BODY_BYTES;
 
   static final int MAX_HISTORY_LENGTH = 100_000;
+
+  /** The names with a leading underscore that CouchDB stores as ordinary members of the body. */
+  private static final Set<String> STORED_SPECIAL_NAMES =
+      Set.of(
+          "_access",
+          "_replication_id",
+          "_replication_state",
+          "_replication_state_reason",
+          "_replication_state_time",
+          "_replication_stats");
 
   private static final byte[] NO_ATTACHMENTS = {};
 
@@ -103,7 +114,7 @@ final class DocumentParser {
     int nameStart = scanner.getOffset() + 1;
     if (nameStart < bytes.length && (bytes[nameStart] == '_' || bytes[nameStart] == '\\')) {
       String name = scanner.readName();
-      if (name.startsWith("_")) {
+      if (name.startsWith("_") && !STORED_SPECIAL_NAMES.contains(name)) {
         parseReservedMember(name);
         return;
       }

@@ -41,6 +41,24 @@ final class DocumentParserTest {
     assertThat(parseDocument(json).content().body()).asString(UTF_8).isEqualTo(expectedBody);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_access",
+        "_replication_id",
+        "_replication_state",
+        "_replication_state_reason",
+        "_replication_state_time",
+        "_replication_stats"
+      })
+  void keepsSpecialMemberThatCouchDbStores(String name) {
+    String members = "\"%s\":{\"a\":1},\"b\":2}".formatted(name);
+
+    assertThat(parseDocument("{\"_id\":\"a\"," + members).content().body())
+        .asString(UTF_8)
+        .isEqualTo("{" + members);
+  }
+
   @Test
   void acceptsByteOrderMarkAndLineBreaks() {
     assertThat(parseDocument("\uFEFF\r\n{\r\n\t\"a\": 1\r\n}\r\n\r\n").content().body())
@@ -80,6 +98,7 @@ final class DocumentParserTest {
         "{\"_rev\":null}",
         "{\"_deleted\":\"true\"}",
         "{\"_unknown\":1}",
+        "{\"_replication_other\":1}",
         "{\"_attachments\":{\"a\":{}}}",
         "{\"_revisions\":{\"start\":1,\"ids\":[]}}",
         "{\"_revisions\":{\"start\":1.5,\"ids\":[\"HASH\"]}}",
