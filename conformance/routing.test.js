@@ -15,7 +15,7 @@ const { createDatabase } = require('./client');
 const OPTIONS = { timeout: 60000 };
 
 /** Starts three mock nodes. The only shard has one copy, on node 1. */
-async function startMockCluster(context) {
+async function startMockCluster(context, fetch = undefined) {
   const cluster = { table: { version: 1, salt: '00', partitioned: false, shards: [[1]] }, writeCount: 0, handlers: [], servers: [] };
   for (const node of [0, 1, 2]) {
     const server = http.createServer((request, response) => {
@@ -31,8 +31,8 @@ async function startMockCluster(context) {
     cluster.servers.push(server);
   }
   const urls = cluster.servers.map((server) => `http://127.0.0.1:${server.address().port}`);
-  const fetchFromCopy = createShardAwareFetch({ urls, refreshIntervalMs: 20, failoverTimeoutMs: 200 });
-  cluster.sendRequest = (method, path = 'doc', signal = undefined) => fetchFromCopy(`${urls[0]}/db/${path}`, { method, signal, body: method === 'PUT' ? '{}' : undefined });
+  const fetchFromCopy = createShardAwareFetch({ urls, fetch, refreshIntervalMs: 20, failoverTimeoutMs: 200 });
+  cluster.sendRequest = (method, path = 'doc', signal = undefined) => fetchFromCopy(`${urls[0]}/db/${path}`, { method, signal, body: method === 'GET' ? undefined : '{}' });
   cluster.waitForRoute = async (node) => {
     while ((await (await cluster.sendRequest('GET')).json()) !== node);
   };
@@ -84,6 +84,41 @@ for (const path of ['_design/settings', '_all_docs', '_design/search/_nouveau/te
     cluster.pausedNode = 0;
 
     assert.notEqual(await (await cluster.sendRequest('GET', path)).json(), 0);
+  });
+}
+
+/** The first node that gets a request sends a response head and pauses. Other nodes answer in full. */
+function pauseAfterResponseHead(cluster) {
+  cluster.handlers = [0, 1, 2].map((node) => (response) => {
+    response.write('{"results":[');
+    if (cluster.pausedNode === undefined) cluster.pausedNode = node;
+    else response.end('1]}');
+  });
+}
+
+for (const [fetchName, fetch] of Object.entries({ 'the global fetch': undefined, 'PouchDB.fetch': PouchDB.fetch })) {
+  for (const method of ['GET', 'POST']) {
+    test(`routing: a ${method} longpoll of ${fetchName} leaves a node that pauses after the response head`, OPTIONS, async (context) => {
+      const cluster = await startMockCluster(context, fetch);
+      pauseAfterResponseHead(cluster);
+
+      const response = await cluster.sendRequest(method, '_changes?feed=longpoll&since=0');
+
+      assert.equal(response.status, 200);
+      assert.equal(response.headers.get('connection'), 'close');
+      assert.deepEqual(await response.json(), { results: [1] });
+    });
+  }
+}
+
+for (const query of ['feed=longpoll&since=now', 'feed=continuous']) {
+  test(`routing: a feed with ${query} is not resent after its response head`, OPTIONS, async (context) => {
+    const cluster = await startMockCluster(context);
+    pauseAfterResponseHead(cluster);
+
+    const response = await cluster.sendRequest('GET', `_changes?${query}`);
+
+    assert.equal(String(Buffer.from((await response.body.getReader().read()).value)), '{"results":[');
   });
 }
 

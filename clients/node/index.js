@@ -36,6 +36,8 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
   const nodeIdsByOrigin = new Map();
   /** @type {Map<string, DatabaseState>} */
   const statesByDatabase = new Map();
+  /** @type {Map<string, {result: Promise<boolean>, expiryMs: number}>} */
+  const probesByOrigin = new Map();
   const fixedOrigins = typeof urls === 'function' ? [] : urls.map(parseOrigin);
 
   /** @param {string} origin @param {string} database @param {DatabaseState} state @param {RequestInit} init */
@@ -64,6 +66,16 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
     } catch {
       return false;
     }
+  }
+
+  /** As `probeNode`, but concurrent requests share one probe in each `failoverTimeoutMs`. @param {string} origin */
+  function getProbeResult(origin) {
+    let probe = probesByOrigin.get(origin);
+    if (probe === undefined || performance.now() >= probe.expiryMs) {
+      probe = { result: probeNode(origin), expiryMs: performance.now() + failoverTimeoutMs };
+      probesByOrigin.set(origin, probe);
+    }
+    return probe.result;
   }
 
   /**
@@ -111,7 +123,9 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
     const table = isDatabaseName(target.database) ? getTable(target.database, origins, init) : undefined;
     const copyNodeIds = table?.salt && routingId ? table.shards[computeShardIndex(table, routingId)] : [];
     const candidates = rankOrigins(origins, url.origin, copyNodeIds);
-    const isRead = ['GET', 'HEAD'].includes(init.method?.toUpperCase() ?? 'GET');
+    const method = init.method?.toUpperCase() ?? 'GET';
+    const isLongpoll = ['GET', 'POST'].includes(method) && isRepeatableLongpoll(url, init);
+    const isRead = isLongpoll || ['GET', 'HEAD'].includes(method);
 
     return new Promise((resolve, reject) => {
       /** @type {Set<AbortController>} A slow read continues beside its successor, which may be slower. */
@@ -126,7 +140,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
         pendingAttempts.add(attempt);
         const timer = setTimeout(async () => {
           // A query or a feed may take any time, as long as its node responds.
-          const isHealthy = target.id === undefined && (await probeNode(origin));
+          const isHealthy = target.id === undefined && (await getProbeResult(origin));
           if (!pendingAttempts.has(attempt)) return;
           if (isHealthy) return void timer.refresh();
           nodeIdsByOrigin.delete(origin);
@@ -136,7 +150,9 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
         try {
           const signals = init.signal ? [init.signal, attempt.signal] : [attempt.signal];
           const signal = AbortSignal.any(signals);
-          const response = await fetch(origin + url.pathname + url.search, { ...init, signal });
+          let response = await fetch(origin + url.pathname + url.search, { ...init, signal });
+          // A longpoll waits after its response head, so the attempt lasts until the end of its body.
+          if (isLongpoll && response.status === 200) response = await bufferResponse(response);
           SIGNALS_BY_BODY.set(response.body ?? response, [signal, ...signals]);
           refusal?.arrayBuffer().catch(() => {});
           refusal = response.status === 503 ? response : undefined;
@@ -209,6 +225,24 @@ function parseOrigin(url) {
 function rotateRandomly(origins) {
   const startIndex = origins.length > 1 ? randomInt(origins.length) : 0;
   return [...origins.slice(startIndex), ...origins.slice(0, startIndex)];
+}
+
+/**
+ * A longpoll from `now` is not repeatable, because a second request would skip the changes since the first.
+ * @param {URL} url @param {RequestInit} init @returns {boolean}
+ */
+function isRepeatableLongpoll({ pathname, searchParams }, { headers, body }) {
+  if (!/^\/[^/]+\/_changes$/.test(pathname) || searchParams.get('feed') !== 'longpoll' || !isReplayable(body)) return false;
+  const tokens = [searchParams.get('since'), searchParams.get('last-event-id'), new Headers(headers).get('last-event-id')];
+  const bodyText = ArrayBuffer.isView(body) ? new TextDecoder().decode(body) : String(body);
+  return !tokens.some((token) => token === 'now' || token === '"now"') && !/"(since|last-event-id)"\s*:\s*"(\\")?now/.test(bodyText);
+}
+
+/** Returns a response of the same class whose body is in memory. @param {Response} response @returns {Promise<Response>} */
+async function bufferResponse(response) {
+  const ResponseClass = /** @type {typeof Response} */ (response.constructor);
+  const buffered = new ResponseClass(Buffer.from(await response.arrayBuffer()), response);
+  return Object.defineProperty(buffered, 'url', { value: response.url });
 }
 
 /** @param {any} error @returns {boolean} */
