@@ -13,6 +13,7 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Verdict;
+import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,48 @@ public final class UserDeletions {
                 update.content().isDeleted()
                     ? saveTombstone(database, document, update)
                     : saveUser(database, document, update));
+  }
+
+  /**
+   * Saves {@code edit} over the user {@code deleted}. A descendant of the winning tombstone is a
+   * re-creation and no overlapping edit, so the other tombstones then cease to be final.
+   */
+  CompletableFuture<EditResult> saveReplicatedRecreation(
+      DatabaseInfo database, Document deleted, Edit.Replicate edit) {
+    Leaf winner = deleted.getWinner();
+    CompletableFuture<EditResult> saved = documents.edit(database, edit);
+    return winner == null
+            || deleted.leaves().size() == 1
+            || !edit.path().contains(winner.revision())
+        ? saved
+        : saved.thenCompose(
+            result -> extendFinalTombstones(database, deleted, edit.id()).thenApply(_ -> result));
+  }
+
+  /** Extends only leaves of {@code deleted}, so a concurrent deletion stays final. */
+  private CompletableFuture<?> extendFinalTombstones(
+      DatabaseInfo database, Document deleted, byte[] id) {
+    return documents
+        .read(database, id, true)
+        .thenCompose(
+            current -> {
+              List<Edit> extensions =
+                  current.leaves().stream()
+                      .filter(
+                          leaf ->
+                              deleted.findLeaf(leaf.revision()) != null
+                                  && isFinalTombstone(current, leaf))
+                      .<Edit>map(leaf -> new Edit.Update(id, leaf.revision(), Content.TOMBSTONE))
+                      .toList();
+              return Futures.collectAll(
+                  extensions.stream().map(each -> documents.edit(database, each)).toList());
+            })
+        .exceptionally(
+            failure -> {
+              throw DatabaseException.createUnavailable(
+                  "The user was stored, but may be unable to log in: "
+                      + DatabaseException.unwrap(failure).getMessage());
+            });
   }
 
   /** A purge of the winner or of a final tombstone first deletes the live leaves that it spares. */

@@ -60,8 +60,7 @@ public final class UserWriter extends DocumentServiceDecorator {
                       case Edit.Update update -> deletions.saveUpdate(database, update);
                       case Edit.Purge purge -> deletions.savePurge(database, purge);
                       case Edit.Replicate replicate when !replicate.content().isDeleted() ->
-                          endSessionsIfDeleted(database, replicate)
-                              .thenCompose(_ -> documents.edit(database, replicate));
+                          saveReplicatedUser(database, replicate);
                       default -> documents.edit(database, prepared);
                     });
     boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
@@ -72,7 +71,8 @@ public final class UserWriter extends DocumentServiceDecorator {
    * A replicated body cannot take a new {@link UserDocuments#GENERATION_MEMBER}, so the sessions of
    * a deleted user end on every node before {@code edit} re-creates it.
    */
-  private CompletableFuture<Void> endSessionsIfDeleted(DatabaseInfo database, Edit.Replicate edit) {
+  private CompletableFuture<EditResult> saveReplicatedUser(
+      DatabaseInfo database, Edit.Replicate edit) {
     return documents
         .read(database, edit.id(), true)
         .thenCompose(
@@ -81,9 +81,11 @@ public final class UserWriter extends DocumentServiceDecorator {
               return winner == null
                       || !winner.isDeleted()
                       || document.findDescendant(edit.path().getFirst()) != null
-                  ? completedFuture(null)
+                  ? documents.edit(database, edit)
                   : LogoutStore.endEarlierSessions(documents, database, edit.id(), clock.instant())
-                      .thenRunAsync(() -> {}, afterLease);
+                      .thenComposeAsync(
+                          _ -> deletions.saveReplicatedRecreation(database, document, edit),
+                          afterLease);
             });
   }
 
@@ -95,9 +97,7 @@ public final class UserWriter extends DocumentServiceDecorator {
   private CompletableFuture<Edit> prepareEdit(Edit edit) {
     if (edit instanceof Edit.Update update) {
       return removePassword(parseUser(update.id(), update.content()), update.content())
-          .thenApply(
-              content ->
-                  new Edit.Update(update.id(), update.parent(), content, update.arrivalNanos()));
+          .thenApply(update::withContent);
     }
     // Hashing would give one revision different bodies in different databases.
     if (edit instanceof Edit.Replicate replicate

@@ -570,6 +570,39 @@ final class AuthenticatorTest {
     assertThat(oldCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAReplicatedChildOfTheWinningTombstoneRecreatesAUser(boolean extendsWinner) {
+    Revision root = saveUser("ann", null, "old", "[]");
+    Edit.Replicate copy = createSiblingEdit("ann");
+    writer.edit(database, new Edit.Update(copy.id(), root, Content.TOMBSTONE)).join();
+    List<Revision> path =
+        List.of(new Revision(4, 0, 4), new Revision(3, 0, 3), new Revision(2, 0, 2), root);
+    replicateTombstone(path.get(1), path.get(2), root);
+    if (!extendsWinner) {
+      replicateTombstone(new Revision(4, 0, 5), new Revision(3, 0, 5), path.get(2), root);
+    }
+
+    writer.edit(database, new Edit.Replicate(copy.id(), path, copy.content())).join();
+
+    time = time.plusMinutes(1);
+    assertThat(getLoginStatus("ann:old")).isEqualTo(extendsWinner ? 200 : 401);
+  }
+
+  @Test
+  void expectedFailureMigratedUserLogsInAfterTwoConcurrentDeletions() {
+    Revision root = saveUser("ann", null, "old", "[]");
+    Edit.Replicate copy = createSiblingEdit("ann");
+    replicateTombstone(new Revision(2, 0, 1), root);
+    List<Revision> path = List.of(new Revision(3, 0, 3), new Revision(2, 0, 2), root);
+
+    writer.edit(database, new Edit.Replicate(copy.id(), path, copy.content())).join();
+
+    time = time.plusMinutes(1);
+    int status = getLoginStatus("ann:old");
+    KnownBugs.expectFailure("N333", () -> assertThat(status).isEqualTo(200));
+  }
+
   @Test
   void cookieStaysVoidIfTheHashReturnsAfterATemporaryPassword() {
     Revision revision = saveUser("ann", null, "old", "[]");
