@@ -15,17 +15,18 @@ An update moves a document to the end of the change feed, where the scan meets i
 ## Fix
 
 `SharedScan` keeps 64 bits of the key of each counted document. After 750,000 it finishes the shards one at a time, and drops the further keys of each at its end.
-The bound of 3.14 million thus applies to one shard, which covers all of 400 million documents in 128. Beyond that the count is an upper bound, so an order
-can be refused but never exceeds its bound. The counts of a receipt were always exact.
+If one shard reaches 3.14 million keys, the pass halves its range of key hashes and subtracts the other matches, which a further pass over that shard counts.
+The counts of a receipt were always exact.
 
 ## Rejected options
 
-A scan in ordinal order needs no memory, but starts again whenever another copy answers. One scan for each range of keys would remove the bound, but would read a shard once for each 3 million matches.
+A scan in ordinal order needs no memory, but starts again whenever another copy answers.
 
 ## Cost
 
-Reasoned, not measured: 11 to 21 bytes of heap for each match during a scan, and at most 64 MB. A scan with over 750,000 matches uses one copy at a time.
+Reasoned, not measured: 11 to 21 bytes of heap for each match during a scan, and at most 64 MB. A scan with over 750,000 matches uses one copy at a time,
+and reads a shard once for each 1.5 to 3 million of its matches.
 
 ## Test
 
-`OrderEvidenceTest.dryRunCountsADocumentThatIsUpdatedDuringItsScanOnce` and `LargeScanTest`. `SharedScanTest` is the expected failure beyond the bound.
+`OrderEvidenceTest.dryRunCountsADocumentThatIsUpdatedDuringItsScanOnce` and `LargeScanTest`. The latter lowers the bounds; no test has 3 million real documents in a shard.

@@ -25,7 +25,8 @@ import tools.jackson.databind.JsonNode;
  * One pass over the change feed that counts the matches of many selectors. It runs on {@code loop}.
  *
  * <p>It keeps the key of each match. Once it has many, it finishes the shards one at a time, and
- * drops the further keys of each at its end.
+ * drops the further keys of each at its end. A shard with too many is read once for each range of
+ * key hashes. That range does not restrict a count's targets, so its end token covers them all.
  */
 final class SharedScan {
   /** One selector's part in a scan. */
@@ -39,7 +40,7 @@ final class SharedScan {
     /** A document has another row after each update, and possibly after a change of the copy. */
     private final LongSet countedKeys = new LongOpenHashSet();
 
-    /** Takes the place of {@code countedKeys} for new matches once a single shard is scanned. */
+    /** The matches of the current shard and hash range that {@code countedKeys} lacks. */
     private final LongSet shardKeys = new LongOpenHashSet();
 
     private long matchCount;
@@ -58,7 +59,7 @@ final class SharedScan {
    * The bounds on the keys of one scan.
    *
    * @param parallelKeyCount ends the scan of all shards together
-   * @param shardKeyCount a further match of that shard is counted once for each of its rows
+   * @param shardKeyCount halves the range of key hashes that a pass over one shard counts
    */
   record KeyLimits(int parallelKeyCount, int shardKeyCount) {
     /** At most 64 MB. */
@@ -79,6 +80,11 @@ final class SharedScan {
   /** The position after the last batch that {@code counts} include. */
   private String token;
 
+  /** The position at which each pass over the current shard starts. */
+  private String shardStartToken;
+
+  private long minKeyHash = Long.MIN_VALUE;
+  private long maxKeyHash = Long.MAX_VALUE;
   private int consecutiveFailureCount;
   private int countedKeyCount;
 
@@ -89,6 +95,7 @@ final class SharedScan {
     this.finder = finder;
     this.counts = counts;
     token = since;
+    shardStartToken = since;
   }
 
   /** Completes normally once the result of each of {@code counts} is complete or has failed. */
@@ -106,11 +113,23 @@ final class SharedScan {
   private CompletableFuture<Void> forkScan(List<Count> subset) {
     SharedScan scan = new SharedScan(loop, finder, subset, token, limits);
     scan.shardIndex = shardIndex;
+    scan.shardStartToken = shardStartToken;
+    scan.minKeyHash = minKeyHash;
+    scan.maxKeyHash = maxKeyHash;
+    scan.countedKeyCount = countedKeyCount;
     return scan.startScan();
   }
 
-  void selectNextShard() {
-    shardIndex++;
+  private void selectNextPass() {
+    if (maxKeyHash == Long.MAX_VALUE) {
+      shardIndex++;
+      shardStartToken = token;
+      minKeyHash = Long.MIN_VALUE;
+    } else {
+      token = shardStartToken;
+      minKeyHash = maxKeyHash + 1;
+      maxKeyHash = Long.MAX_VALUE;
+    }
     countedKeyCount = 0;
     counts.forEach(count -> count.shardKeys.clear());
   }
@@ -142,15 +161,17 @@ final class SharedScan {
           consecutiveFailureCount = 0;
           token = new String(feed.formatToken(), UTF_8);
           matches.forEach(match -> match.counts.forEach(count -> addMatch(count, match)));
-          boolean needsNextShard =
+          boolean needsNextPass =
               shardIndex == ALL_SHARDS
                   ? !feed.isFinished() && countedKeyCount >= limits.parallelKeyCount
-                  : feed.isFinished() && shardIndex + 1 < finder.database().getShardCount();
-          finishCounts(feed.isFinished() && !needsNextShard);
+                  : feed.isFinished()
+                      && (maxKeyHash < Long.MAX_VALUE
+                          || shardIndex + 1 < finder.database().getShardCount());
+          finishCounts(feed.isFinished() && !needsNextPass);
           if (counts.isEmpty()) {
             completion.complete(null);
-          } else if (needsNextShard) {
-            selectNextShard();
+          } else if (needsNextPass) {
+            selectNextPass();
             openFeed();
           } else if (counts.size() < current.size()) {
             openFeed();
@@ -160,22 +181,42 @@ final class SharedScan {
         });
   }
 
-  void addMatch(Count count, MatchedTarget match) {
+  private void addMatch(Count count, MatchedTarget match) {
     if (count.countedKeys.contains(match.keyHash) || count.shardKeys.contains(match.keyHash)) {
       count.targetsById.replace(match.target.id(), match.target);
       return;
     }
-    boolean isTarget = ++count.matchCount <= Matches.MAX_TARGET_COUNT;
+    boolean isTarget = count.matchCount < Matches.MAX_TARGET_COUNT;
     if (isTarget) {
       count.targetsById.put(match.target.id(), match.target);
+    } else if (match.keyHash < minKeyHash || match.keyHash > maxKeyHash) {
+      return;
     }
-    if (isTarget || countedKeyCount < limits.shardKeyCount) {
-      (shardIndex == ALL_SHARDS ? count.countedKeys : count.shardKeys).add(match.keyHash);
-      countedKeyCount++;
+    count.matchCount++;
+    countedKeyCount++;
+    if (isTarget || shardIndex == ALL_SHARDS) {
+      count.countedKeys.add(match.keyHash);
+    } else {
+      count.shardKeys.add(match.keyHash);
+      if (countedKeyCount >= limits.shardKeyCount) {
+        halveHashRange();
+      }
     }
   }
 
-  void finishCounts(boolean isAtEnd) {
+  /** Leaves the upper half of the range to a later pass, and subtracts its matches. */
+  private void halveHashRange() {
+    maxKeyHash = minKeyHash + ((maxKeyHash - minKeyHash) >>> 1);
+    countedKeyCount = 0;
+    for (Count count : counts) {
+      int previousKeyCount = count.shardKeys.size();
+      count.shardKeys.removeIf((long keyHash) -> keyHash > maxKeyHash);
+      count.matchCount -= previousKeyCount - count.shardKeys.size();
+      countedKeyCount += count.shardKeys.size();
+    }
+  }
+
+  private void finishCounts(boolean isAtEnd) {
     for (Count count : counts) {
       if (isAtEnd || count.matchCount > count.maxMatchCount) {
         count.result.complete(

@@ -51,12 +51,33 @@ class LargeScanTest {
         .isBetween(1L, (long) updateCount);
   }
 
+  @Test
+  void shardAboveTheKeyLimitCountsUpdatedDocumentsOnce() {
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    int documentCount = 2 * DOCUMENT_COUNT;
+    for (int index = 0; index < documentCount; index++) {
+      saveMatch(index, 0);
+    }
+    cluster.network.setLatency(Duration.ofMillis(5));
+
+    CompletableFuture<Matches> result = countMatches("0", new SharedScan.KeyLimits(500, 400));
+    for (int updateCount = 1; !result.isDone(); updateCount++) {
+      saveMatch(updateCount * 37 % documentCount, updateCount);
+    }
+
+    assertThat(result.join().matchCount()).isEqualTo(documentCount);
+  }
+
   private CompletableFuture<Matches> countMatches(String since) {
+    return countMatches(since, LIMITS);
+  }
+
+  private CompletableFuture<Matches> countMatches(String since, SharedScan.KeyLimits limits) {
     SharedScan.Count count = new SharedScan.Count(Selector.parseExact(BODY), since, Long.MAX_VALUE);
     TargetFinder finder = new TargetFinder(cluster.getDatabase(), node.getQueries());
     SharedScan scan =
         new SharedScan(
-            node.getWorkers().getFirst().getLoop(), finder, List.of(count), since, LIMITS);
+            node.getWorkers().getFirst().getLoop(), finder, List.of(count), since, limits);
     return node.call(() -> scan.startScan().thenCompose(_ -> count.result));
   }
 
