@@ -7,16 +7,21 @@ import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the unfinished index changes of all nodes against a database's limits. The first
- * responsive node of its shard 0 holds the reservations. If that node does not answer, the edit
- * proceeds, and only the metadata enforces the limits. Thread-safe.
+ * Counts the unfinished index changes of all nodes against a database's limits. An edit needs a
+ * reservation on a majority of the voters, so two edits meet on one of them. All nodes ask the
+ * voters in the same order, so that the first of them selects one of two edits. Thread-safe.
  */
 public final class IndexArbiter {
   private record Request(long reservationId, SetIndexes command) {}
@@ -37,7 +42,10 @@ public final class IndexArbiter {
   private static final Method<Long, Boolean> RELEASE =
       new Method<>(63, Codec.LONG, Codec.BOOLEAN).withRouting(WorkerRouting.toAnyWorker());
 
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The next voter is asked too if one has not answered after this time. */
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Ends the reservation of a node that failed during its edit. */
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -60,27 +68,13 @@ public final class IndexArbiter {
     rpc.register(RELEASE, id -> CompletableFuture.completedFuture(releaseReservation(id)));
   }
 
-  /** Returns the action that releases the indexes of {@code command}, or fails with status 413. */
-  public CompletableFuture<Runnable> reserveIndexes(DatabaseInfo database, SetIndexes command) {
-    return CompletableFuture.supplyAsync(() -> callArbiter(database, command), loop)
+  /**
+   * Returns the action that releases the indexes of {@code command}. Fails with status 413, or with
+   * 503 if no majority of the voters answers.
+   */
+  public CompletableFuture<Runnable> reserveIndexes(SetIndexes command) {
+    return CompletableFuture.supplyAsync(() -> new Attempt(command).startAttempt(), loop)
         .thenCompose(Function.identity());
-  }
-
-  private CompletableFuture<Runnable> callArbiter(DatabaseInfo database, SetIndexes command) {
-    int nodeId =
-        database.placement().getFirst().stream()
-            .filter(rpc::isResponsive)
-            .findFirst()
-            .orElse(rpc.getLocalNodeId());
-    long id = loop.getRandom().nextLong();
-    Runnable release = () -> loop.execute(() -> rpc.call(nodeId, RELEASE, id, TIMEOUT_NANOS));
-    return rpc.call(nodeId, RESERVE, new Request(id, command), TIMEOUT_NANOS)
-        .exceptionallyCompose(
-            failure ->
-                DatabaseException.hasStatus(failure, 413)
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(false))
-        .thenApply(_ -> release);
   }
 
   private CompletableFuture<Boolean> serveReservation(Request request) {
@@ -101,5 +95,71 @@ public final class IndexArbiter {
   private boolean releaseReservation(long id) {
     CompletableFuture<Void> release = releases.remove(id);
     return release != null && release.complete(null);
+  }
+
+  /** The calls for one edit. Used only on the loop. */
+  private final class Attempt {
+    private final Request request;
+    private final List<Integer> voterIds;
+    private final Set<Integer> grantingIds = new HashSet<>();
+    private final CompletableFuture<Runnable> result = new CompletableFuture<>();
+    private int callCount;
+    private int responseCount;
+
+    Attempt(SetIndexes command) {
+      request = new Request(loop.getRandom().nextLong(), command);
+      voterIds =
+          metadata.getCurrent().getVoterIds().stream()
+              .sorted(Comparator.comparing(nodeId -> !rpc.isResponsive(nodeId)))
+              .toList();
+    }
+
+    CompletableFuture<Runnable> startAttempt() {
+      callVoter(0);
+      return result;
+    }
+
+    /** Does nothing unless {@code voterIndex} is that of the next voter. */
+    private void callVoter(int voterIndex) {
+      if (result.isDone() || voterIndex != callCount || voterIndex == voterIds.size()) {
+        return;
+      }
+      int nodeId = voterIds.get(callCount++);
+      loop.schedule(HEDGE_DELAY_NANOS, () -> callVoter(voterIndex + 1));
+      rpc.call(nodeId, RESERVE, request, TIMEOUT_NANOS)
+          .whenComplete(
+              (_, failure) -> {
+                handleResponse(nodeId, failure);
+                callVoter(voterIndex + 1);
+              });
+    }
+
+    private void handleResponse(int nodeId, @Nullable Throwable failure) {
+      responseCount++;
+      if (failure == null) {
+        grantingIds.add(nodeId);
+      }
+      if (Placement.isMajority(voterIds, grantingIds::contains)) {
+        result.complete(() -> loop.execute(this::releaseOnVoters));
+      } else if (failure != null && DatabaseException.hasStatus(failure, 413)) {
+        failAttempt(failure);
+      } else if (responseCount == voterIds.size()) {
+        failAttempt(
+            DatabaseException.createUnavailable(
+                "No majority of the metadata voters reserved the indexes. Nothing was stored."));
+      }
+    }
+
+    private void failAttempt(Throwable failure) {
+      if (result.completeExceptionally(failure)) {
+        releaseOnVoters();
+      }
+    }
+
+    private void releaseOnVoters() {
+      for (int nodeId : voterIds.subList(0, callCount)) {
+        rpc.call(nodeId, RELEASE, request.reservationId(), TIMEOUT_NANOS);
+      }
+    }
   }
 }

@@ -82,7 +82,7 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
       return saveEdit.get();
     }
     // An edit that waited for earlier ones could outlast a revocation, or a purge of its id.
-    CompletableFuture<Runnable> reservation = reserveIndexes(database, command, edit);
+    CompletableFuture<Runnable> reservation = reserveIndexes(command, edit);
     return reservation
         .thenCompose(_ -> saveEdit.get())
         .whenComplete((_, _) -> reservation.thenAccept(Runnable::run));
@@ -130,11 +130,11 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
 
   /** Returns the action that releases the reservations on this node and on the arbiter. */
   private CompletableFuture<Runnable> reserveIndexes(
-      DatabaseInfo database, MetadataCommand.SetIndexes command, Edit edit) {
+      MetadataCommand.SetIndexes command, Edit edit) {
     return metadata
         .readLatest()
         .thenRun(() -> reservations.reserveIndexes(command))
-        .thenCompose(_ -> reserveOnArbiter(database, command))
+        .thenCompose(_ -> reserveOnArbiter(command))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -144,10 +144,9 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
                         : failure));
   }
 
-  private CompletableFuture<Runnable> reserveOnArbiter(
-      DatabaseInfo database, MetadataCommand.SetIndexes command) {
+  private CompletableFuture<Runnable> reserveOnArbiter(MetadataCommand.SetIndexes command) {
     return arbiter
-        .reserveIndexes(database, command)
+        .reserveIndexes(command)
         .exceptionallyCompose(
             failure -> {
               reservations.releaseIndexes(command);

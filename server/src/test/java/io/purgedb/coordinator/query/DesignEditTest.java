@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.SearchHits;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An acknowledged edit of a design document is in the metadata. */
 final class DesignEditTest {
@@ -118,14 +120,29 @@ final class DesignEditTest {
     assertThat(countStoredConcurrentEdits(0)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void concurrentEditsStoreNoDocumentAboveTheLimitWhileOneNodeFails(int failedNodeId) {
+    cluster.network.isolate(failedNodeId);
+
+    assertThat(countStoredConcurrentEdits(failedNodeId + 1)).isEqualTo(1);
+  }
+
   @Test
-  void expectedFailureConcurrentEditsStoreNoDocumentAboveTheLimitWhileTheArbiterFails() {
-    int arbiterId = cluster.getDatabase().placement().getFirst().getFirst();
-    cluster.network.isolate(arbiterId);
+  void indexChangeWithoutAMajorityOfArbitersIsNotStored() {
+    List<Integer> voterIds = cluster.metadata.getCurrent().getVoterIds();
+    voterIds.subList(1, voterIds.size()).forEach(cluster.network::isolate);
+    List<Edit> startedEdits = new ArrayList<>();
 
-    long storedCount = countStoredConcurrentEdits(arbiterId + 1);
+    CompletableFuture<?> edit =
+        createStalledSynchronizer(voterIds.getFirst(), startedEdits)
+            .edit(
+                cluster.getDatabase(),
+                new Edit.Update(DESIGN_ID.getBytes(UTF_8), null, createContent(NOTE_INDEX)));
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
 
-    KnownBugs.expectFailure("N78", () -> assertThat(storedCount).isEqualTo(1));
+    assertThat(startedEdits).isEmpty();
+    assertThat(edit.exceptionNow()).matches(error -> DatabaseException.hasStatus(error, 503));
   }
 
   private long countStoredConcurrentEdits(int firstNodeId) {
@@ -153,7 +170,7 @@ final class DesignEditTest {
 
   @Test
   void indexChangeSucceedsWhileTheArbiterIsCutOff() {
-    int arbiterId = cluster.getDatabase().placement().getFirst().getFirst();
+    int arbiterId = cluster.metadata.getCurrent().getVoterIds().getFirst();
     cluster.network.isolate(arbiterId);
     Edit edit = new Edit.Update(DESIGN_ID.getBytes(UTF_8), null, createContent(NOTE_INDEX));
 
