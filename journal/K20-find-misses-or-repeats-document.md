@@ -9,19 +9,25 @@
 **Fix.** `FindReader` keeps the keys of its matches, and skips a repeated one. The first page reports each shard's change position. If the scan was not
 one snapshot, an unsorted query then reads the change feed from there, and appends the matches that it lacks.
 
-A sorted query cannot append. It retains only the keys of its rows, adds those of the change feed, reads all of them again, and returns them sorted in one batch.
-So it sends no document that was purged during the scan. If updates leave fewer rows than `limit`, it scans twice as many. Above 4 MiB it restarts, and streams.
+A sorted query cannot append. It collects its rows, adds those of the change feed, reads [the changed ones](N340-sorted-find-reads-rows-twice.md) again, and returns them sorted in one batch.
+So it sends no document that was purged during the scan. If updates leave fewer rows than `limit`, it scans twice as many.
 
-**Remains.** A streamed sorted result omits a document that moves before rows that were sent. No response is right then: the superseded body may be erased,
-the current one breaks the order, and a refusal would fail every long query that sorts a busy database by modification time. Sending nothing until the end needs
-unbounded memory, or bodies in a file that erasure does not cover. The same holds between two pages, as in CouchDB.
+Above 4 MiB it finishes that scan for the keys alone, with a quarter more than `limit`, and streams a second scan. The change feed then shows each unsent match before the last row.
+If the first scan had that key (`ExpectedRows`), the document has moved, and the response ends incomplete. An inserted document, or one that only begins to match, fails nothing,
+unless so many rows were removed that the second scan passed the end of the first.
+
+**Why it fails.** No response is right then: the superseded body may be erased, and the current one breaks the order. Sending nothing until the end needs
+unbounded memory, or bodies in a file that erasure does not cover.
+
+**Remains.** Between two pages, a document can be missed or repeated, as in CouchDB. A bookmark holds no snapshot.
 
 **Cost** (reasoned, not measured). An unsorted query of several batches that ends below its `limit` takes one more round trip, and tests the documents that
 changed meanwhile. Each match takes 48 bytes, which are reserved above 512 KiB; a response fails beyond a million matches for each GB of heap. The page message has two more members.
-A sorted query of several batches takes at least two more round trips, tests the changed documents, and reads up to 4 MiB twice.
+A sorted query of several batches takes at least two more round trips, and tests the changed documents. Above 4 MiB it reads every row twice, sends none during the first scan, and fails
+whenever an update moves a row across its cursor: with 20,000 rows and constant updates of the sorted field, 8 of 8 such queries failed, and 0 of 16 during other updates or inserts.
 
 **Measurement.** One pair of runs on an overloaded machine sorted 2,000 matches during updates. Before the fix, 27 of 27 unlimited results were wrong, and after it none of 15.
 The median latency of such queries rose 1.6 to 1.8 times.
 
 **Tests.** `FindRoutesTest.documentWhoseIndexedValueChangesIsReturnedOnce`, `sortedResultListsUpdatedDocumentsAtTheirNewValues` and
-`expectedFailureStreamedSortedResultHasDocumentThatMovesBeforeSentRows`.
+the three `streamedSortedResult` tests.

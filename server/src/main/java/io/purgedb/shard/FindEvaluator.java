@@ -50,15 +50,21 @@ public final class FindEvaluator
     }
   }
 
-  /** A matching document and its current index entry. */
-  public record Match(byte[] entry, Document document) {
+  /**
+   * A matching document and its current index entry.
+   *
+   * @param digest that of the stored state before the document was loaded
+   */
+  public record Match(byte[] entry, Document document, long digest) {
     static Match read(ByteBuf buffer) {
-      return new Match(Encoding.readBytes(buffer), DocumentCodec.readKeyedDocument(buffer));
+      return new Match(
+          Encoding.readBytes(buffer), DocumentCodec.readKeyedDocument(buffer), buffer.readLong());
     }
 
     static void write(ByteBuf buffer, Match match) {
       Encoding.writeBytes(buffer, match.entry);
       DocumentCodec.writeKeyedDocument(buffer, match.document);
+      buffer.writeLong(match.digest);
     }
   }
 
@@ -112,7 +118,11 @@ public final class FindEvaluator
   /** The first entries of one copy. {@code boundary} is null if it has no others. */
   private record CopyPage(List<Candidate> candidates, byte @Nullable [] boundary) {}
 
-  private record Candidate(byte[] entry, Target target) {}
+  private record Candidate(byte[] entry, Target target, long digest) {
+    Candidate(byte[] entry, Target target) {
+      this(entry, target, target.copy().getDigest(target.key()));
+    }
+  }
 
   public static final ShardMethod<Parameters, Page> METHOD =
       ShardMethod.create(
@@ -244,13 +254,13 @@ public final class FindEvaluator
 
     /** The entry is computed again, because the document may have changed since the scan. */
     private boolean examineDocument(Document document) {
-      examinedCount++;
+      long digest = candidates.get(examinedCount++).digest();
       examinedBytes += document.getContentSizeBytes();
       byte[] entry = analyzer.computeEntry(document);
       if (entry != null
           && IdRanges.containsId(parameters.ranges(), entry)
           && parameters.selector().matches(document, document.leaves().getFirst())) {
-        matches.add(new Match(entry, DocumentLoader.project(document, true)));
+        matches.add(new Match(entry, DocumentLoader.project(document, true), digest));
         matchBytes += document.getContentSizeBytes();
       }
       return matches.size() < parameters.matchLimit()

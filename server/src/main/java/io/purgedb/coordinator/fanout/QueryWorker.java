@@ -25,6 +25,7 @@ import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.shard.ShardResponder;
 import io.purgedb.shard.StateScan;
 import io.purgedb.shard.SummaryEvaluator;
+import io.purgedb.shard.UnchangedKeysEvaluator;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.BitSet;
@@ -84,6 +85,7 @@ public final class QueryWorker {
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));
+    responder.register(UnchangedKeysEvaluator.METHOD, new UnchangedKeysEvaluator());
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
     SearchCancellations cancellations = new SearchCancellations();
     responder.register(

@@ -22,6 +22,7 @@ import io.purgedb.shard.ScannedRanges;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
+import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,18 +36,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the results of a {@link FindRequest} in index order. Each batch follows a new barrier, and
- * no document is kept for a later batch. A caller has at most one read pending.
+ * no document is returned without a read or a check in that batch. A caller has at most one read
+ * pending.
  *
  * <p>An update can move an entry of a JSON index across the cursor. So the reader remembers the
  * keys of its matches, and after the scan an unsorted query appends the other matches that have
  * changed since its first page. A sorted query cannot append them. Unless one snapshot answers it,
- * it defers its rows until it knows those changes, and then reads and sorts them again. If they
- * exceed one batch, it streams them instead.
+ * it defers its rows until it knows those changes, and then reads the changed ones again. If they
+ * exceed one batch, it streams them in a second scan, which fails at its end if it has missed one.
  */
 public final class FindReader {
   private static final int MAX_PAGE_SIZE = 4096;
   private static final int MAX_PAGE_RANGE_COUNT = 64;
   private static final int PAGE_GROWTH_FACTOR = 4;
+
+  /** The first scan of a streamed result exceeds the limit by this fraction, for removed rows. */
+  private static final int LIMIT_MARGIN_DIVISOR = 4;
+
+  /** A sorted query reads its last skipped matches as rows, because updates can shift them. */
+  private static final int MAX_SKIPPED_ROW_COUNT = 256;
 
   /** A {@link DocumentKey} and its slots in {@link #matchedKeys}. */
   private static final int BYTES_PER_KEY = 48;
@@ -56,23 +64,32 @@ public final class FindReader {
   private final DatabaseInfo database;
   private final FindPlanner planner;
   private final boolean isSorted;
+
+  /** The skipped matches that are read as rows. {@link #limit} includes them. */
+  private final long skippedRowCount;
+
+  private final long skippedKeyCount;
   private final long limit;
+  private final @Nullable Bookmark requestStart;
   private final BitSet shards;
-  private final Set<DocumentKey> matchedKeys = new ObjectOpenHashSet<>();
   private final ShardPosition[] startPositions;
 
+  private Set<DocumentKey> matchedKeys = new ObjectOpenHashSet<>();
   private FindPlan plan;
   private List<IdRange> unscannedRanges;
   private @Nullable Bookmark bookmark;
   private long remainingSkipCount;
   private long remainingRowCount;
+  private long remainingSkippedRowCount;
   private int pageSize;
   private long examinedCount;
   private boolean hasReadPage;
   private @Nullable ChangeFeed concurrentChanges;
   private @Nullable DeferredRows deferredRows;
+  private boolean hasLimitMargin;
+  private @Nullable ExpectedRows expectedRows;
 
-  /** The position after the skipped matches. */
+  /** The position after the first {@link #skippedKeyCount} matches. */
   private @Nullable Bookmark resultStart;
 
   public FindReader(
@@ -92,9 +109,14 @@ public final class FindReader {
     this.unscannedRanges = plan.ranges();
     this.bookmark = request.bookmark();
     this.resultStart = bookmark;
-    this.limit = request.limit();
-    this.remainingSkipCount = request.skipCount();
-    this.remainingRowCount = request.limit();
+    this.requestStart = bookmark;
+    this.skippedRowCount =
+        isSorted && request.limit() > 0 ? Math.min(request.skipCount(), MAX_SKIPPED_ROW_COUNT) : 0;
+    this.skippedKeyCount = request.skipCount() - skippedRowCount;
+    this.limit = Math.min(request.limit(), Long.MAX_VALUE / 2) + skippedRowCount;
+    this.remainingSkipCount = skippedKeyCount;
+    this.remainingSkippedRowCount = skippedRowCount;
+    this.remainingRowCount = limit;
     this.pageSize = getMatchLimit();
   }
 
@@ -105,6 +127,7 @@ public final class FindReader {
 
   public boolean isFinished() {
     return deferredRows == null
+        && expectedRows == null
         && (remainingRowCount == 0
             || (unscannedRanges.isEmpty()
                 && (concurrentChanges == null || concurrentChanges.isFinished())));
@@ -116,7 +139,16 @@ public final class FindReader {
 
   /** Returns the memory that the reader retains between batches. */
   public long getStateBytes() {
-    return (long) matchedKeys.size() * BYTES_PER_KEY;
+    long expectedCount = expectedRows == null ? 0 : expectedRows.getKeyCount();
+    return (matchedKeys.size() + expectedCount) * BYTES_PER_KEY;
+  }
+
+  /**
+   * Returns whether the last batch was empty and left documents in the reader. The next must then
+   * follow at once, under the same memory reservation.
+   */
+  public boolean retainsDocuments() {
+    return deferredRows != null && deferredRows.retainsDocuments();
   }
 
   /** Returns the position of the last match in index order that was returned or skipped. */
@@ -135,6 +167,9 @@ public final class FindReader {
     }
     if (deferredRows != null && isScanFinished()) {
       return readDeferredRows(deferredRows);
+    }
+    if (expectedRows != null && isScanFinished()) {
+      return checkStreamedRows(expectedRows);
     }
     if (concurrentChanges != null) {
       return concurrentChanges.readBatch().thenApply(this::acceptChanges);
@@ -206,7 +241,7 @@ public final class FindReader {
             ? unscannedRanges.subList(rangeCount, unscannedRanges.size())
             : IdRanges.resumeAfter(unscannedRanges, boundary);
     pageSize = Math.min(MAX_PAGE_SIZE, pageSize * PAGE_GROWTH_FACTOR);
-    List<Document> documents = acceptMatches(matches, boundary);
+    List<Match> rows = acceptMatches(matches, boundary);
     if (plan.index() != null && !(isSnapshot && isScanFinished())) {
       if (isSorted && isFirstPage) {
         deferredRows = new DeferredRows();
@@ -214,14 +249,21 @@ public final class FindReader {
         concurrentChanges = openChanges(startPositions, null);
       }
     }
-    return deferredRows == null ? documents : deferRows(deferredRows, documents);
+    return deferredRows == null ? emitRows(rows) : deferRows(deferredRows, rows);
+  }
+
+  /** Returns the documents of {@code rows} after the skipped ones. */
+  private List<Document> emitRows(List<Match> rows) {
+    long skipCount = Math.min(remainingSkippedRowCount, rows.size());
+    remainingSkippedRowCount -= skipCount;
+    return rows.stream().skip(skipCount).map(Match::document).toList();
   }
 
   /** Returns the rows of {@code matches} through {@code boundary}, in index order. */
-  private List<Document> acceptMatches(List<Match> matches, byte @Nullable [] boundary) {
+  private List<Match> acceptMatches(List<Match> matches, byte @Nullable [] boundary) {
     IdRange range = plan.ranges().getFirst();
     matches.sort(Comparator.comparing(Match::entry, IdRanges.getScanOrder(range)));
-    List<Document> documents = new ArrayList<>();
+    List<Match> rows = new ArrayList<>();
     for (Match match : matches) {
       if (IdRanges.isAfterBoundary(range, match.entry(), boundary)) {
         break;
@@ -233,9 +275,9 @@ public final class FindReader {
       if (remainingRowCount == 0) {
         break;
       }
-      acceptMatch(match, documents);
+      acceptMatch(match, rows);
     }
-    return documents;
+    return rows;
   }
 
   /** Lists the matches that changed after {@code positions}, among {@code keys} if not null. */
@@ -254,14 +296,18 @@ public final class FindReader {
     return feed;
   }
 
-  private List<Document> acceptChanges(List<ChangeFeed.Row> rows) {
-    List<Document> documents = new ArrayList<>();
-    for (Match match : selectScanned(rows.stream().map(ChangeFeed.Row::document).toList(), null)) {
+  private List<Document> acceptChanges(List<ChangeFeed.Row> changes) {
+    List<Match> rows = new ArrayList<>();
+    for (Match match : selectChanged(changes, null)) {
       if (remainingRowCount > 0 && !matchedKeys.contains(match.document().key())) {
-        acceptMatch(match, documents);
+        acceptMatch(match, rows);
       }
     }
-    return documents;
+    return emitRows(rows);
+  }
+
+  private List<Match> selectChanged(List<ChangeFeed.Row> changes, @Nullable Bookmark start) {
+    return selectScanned(changes.stream().map(ChangeFeed.Row::document).toList(), start);
   }
 
   /** Returns the {@code documents} whose entries are in the scanned ranges after {@code start}. */
@@ -271,7 +317,7 @@ public final class FindReader {
     for (Document document : documents) {
       byte[] entry = scanned.findEntry(document);
       if (entry != null) {
-        matches.add(new Match(entry, document));
+        matches.add(new Match(entry, document, ShardStore.UNKNOWN_DIGEST));
       }
     }
     return matches;
@@ -285,26 +331,83 @@ public final class FindReader {
     return start == null ? plan.ranges() : IdRanges.resumeAfter(plan.ranges(), start.entry());
   }
 
-  /** Reads a batch of the changes since the first page, and after the last one the rows. */
-  private CompletableFuture<List<Document>> readDeferredRows(DeferredRows deferred) {
+  /** Returns the changes since the first page, to the entries through the last row. */
+  private ChangeFeed getConcurrentChanges() {
     if (concurrentChanges == null) {
       if (remainingRowCount == 0) {
         unscannedRanges = getRangesAfter(bookmark);
       }
       concurrentChanges = openChanges(startPositions, null);
     }
-    if (!concurrentChanges.isFinished()) {
-      return concurrentChanges.readBatch().thenApply(rows -> deferChanges(deferred, rows));
+    return concurrentChanges;
+  }
+
+  /** Returns the last row of a finished scan, or null if no entry follows it. */
+  private @Nullable Bookmark findScanEnd() {
+    return unscannedRanges.isEmpty() ? null : bookmark;
+  }
+
+  /** Reads a batch of the changes since the first page, and after the last one the rows. */
+  private CompletableFuture<List<Document>> readDeferredRows(DeferredRows deferred) {
+    if (!deferred.fitsInBatch() && remainingRowCount == 0 && !hasLimitMargin) {
+      hasLimitMargin = true;
+      unscannedRanges = getRangesAfter(bookmark);
+      extendScan(Math.ceilDiv(limit, LIMIT_MARGIN_DIVISOR));
+      return readBatch();
     }
-    List<DocumentKey> keys = deferred.getKeys().stream().sorted().toList();
-    return DeferredRows.readDocuments(openChanges(createInitialPositions(database), keys))
+    ChangeFeed changes = getConcurrentChanges();
+    if (!changes.isFinished()) {
+      return changes.readBatch().thenApply(rows -> deferChanges(deferred, rows));
+    }
+    if (!deferred.fitsInBatch()) {
+      return CompletableFuture.completedFuture(startStreaming(deferred));
+    }
+    return deferred
+        .readUnchanged(fanOut, database)
+        .thenCompose(unchanged -> readChangedRows(deferred, unchanged));
+  }
+
+  private CompletableFuture<List<Document>> readChangedRows(
+      DeferredRows deferred, Collection<Match> unchanged) {
+    return deferred
+        .readDocuments(openChanges(createInitialPositions(database), deferred.listUnretainedKeys()))
         .thenApply(
             documents -> {
               if (documents.isEmpty()) {
-                restartScan(deferred);
-                return List.of();
+                return startStreaming(deferred);
               }
-              return acceptDeferredRows(deferred, selectScanned(documents.get(), resultStart));
+              List<Match> matches = selectScanned(documents.get(), requestStart);
+              matches.addAll(unchanged);
+              return acceptDeferredRows(deferred, matches);
+            });
+  }
+
+  /** Returns an empty batch. */
+  private List<Document> startStreaming(DeferredRows deferred) {
+    expectedRows = new ExpectedRows(matchedKeys, plan.ranges().getFirst(), findScanEnd());
+    matchedKeys = new ObjectOpenHashSet<>();
+    resultStart = requestStart;
+    remainingSkipCount = skippedKeyCount;
+    restartScan(deferred);
+    return List.of();
+  }
+
+  /** Returns an empty batch, or fails with status 503 if the streamed rows lack a document. */
+  private CompletableFuture<List<Document>> checkStreamedRows(ExpectedRows expected) {
+    ChangeFeed changes = getConcurrentChanges();
+    return changes
+        .readBatch()
+        .thenApply(
+            rows -> {
+              for (Match match : selectChanged(rows, requestStart)) {
+                if (!matchedKeys.contains(match.document().key())) {
+                  expected.checkOmission(match.document().key(), findScanEnd());
+                }
+              }
+              if (changes.isFinished()) {
+                expectedRows = null;
+              }
+              return List.of();
             });
   }
 
@@ -314,36 +417,48 @@ public final class FindReader {
     return positions;
   }
 
-  private List<Document> deferChanges(DeferredRows deferred, List<ChangeFeed.Row> rows) {
-    List<Document> documents = new ArrayList<>();
-    for (Match match :
-        selectScanned(rows.stream().map(ChangeFeed.Row::document).toList(), resultStart)) {
+  private List<Document> deferChanges(DeferredRows deferred, List<ChangeFeed.Row> changes) {
+    List<Match> rows = new ArrayList<>();
+    for (Match match : selectChanged(changes, requestStart)) {
       if (matchedKeys.add(match.document().key())) {
-        documents.add(match.document());
+        rows.add(match);
       }
     }
-    return deferRows(deferred, documents);
+    return deferRows(deferred, rows);
   }
 
   /** Returns an empty batch. */
-  private List<Document> deferRows(DeferredRows deferred, List<Document> documents) {
-    documents.forEach(deferred::addRow);
-    if (!deferred.fitsInBatch()) {
-      restartScan(deferred);
-    }
+  private static List<Document> deferRows(DeferredRows deferred, List<Match> rows) {
+    deferred.addBatch(rows);
     return List.of();
   }
 
   private List<Document> acceptDeferredRows(DeferredRows deferred, List<Match> matches) {
-    if (matches.size() < limit && !unscannedRanges.isEmpty()) {
+    // A row that moved among the skipped keys has an unknown rank, so it must be skipped too.
+    List<IdRange> resultRanges = getRangesAfter(resultStart);
+    long movedCount =
+        matches.stream().filter(match -> !IdRanges.containsId(resultRanges, match.entry())).count();
+    long excessCount = Math.max(0, movedCount - skippedRowCount);
+    boolean isBelowLimit = matches.size() < limit + excessCount;
+    if (isBelowLimit && !unscannedRanges.isEmpty()) {
       // Updates have removed rows. Doubling the keys bounds the number of attempts.
-      remainingRowCount = deferred.getKeys().size();
-      concurrentChanges = null;
+      extendScan(deferred.getKeys().size());
       return List.of();
+    }
+    if (isBelowLimit && excessCount > 0) {
+      throw DatabaseException.createUnavailable(
+          "Over " + skippedRowCount + " documents moved before `skip`. Repeat the query.");
     }
     restartScan(deferred);
     unscannedRanges = List.of();
-    return acceptMatches(matches, null);
+    remainingRowCount += excessCount;
+    remainingSkippedRowCount += excessCount;
+    return emitRows(acceptMatches(matches, null));
+  }
+
+  private void extendScan(long rowCount) {
+    remainingRowCount = rowCount;
+    concurrentChanges = null;
   }
 
   /** Discards {@code deferred}, and resumes at the first row without deferring any. */
@@ -356,7 +471,10 @@ public final class FindReader {
     remainingRowCount = limit;
   }
 
-  private void acceptMatch(Match match, List<Document> documents) {
+  private void acceptMatch(Match match, List<Match> rows) {
+    if (expectedRows != null) {
+      expectedRows.removeKey(match.document().key());
+    }
     if (plan.index() != null) {
       matchedKeys.add(match.document().key());
     }
@@ -369,7 +487,7 @@ public final class FindReader {
       resultStart = bookmark;
     } else {
       remainingRowCount--;
-      documents.add(match.document());
+      rows.add(match);
     }
   }
 

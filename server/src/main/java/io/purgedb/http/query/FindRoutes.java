@@ -83,9 +83,20 @@ final class FindRoutes {
                         request
                             .getResources()
                             .awaitReaderState(reader.getStateBytes())
-                            .thenCompose(_ -> reader.readBatch())
+                            .thenCompose(_ -> readDocuments(reader))
                             .thenApply(
                                 documents -> renderer.renderBatch(writer, reader, documents))));
+  }
+
+  /** Reads until {@code reader} retains no document, because the response may then pause. */
+  private static CompletableFuture<List<Document>> readDocuments(FindReader reader) {
+    return reader
+        .readBatch()
+        .thenCompose(
+            documents ->
+                reader.retainsDocuments()
+                    ? readDocuments(reader)
+                    : CompletableFuture.completedFuture(documents));
   }
 
   private CompletableFuture<Response> explainQuery(Request request) {

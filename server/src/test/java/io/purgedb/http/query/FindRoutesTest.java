@@ -2,6 +2,7 @@ package io.purgedb.http.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
@@ -12,13 +13,13 @@ import io.purgedb.http.Json;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.SimulatedClient.Reply;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -353,7 +354,9 @@ class FindRoutesTest {
     "0, 4, p10=75 p20=-1 p30=-1, p70 p10 p80 p90",
     "0, 4, p10=-1 p20=-1 p30=-1, p70 p80 p90",
     "1, 3, p90=15, p90 p20 p30",
-    "1, 3, new=5, p20 p30 p70",
+    "1, 3, new=5, p10 p20 p30",
+    "2, 25, p10=95 p90=5, p30 p70 p80 p10",
+    "2, 25, p30=5, p20 p70 p80 p90",
     "4, 3, p10=11, p80 p90"
   })
   void sortedResultListsUpdatedDocumentsAtTheirNewValues(
@@ -427,21 +430,129 @@ class FindRoutesTest {
     return readRows(openReader(isSorted, 0, 25), () -> writeValue("patient", newValue));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {51, 1000})
+  void streamedSortedResultFailsIfADocumentMovesBeforeSentRows(int limit) {
+    FindReader reader = openStreamedReader(limit);
+
+    Throwable failure =
+        catchThrowable(() -> readStreamedRows(reader, () -> writeValue("patient", 0)));
+
+    assertThat(failure).isNotNull().matches(error -> DatabaseException.hasStatus(error, 503));
+  }
+
   @Test
-  void expectedFailureStreamedSortedResultHasDocumentThatMovesBeforeSentRows() {
+  void streamedSortedResultFailsIfADocumentMovesFromBeyondTheFirstScan() {
+    FindReader reader = openStreamedReader(45);
+    cluster.write(QueryCluster.createIds("q", 20), "{\"a\":2}");
+
+    Throwable failure =
+        catchThrowable(
+            () ->
+                readStreamedRows(
+                    reader,
+                    () -> {
+                      cluster.write(QueryCluster.createIds("p", 50), "{\"a\":-1}");
+                      cluster.write(QueryCluster.createIds("q", 20), "{\"a\":-1}");
+                      writeValue("patient", 0);
+                    }));
+
+    assertThat(failure).isNotNull().matches(error -> DatabaseException.hasStatus(error, 503));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000,51", "50,50"})
+  void streamedSortedResultSucceedsDuringUpdatesThatHideNoRow(int limit, int expectedCount) {
+    writeValue("unmatched", -1);
+    List<String> ids = QueryCluster.createIds("p", 50);
+
+    List<Document> rows =
+        readStreamedRows(
+            openStreamedReader(limit),
+            () -> {
+              writeValue("inserted", 0);
+              writeValue("unmatched", 0);
+              writeValue(ids.getFirst(), 0);
+              writeValue(ids.getLast(), 98);
+            });
+
+    assertThat(rows).extracting(Document::key).doesNotHaveDuplicates().hasSize(expectedCount);
+  }
+
+  @Test
+  void sortedResultReadsOnlyChangedDocumentsAgain() {
+    createIndex("{'index':{'fields':['a']}}");
+    writeValue("unchanged", 1);
+    writeValue("updated", 2);
+    FindReader reader = openReader(true, 0, 25);
+
+    assertThat(cluster.await(reader.readBatch())).isEmpty();
+
+    assertThat(reader.retainsDocuments()).isTrue();
+    assertThat(readRows(reader, () -> writeValue("updated", 0)))
+        .extracting(row -> new String(row.id(), UTF_8))
+        .containsExactly("updated", "unchanged");
+  }
+
+  @Test
+  void sortedResultOfSeveralPagesHasNoHeadBeforeItsRows() {
+    createIndex("{'index':{'fields':['a']}}");
+    writeValue("patient", 1);
+    String values = IntStream.range(0, 100).boxed().toList().toString();
+
+    Reply reply = sendPost("_find", "{'selector':{'a':{'$in':" + values + "}},'sort':['a']}");
+
+    assertThat(reply.json().get("docs")).hasSize(1);
+    assertThat(reply.isChunked()).isFalse();
+  }
+
+  /** The first batch skips 400 of 600 documents. Then 200 of the later ones move before them. */
+  @Test
+  void deepSkipOmitsExactlyThatManyDocuments() {
+    createIndex("{'index':{'fields':['a']}}");
+    cluster.write(QueryCluster.createIds("p", 600), "{\"a\":1}");
+    List<String> movedIds = QueryCluster.createIds("q", 200);
+    cluster.write(movedIds, "{\"a\":99}");
+
+    List<Document> rows =
+        readRows(openReader(true, 400, 1000), () -> cluster.write(movedIds, "{\"a\":0}"));
+
+    assertThat(rows)
+        .extracting(row -> new String(row.id(), UTF_8))
+        .isEqualTo(QueryCluster.createIds("p", 600).subList(200, 600));
+  }
+
+  @Test
+  void shortResultFailsIfMoreDocumentsMoveBeforeSkipThanItCanRank() {
+    createIndex("{'index':{'fields':['a']}}");
+    cluster.write(QueryCluster.createIds("p", 600), "{\"a\":1}");
+    List<String> movedIds = QueryCluster.createIds("q", 300);
+    cluster.write(movedIds, "{\"a\":99}");
+    FindReader reader = openReader(true, 400, 1000);
+
+    Throwable failure =
+        catchThrowable(() -> readRows(reader, () -> cluster.write(movedIds, "{\"a\":0}")));
+
+    assertThat(failure).isNotNull().matches(error -> DatabaseException.hasStatus(error, 503));
+  }
+
+  private FindReader openStreamedReader(int limit) {
     createIndex("{'index':{'fields':['a']}}");
     String largeBody = "{\"a\":1,\"note\":\"" + "x".repeat(100_000) + "\"}";
     cluster.write(QueryCluster.createIds("p", 50), largeBody);
     writeValue("patient", 99);
-    FindReader reader = openReader(true, 0, 1000);
+    return openReader(true, 0, limit);
+  }
+
+  /** Runs {@code update} after the first batch that has rows. */
+  private List<Document> readStreamedRows(FindReader reader, Runnable update) {
     List<Document> rows = new ArrayList<>();
     while (rows.isEmpty()) {
       rows.addAll(cluster.await(reader.readBatch()));
     }
-
-    rows.addAll(readRows(reader, () -> writeValue("patient", 0)));
-
-    KnownBugs.expectFailure("K20", () -> assertThat(rows.size()).isEqualTo(51));
+    update.run();
+    rows.addAll(readRows(reader, () -> {}));
+    return rows;
   }
 
   private void writeValue(String id, int value) {
