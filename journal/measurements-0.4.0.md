@@ -114,3 +114,24 @@ Latencies are the median and p99, in ms.
 - The median query takes 1.6 times as long as on 0.3.0, and the median `_changes` 1.7 times. Query p99 was about 1 s or more in every run of both versions.
 
 No profile was taken, and there was no open loop or fault.
+
+## `heal` at commit `885dae3`
+
+An otherwise idle guest with 32 AMD EPYC vCPUs ran `bin/scenario heal --capacity 66295`, which is 46,400 requests/s, alternately on both versions.
+Release 0.3.0 ran with `--heal-seconds=60`. Every run is listed, in order. Steal is the time for which the host withheld the vCPUs, summed over them.
+The three middle columns count the seconds whose read p99 exceeded 50 ms, with the worst value in ms.
+
+| Run | Version | Steal, s | Split, of 300 | First 2 s of the heal, majority | Afterwards, all nodes | Converged after, s | Result |
+|--:|---|--:|--:|--:|--:|--:|---|
+| 1 | 0.3.0 | 1,424 | 143 (at least 881) | 0 | 15 of 58 (172) | 68 | Fails |
+| 2 | `885dae3` | 348 | 39 (at least 138) | 2 (51) | 17 of 178 (195) | 65 | Fails |
+| 3 | 0.3.0 | 7 | 2 (133) | 0 | 1 of 58 (55) | 42 | Fails |
+| 4 | `885dae3` | 15 | 0 | 1 (54) | 3 of 178 (89) | 97 | Fails |
+| 5 | 0.3.0 | 2 | 0 | 0 | 0 of 58 | 35 | Passes |
+| 6 | `885dae3` | 28 | 2 (57) | 0 | 2 of 178 (59) | 107 | Fails |
+
+### Result
+
+- `885dae3` missed the limit in all three runs, and 0.3.0 in two. The host was busy during runs 1 and 2.
+- All purges and over 99.99% of the writes through the majority succeeded.
+- In runs 4 and 6, the catch-up took over twice as long as on 0.3.0, and 450 to 480 searches failed during it. None failed in runs 3 and 5.
