@@ -13,6 +13,8 @@
 **No other response exists.** In the replicator's source, a part of `open_revs` is a document, or an error, which always counts as `missing` and ends the job when it repeats.
 Any other part or status fails the request, which ends the job after its retries.
 
+The reproduction with a purge ends the job with CouchDB 3.3.1 as the source too.
+
 **Cost.** None.
 
-**Test.** `conformance/couchdb.test.js`: a pull completes with an empty attachment.
+**Test.** `conformance/couchdb.test.js`: a pull completes with an empty attachment. Its expected failure shows the purge.

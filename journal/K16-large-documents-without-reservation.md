@@ -10,7 +10,8 @@
 without a reservation instead.
 
 **Remains.** The first batch of a query has one document from each answering worker, and can exceed the reservation of its coordinator. A fix needs rows without
-bodies and a second fetch in every reader, and was not attempted. `expectedFailureFirstBatchFitsItsReservation` shows it.
+bodies and a second fetch in every reader, and was not built. `expectedFailureFirstBatchFitsItsReservation` shows it.
+An attempt started a listing with one document, and doubled each batch. It only moved the excess: after 31 small documents, one batch received 12 MiB, against its limit of 4 MiB.
 Letting only one worker exceed its part of the batch was rejected on paper: with 128 shards, a feed of documents above 16 KiB would get one row for each round trip.
 
 **Cost.** One more key lookup for each scanned document. Reasoned, not measured.

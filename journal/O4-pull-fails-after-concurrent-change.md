@@ -9,6 +9,7 @@
 **Fix.** The attachment of a superseded revision is served from a leaf that [verifiably inherited it](L10-stub-gets-other-bytes.md), unless that revision is purged.
 An update that replaces or removes the attachment, or a purge, still gives 404, and PouchDB's next attempt succeeds.
 The server cannot avoid that: any error of the download aborts the pull, and any success makes the device store the revision, with purged or invented bytes.
+PouchDB also downloads an attachment that `_bulk_get` includes. The reproduction with a purge fails in the same way with CouchDB 3.3.1 as the server.
 
 **Cost** (reasoned). A download with `?rev=` loads the document's full history.
 

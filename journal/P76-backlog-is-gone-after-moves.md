@@ -4,9 +4,13 @@
 
 **Symptom.** A consumer lags while all three copies of a shard move, without a fault. Its next read gets 410, and it must reseed. The reference documents this, and no purge is skipped silently.
 
-**Cause** (inferred, not traced). A move does not carry the unread purge records, with their ids, to the new copy.
+**Cause.** A move does not carry the unread purge records, with their ids, to the new copy.
 
-**Open.** No fix was attempted. The new copy would need those records, and cursors a translation to its sequences.
+**Failed attempt.** A new copy read its log from the start if the cursor named a sequence of the former holder. All 16 simulated runs still ended with 410, with and without
+earlier consumed purges: each new copy has records without ids, and nothing distinguishes an unread purge among them from a delivered one.
+
+**Open.** A move would have to append the retained records although their covers are already merged, and to store which cursors may skip the records without ids.
+That was not built. A mistake in it would skip a purge silently, where the consumer now gets 410.
 
 **Test** (expected to fail). `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy`.
 

@@ -30,3 +30,4 @@ and reads a shard once for each 1.5 to 3 million of its matches.
 ## Test
 
 `OrderEvidenceTest.dryRunCountsADocumentThatIsUpdatedDuringItsScanOnce` and `LargeScanTest`. The latter lowers the bounds; no test has 3 million real documents in a shard.
+Its first case above the bound updated too few documents, and also passed without the fix. The current one counts 7,367 of 7,200 without it.

@@ -20,6 +20,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -534,6 +535,33 @@ class FindRoutesTest {
         catchThrowable(() -> readRows(reader, () -> cluster.write(movedIds, "{\"a\":0}")));
 
     assertThat(failure).isNotNull().matches(error -> DatabaseException.hasStatus(error, 503));
+  }
+
+  @Test
+  void expectedFailureStreamedSortedResultCompletesIfADocumentMovesBeforeSentRows() {
+    FindReader reader = openStreamedReader(1000);
+
+    Throwable failure =
+        catchThrowable(() -> readStreamedRows(reader, () -> writeValue("patient", 0)));
+
+    assertThat(failure == null || DatabaseException.hasStatus(failure, 503)).isTrue();
+    KnownBugs.expectFailure("K20", () -> assertThat(failure).isNull());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"p1,4", "p3,0"})
+  void expectedFailurePagesListADocumentThatCrossesTheBookmarkOnce(String id, int newValue) {
+    createIndex("{'index':{'fields':['a']}}");
+    IntStream.rangeClosed(1, 3).forEach(value -> writeValue("p" + value, value));
+    String query = "{'selector':{'a':{'$gte':0}},'sort':['a'],'limit':2,'bookmark':'%s'}";
+    JsonNode firstPage = findDocuments(query.formatted("nil"));
+
+    writeValue(id, newValue);
+
+    List<String> ids = new ArrayList<>(getIds(firstPage));
+    ids.addAll(getIds(findDocuments(query.formatted(firstPage.get("bookmark").stringValue()))));
+    KnownBugs.expectFailure(
+        "K20", () -> assertThat(ids).containsExactlyInAnyOrder("p1", "p2", "p3"));
   }
 
   private FindReader openStreamedReader(int limit) {

@@ -12,6 +12,7 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -61,8 +62,13 @@ class LargeScanTest {
     cluster.network.setLatency(Duration.ofMillis(5));
 
     CompletableFuture<Matches> result = countMatches("0", new SharedScan.KeyLimits(500, 400));
-    for (int updateCount = 1; !result.isDone(); updateCount++) {
-      saveMatch(updateCount * 37 % documentCount, updateCount);
+    // Each round updates documents on both sides of the cursor of every shard.
+    for (int roundIndex = 1; !result.isDone(); roundIndex++) {
+      List<CompletableFuture<?>> updates = new ArrayList<>();
+      for (int index = roundIndex; index < documentCount; index += 200) {
+        updates.add(startEdit(index, roundIndex));
+      }
+      updates.forEach(scheduler::await);
     }
 
     assertThat(result.join().matchCount()).isEqualTo(documentCount);
@@ -82,11 +88,15 @@ class LargeScanTest {
   }
 
   private void saveMatch(int index, long revisionHash) {
+    scheduler.await(startEdit(index, revisionHash));
+  }
+
+  private CompletableFuture<?> startEdit(int index, long revisionHash) {
     Edit edit =
         new Edit.Replicate(
             ("visit" + index).getBytes(UTF_8),
             List.of(new Revision(1, 1, revisionHash)),
             new Content(false, BODY, new byte[0]));
-    scheduler.await(node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit)));
+    return node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit));
   }
 }

@@ -97,6 +97,11 @@ class PurgeFeedTest {
   void backlogSurvivesTheMoveOfEveryCopy(long seed) {
     fixture = new ErasureFixture(seed, 1, 3);
     cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    // A new copy reseeds from the registry only if the purge log has discarded records.
+    purgeNewDocuments(0, "consumed");
+    fixture.runForSeconds(2);
+    consumeFeed(0);
+    fixture.runForSeconds(10);
     List<String> ids = purgeNewDocuments(0, "moved");
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       readAndCommit(nodeId);
