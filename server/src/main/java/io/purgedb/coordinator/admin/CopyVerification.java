@@ -219,7 +219,9 @@ final class CopyVerification {
   }
 
   private void checkDigest(int ordinal, long sequenceBeforeLoad, Document document) {
+    // A released ordinal reports the cold sequence, which can equal that of its former key.
     if (copy.getUpdateSequence(ordinal) == sequenceBeforeLoad
+        && copy.getKey(ordinal).equals(document.key())
         && (copy.getDigest(ordinal) != document.computeDigest()
             || ChunkTable.lacksChunk(copy, document))) {
       inconsistentRecordCount++;

@@ -15,6 +15,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.shard.StateScan;
+import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.registry.RegistryFormat;
@@ -115,6 +116,27 @@ class ColdKeyTest {
     cluster.scheduler.runFor(Duration.ofSeconds(10));
     assertThat(getCopy(1).getStatistics().registryCount()).isEqualTo(PURGE_COUNT);
     checkCopiesAreIdentical();
+  }
+
+  @Test
+  void verificationAcceptsAKeyThatBecomesColdWhileItsPageIsRead() {
+    ShardStore copy = getCopy(0);
+    // The sequence of the last purge becomes the cold sequence. Its key is read last in the page.
+    String lastId =
+        purgedIds.stream()
+            .filter(id -> copy.findOrdinal(toKey(id)) == PURGE_COUNT - 1)
+            .findFirst()
+            .orElseThrow();
+    cluster.write(lastId, "{}");
+    cluster.purge(List.of(lastId));
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    cluster.await(cluster.getQueries(0).startCompaction(cluster.getDatabase()));
+    cluster.scheduler.runUntil(
+        () -> ReleaseBounds.computeLowestBound(copy) == copy.getUpdateSequence());
+    assertThat(copy.getColdSequence()).isZero();
+    while (copy.getColdSequence() == 0) {
+      assertThat(cluster.await(startStep(0, PURGE_COUNT - 2000)).differences()).isEmpty();
+    }
   }
 
   @Test
