@@ -11,5 +11,6 @@
 **Rejected.** 400 for every number would refuse working indexes on years and codes.
 
 **Cost.** An index with an escape sequence or a number in a path gets another term version, and is rebuilt once. The upgrade to 0.4.0 rebuilds every text index anyway.
+On three nodes, two such indexes that 0.3.0 had written to disk had their missing hit after the upgrade.
 
 **Test.** `TextSearchTest.fieldSelectsExactlyTheValuesAtItsPath` and `onlyAnArrayIndexOrEscapeSequenceChangesTheTermVersion`.

@@ -26,6 +26,9 @@ A large object now indexes its names at the first access, and a section with ove
 **Open.** A purge of 100,000 revisions runs in long tasks, mostly in `AncestorCollector.addPath`: three simulated copies took 0.7 s together. Below its limit, a selector's
 work is still the product of two sizes, and cannot be cancelled. A linear limit would refuse queries that take under 100 ms.
 
+**Failed attempt.** Without the collector's set of visited revisions, the largest task of that purge allocated 84 MB instead of 94 MB, against the test's 8 MiB.
+A profile shows no single cause: hashing, encoding and decoding each handle all 100,000 covers, which are one message and one record. Short tasks need a purge that is stored in parts.
+
 **Cost** (reasoned, not measured). Edits that load over 4,000 revisions may wait for memory.
 
 **Test.** `LargeDocumentMemoryTest.purgeReservesTheHistoryOfItsDocument`. `StubResolutionCostTest` counts the bytes that an update allocates. `SelectorCostTest` counts a selector's reads of array elements, and is expected to fail; it also tests the step limit.
