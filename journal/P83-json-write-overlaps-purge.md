@@ -10,10 +10,10 @@ No purged revision returns: with the same stall, an update gets 409 and a replic
 **Fix.** A copy already returns the creation of a purged id to its coordinator once. If the body took over 250 ms, the coordinator then asks the copies whether they had those covers when the request started.
 One confirmation suffices, because the third copy may apply an earlier purge late. Without one, the write gets 503. A write with chunks asks before it stores them.
 
-Each worker remembers when it applied its last 12,000 purges. It takes any other purge to be as recent as the last one that it forgot, or as its start.
+Each worker remembers when it applied [its latest purges](N314-purge-burst-refuses-slow-creation.md). It takes any other purge to be as recent as the last one that it forgot, or as its start.
 
 **Limit.** A purge during a body of under 250 ms counts as preceding the write, as it would if the network had delayed the request.
 
-**Cost** (reasoned, not measured). Up to 400 KB for each worker, and one round trip for the slow creation of a purged id. That creation gets 503 if every reachable copy restarted or applied over 12,000 purges during its body.
+**Cost** (reasoned, not measured). One round trip for the slow creation of a purged id. That creation gets 503 if every reachable copy restarted during its body.
 
 **Test.** `StalledUploadTest.jsonUploadThatOverlapsAPurgeCreatesNoDocument` and `OpenOrderBugTest.slowCreationIsRefusedOnlyIfNoCopyAppliedThePurgeBeforeIt`.

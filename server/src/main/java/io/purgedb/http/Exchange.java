@@ -13,7 +13,6 @@ import io.purgedb.runtime.scheduler.ConcurrencyLimit;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * methods run on the connection's loop.
  */
 final class Exchange {
-  /** A purge during a shorter wait for the body counts as one that preceded the request. */
-  private static final long MIN_SLOW_BODY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   /** A larger body that a refusal leaves unread costs the client its connection. */
   private static final long MAX_DISCARDED_BODY_BYTES = 1 << 20;
 
@@ -125,9 +121,8 @@ final class Exchange {
     }
     if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
       receiver = null;
-      if (request != null && System.nanoTime() - startNanos > MIN_SLOW_BODY_NANOS) {
-        // Unlike the arrival time, this follows a purge that was pipelined before the request.
-        request.slowBodyStartNanos = startNanos;
+      if (request != null) {
+        request.recordBodyEnd();
       }
       if (resources == null) {
         runStep(() -> reserveReceivedBody(body));

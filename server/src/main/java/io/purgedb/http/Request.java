@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -31,6 +32,9 @@ import tools.jackson.databind.JsonNode;
  * with a 4xx status for invalid input.
  */
 public final class Request {
+  /** A purge during a shorter wait for the body counts as one that preceded the request. */
+  private static final long MIN_SLOW_BODY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final byte[] NO_BYTES = {};
   private static final AsciiString FORWARDED_FOR = AsciiString.cached("x-forwarded-for");
 
@@ -49,7 +53,11 @@ public final class Request {
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
   long arrivalNanos;
-  @Nullable Long slowBodyStartNanos;
+
+  /** Unlike the arrival time, this follows a purge that was pipelined before the request. */
+  private final long startNanos = System.nanoTime();
+
+  private @Nullable Long slowBodyStartNanos;
 
   volatile boolean isAborted;
 
@@ -115,6 +123,13 @@ public final class Request {
         return this.documents.edit(target, timed.withArrivalNanos(arrivalNanos));
       }
     };
+  }
+
+  /** Records that the body is complete. If it was slow, a purge during it refuses a creation. */
+  public void recordBodyEnd() {
+    if (System.nanoTime() - startNanos > MIN_SLOW_BODY_NANOS) {
+      slowBodyStartNanos = startNanos;
+    }
   }
 
   /** Returns when the head arrived, as a value of {@link System#nanoTime}. */

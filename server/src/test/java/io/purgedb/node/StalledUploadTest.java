@@ -238,13 +238,57 @@ final class StalledUploadTest {
     }
   }
 
-  /** Purges {@code purgedId} between the head and {@code body}, and returns the response. */
+  @Test
+  void streamedBulkWriteThatOverlapsAPurgeCreatesNoDocument(@TempDir Path directory)
+      throws Exception {
+    String body =
+        "{\"docs\":[{\"_id\":\"visit\"}"
+            + (",{\"padding\":\"" + "x".repeat(500_000) + "\"}").repeat(9)
+            + "]}";
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      cluster.startNodes().createDatabase("db");
+
+      assertThat(sendSlowBody(cluster, "POST /db/_bulk_docs", body, "visit"))
+          .contains("A purge of the document overlapped");
+
+      assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
+      assertThat(sendSlowBody(cluster, "POST /db/_bulk_docs", body, "other"))
+          .startsWith("HTTP/1.1 201");
+      cluster.sendGet(0, ADMIN, "/db/visit").expectStatus(200);
+    }
+  }
+
+  @Test
+  void purgeDuringTheJsonPartLeavesNoChunk(@TempDir Path directory) throws Exception {
+    String body =
+        DOCUMENT_PART.replace(",\"length\":4", "")
+            + ATTACHMENT_PART.replace("scan", "qzscan".repeat(2000));
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      cluster.startNodes().createDatabase("db");
+      cluster.send(0, ADMIN, "PUT", "/db/visit", "{}").expectStatus(201);
+
+      assertThat(
+              sendSlowBody(
+                  cluster, "PUT /db/visit", "multipart/related; boundary=B", body, "visit"))
+          .contains("A purge of the document overlapped");
+    }
+
+    assertThat(mayContainScan(directory)).isFalse();
+  }
+
   private static String sendSlowBody(
       LocalCluster cluster, String target, String body, String purgedId) throws Exception {
+    return sendSlowBody(cluster, target, "application/json", body, purgedId);
+  }
+
+  /** Purges {@code purgedId} between the head and {@code body}, and returns the response. */
+  private static String sendSlowBody(
+      LocalCluster cluster, String target, String contentType, String body, String purgedId)
+      throws Exception {
     String head =
         target
             + HEADERS
-            + "Connection: close\r\nContent-Type: application/json\r\n"
+            + "Connection: close\r\nContent-Type: %s\r\n".formatted(contentType)
             + "Expect: 100-continue\r\nContent-Length: %d\r\n\r\n".formatted(body.length());
     try (Socket upload = openSocket(cluster);
         BufferedReader response =

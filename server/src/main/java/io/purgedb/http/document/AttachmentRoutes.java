@@ -196,7 +196,7 @@ final class AttachmentRoutes {
             request,
             attachments,
             id,
-            body -> {
+            (body, initialCovers) -> {
               Document owner = documents.read(database, id, false).join();
               Leaf parent = revision == null ? null : owner.findLeaf(revision);
               byte[] json =
@@ -204,6 +204,7 @@ final class AttachmentRoutes {
                       .body();
               Edit edit = new Edit.Update(id, revision, new Content(false, json, new byte[0]));
               AttachmentService.checkEdit(database, owner, edit);
+              UploadStream.checkCovers(initialCovers, owner.covers());
               List<Attachment> next =
                   parent == null || parent.isDeleted()
                       ? new ArrayList<>()

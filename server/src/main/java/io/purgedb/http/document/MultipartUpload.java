@@ -6,6 +6,7 @@ import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.http.Request;
 import io.purgedb.model.Attachment;
+import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -46,15 +47,20 @@ final class MultipartUpload {
   private final AttachmentService attachments;
   private final Request request;
   private final List<AttachmentUpload> uploads;
+  private final Covers initialCovers;
 
   /** The default monitor would refuse a part without headers. A truncated part still fails. */
   private final MimeTokenStream tokens = new MimeTokenStream(CONFIG, DecodeMonitor.SILENT, null);
 
   private MultipartUpload(
-      AttachmentService attachments, Request request, List<AttachmentUpload> uploads) {
+      AttachmentService attachments,
+      Request request,
+      List<AttachmentUpload> uploads,
+      Covers initialCovers) {
     this.attachments = attachments;
     this.request = request;
     this.uploads = uploads;
+    this.initialCovers = initialCovers;
   }
 
   static boolean isMultipart(Request request) {
@@ -74,7 +80,9 @@ final class MultipartUpload {
         request,
         attachments,
         id,
-        body -> new MultipartUpload(attachments, request, uploads).readToEnd(body, editFactory));
+        (body, initialCovers) ->
+            new MultipartUpload(attachments, request, uploads, initialCovers)
+                .readToEnd(body, editFactory));
   }
 
   /**
@@ -104,6 +112,7 @@ final class MultipartUpload {
       // No leaf would use the parts, which may be the erased bytes of a purged ancestor.
       return edit;
     }
+    UploadStream.checkCovers(initialCovers, owner.covers());
     List<Attachment> stored = new ArrayList<>();
     for (Attachment declared : Attachment.decodeAll(AttachmentService.getContent(edit))) {
       stored.add(

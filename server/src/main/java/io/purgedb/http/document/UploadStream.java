@@ -33,6 +33,12 @@ final class UploadStream extends InputStream {
     T readBody(InputStream body) throws IOException;
   }
 
+  /** Reads an upload, and calls {@link #checkCovers} before it stores a chunk. May block. */
+  @FunctionalInterface
+  interface UploadReader<T> {
+    T readUpload(InputStream body, Covers initialCovers) throws IOException;
+  }
+
   private static final ThreadFactory THREADS = Thread.ofVirtual().name("upload").factory();
 
   private final BodySource source;
@@ -48,7 +54,7 @@ final class UploadStream extends InputStream {
    * chunk.
    */
   static <T> CompletableFuture<T> readBody(
-      Request request, AttachmentService attachments, byte[] id, BodyReader<T> reader) {
+      Request request, AttachmentService attachments, byte[] id, UploadReader<T> reader) {
     Supplier<CompletableFuture<Covers>> readCovers =
         () -> attachments.read(request.getDatabase(), id, false).thenApply(Document::covers);
     return readCovers
@@ -58,14 +64,19 @@ final class UploadStream extends InputStream {
                 awaitBuffers(request, attachments)
                     .thenApplyAsync(
                         _ -> {
-                          T result = consumeBody(request, reader);
-                          if (!readCovers.get().join().equals(initialCovers)) {
-                            throw DatabaseException.createUnavailable(
-                                "A purge of the document overlapped the upload.");
-                          }
+                          T result =
+                              consumeBody(request, body -> reader.readUpload(body, initialCovers));
+                          checkCovers(initialCovers, readCovers.get().join());
                           return result;
                         },
                         UploadStream::startThread));
+  }
+
+  /** Throws status 503 if a purge has changed {@code initialCovers}. */
+  static void checkCovers(Covers initialCovers, Covers currentCovers) {
+    if (!currentCovers.equals(initialCovers)) {
+      throw DatabaseException.createUnavailable("A purge of the document overlapped the upload.");
+    }
   }
 
   private static CompletableFuture<Void> awaitBuffers(

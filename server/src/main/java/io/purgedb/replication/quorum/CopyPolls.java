@@ -12,11 +12,18 @@ import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** The questions that an edit asks every copy of its shard. A copy that fails confirms nothing. */
 public record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
+  /**
+   * A copy measures an age at an unknown time within the round trip. This much of that delay is
+   * tolerated, so that a purge just before a request counts as earlier.
+   */
+  private static final long MAX_AGE_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** Returns whether a copy applied {@code revision} for the request with {@code requestId}. */
   CompletableFuture<Boolean> isAppliedOnAnyCopy(long requestId, Revision revision) {
     AppliedQuery query =
@@ -41,10 +48,14 @@ public record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
    */
   public CompletableFuture<Boolean> hasOnlyEarlierPurges(
       DocumentKey key, long removalDigest, long startNanos) {
-    QuorumProtocol.PurgeAgeQuery query =
-        new QuorumProtocol.PurgeAgeQuery(
-            replicaSet.getShard(), key, removalDigest, context.loop().getNanos() - startNanos);
-    return pollCopies(QuorumProtocol.QUERY_PURGE_AGE, query, isEarlier -> isEarlier, 1);
+    long minAgeNanos = context.loop().getNanos() - startNanos;
+    return pollCopies(
+        QuorumProtocol.QUERY_PURGE_AGE,
+        new QuorumProtocol.PurgeAgeQuery(replicaSet.getShard(), key, removalDigest),
+        ageNanos ->
+            ageNanos >= minAgeNanos
+                && ageNanos >= context.loop().getNanos() - startNanos - MAX_AGE_ERROR_NANOS,
+        1);
   }
 
   /** Returns the highest fence number that a copy knew at {@code startNanos}, or 0. */

@@ -57,10 +57,10 @@ public final class QuorumProtocol {
   record AppliedQuery(ShardId shard, long tag) {}
 
   /**
-   * Asks whether a copy has {@link Document#computeRemovalDigest removalDigest}, and has applied no
-   * purge of {@code key} in the last {@code ageNanos}.
+   * Asks for how many nanoseconds a copy has had {@link Document#computeRemovalDigest
+   * removalDigest}. The response is negative if it has another digest.
    */
-  record PurgeAgeQuery(ShardId shard, DocumentKey key, long removalDigest, long ageNanos) {}
+  record PurgeAgeQuery(ShardId shard, DocumentKey key, long removalDigest) {}
 
   /** Asks for the latest fence numbers that a copy has known for {@code minAgeNanos}. */
   record FenceAgeQuery(ShardId shard, long minAgeNanos) {}
@@ -194,22 +194,19 @@ public final class QuorumProtocol {
               Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(AppliedQuery::shard));
 
-  static final Method<PurgeAgeQuery, Boolean> QUERY_PURGE_AGE =
-      new Method<PurgeAgeQuery, Boolean>(
+  static final Method<PurgeAgeQuery, Long> QUERY_PURGE_AGE =
+      new Method<PurgeAgeQuery, Long>(
               101,
               new Codec<>(
                   (buffer, query) -> {
                     writeShard(buffer, query.shard());
                     writeKey(buffer, query.key());
-                    buffer.writeLong(query.removalDigest()).writeLong(query.ageNanos());
+                    buffer.writeLong(query.removalDigest());
                   },
                   buffer ->
-                      new PurgeAgeQuery(
-                          readShard(buffer),
-                          readKey(buffer),
-                          buffer.readLong(),
-                          buffer.readLong())),
-              Codec.BOOLEAN)
+                      new PurgeAgeQuery(readShard(buffer), readKey(buffer), buffer.readLong())),
+              new Codec<>(
+                  (buffer, ageNanos) -> buffer.writeLong(ageNanos), buffer -> buffer.readLong()))
           .withRouting(WorkerRouting.toOwner(PurgeAgeQuery::shard));
 
   static final Method<FenceAgeQuery, EditProtocol.Fenced> QUERY_FENCE_AGES =

@@ -69,16 +69,19 @@ public final class QuorumReplica {
     rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
   }
 
-  private CompletableFuture<Boolean> servePurgeAgeQuery(QuorumProtocol.PurgeAgeQuery query) {
+  private CompletableFuture<Long> servePurgeAgeQuery(QuorumProtocol.PurgeAgeQuery query) {
     ShardCopy copy = getServingCopy(query.shard());
-    boolean mayBeRecent =
-        writer.getPurgeTimes().mayHavePurgedWithin(query.shard(), query.key(), query.ageNanos());
     return copy.store
         .load(query.key(), false)
         .thenApply(
-            document ->
-                document.computeRemovalDigest() == query.removalDigest()
-                    && (document.covers().isEmpty() || !mayBeRecent));
+            document -> {
+              if (document.computeRemovalDigest() != query.removalDigest()) {
+                return -1L;
+              }
+              return document.covers().isEmpty()
+                  ? Long.MAX_VALUE
+                  : writer.getPurgeTimes().computeMinAgeNanos(query.shard(), query.key());
+            });
   }
 
   private CompletableFuture<EditProtocol.Fenced> serveFenceAgeQuery(

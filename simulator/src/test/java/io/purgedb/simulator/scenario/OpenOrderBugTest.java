@@ -207,6 +207,44 @@ class OpenOrderBugTest {
   }
 
   @Test
+  void pausedCopyDoesNotDateAnOverlappingPurgeBeforeASlowCreation() {
+    SimulatedNode node = holders.get(1);
+    SuppressionGuard guard = fixture.createGuard(node);
+    Edit edit = createSlowCreation();
+    scheduler.runFor(Duration.ofMillis(400));
+    assertThat(isSaved(guard, new Edit.PurgeAll(ID.getBytes(UTF_8)))).isTrue();
+    scheduler.runFor(Duration.ofSeconds(1));
+    holders.getLast().getProcess().pause();
+
+    CompletableFuture<?> write = node.call(() -> guard.edit(cluster.getDatabase(), edit));
+    scheduler.runFor(Duration.ofMillis(900));
+    holders.getLast().getProcess().resume();
+    scheduler.runUntil(write::isDone);
+
+    assertThat(write).isCompletedExceptionally();
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+  }
+
+  @Test
+  void slowCreationOfAPurgedIdIsSavedDuringManyOtherPurges() {
+    SuppressionGuard guard = fixture.createGuard(holders.get(1));
+    assertThat(isSaved(guard, new Edit.PurgeAll(ID.getBytes(UTF_8)))).isTrue();
+    Edit edit = createSlowCreation();
+    scheduler.runFor(Duration.ofSeconds(1));
+    for (int index = 0; index < 13_000; index++) {
+      assertThat(isSaved(guard, new Edit.PurgeAll(("other" + index).getBytes(UTF_8)))).isTrue();
+    }
+
+    assertThat(isSaved(guard, edit)).isTrue();
+  }
+
+  /** Returns a creation whose slow body starts now. */
+  private Edit createSlowCreation() {
+    return ((Edit.Update) CREATE)
+        .withSlowBodyStartNanos(holders.get(1).getWorkers().getFirst().getLoop().getNanos());
+  }
+
+  @Test
   void slowMatchIsRefusedAfterItsOrderAndARestore() {
     SimulatedNode node = holders.get(1);
     int backupNumber =
