@@ -230,7 +230,7 @@ public final class Authorizer {
     CompletableFuture<ClusterMetadata> confirmedState;
     if (cached == null && caller.account() != null) {
       confirmedState = metadata.readLatest();
-    } else if (caller.isServerAdmin()) {
+    } else if (caller.isServerAdmin() && !RouteClasses.returnsCachedMetadata(route)) {
       confirmedState = completedFuture(metadata.getCurrent());
     } else {
       confirmedState = leases.awaitLease(cached).thenApply(_ -> metadata.getCurrent());

@@ -33,6 +33,7 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -149,6 +150,16 @@ final class AuthorizerTest {
   }
 
   @Test
+  void staleNodeResolvesTheCurrentSecurityObjectForTheAdministrator() {
+    makePublic(database);
+    Request request = createBasicRequest(HttpMethod.GET, "/db/_security");
+
+    authorizer.admit(request).join();
+
+    assertThat(request.getDatabase().properties()).containsKey(DatabaseInfo.SECURITY_PROPERTY);
+  }
+
+  @Test
   void isolatedNodeAdmitsHeadLikeGet() {
     isIsolated = true;
     String cookie = authenticator.getCookies().formatLoginHeader(admin);
@@ -197,8 +208,10 @@ final class AuthorizerTest {
 
   private static RouteTable createRoutes() {
     RouteTable routes = new RouteTable();
-    routes.add(
-        HttpMethod.GET, "/{db}", Access.MEMBER, _ -> completedFuture(Response.createOk(200)));
+    for (String pattern : List.of("/{db}", "/{db}/_security")) {
+      routes.add(
+          HttpMethod.GET, pattern, Access.MEMBER, _ -> completedFuture(Response.createOk(200)));
+    }
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
       routes.add(
           method,
@@ -207,6 +220,15 @@ final class AuthorizerTest {
           _ -> completedFuture(Response.createOk(200)));
     }
     return routes;
+  }
+
+  private static Request createBasicRequest(HttpMethod method, String target) {
+    HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, target);
+    String credentials = Base64.getEncoder().encodeToString("admin:a".getBytes(UTF_8));
+    head.headers().add("Authorization", "Basic " + credentials);
+    Request request = new Request(head, GlobalEventExecutor.INSTANCE);
+    request.client = new Client(InetAddress.getLoopbackAddress());
+    return request;
   }
 
   private static Request createRequest(String target, String cookie) {

@@ -42,6 +42,13 @@ class QuorumTest extends ThreeNodeTestBase {
             () -> node.sendRequest("POST", database.getPath("_purge"), Map.of("absent", "*")),
             () -> node.sendRequest("GET", database.getPath("_all_docs"), null),
             () -> node.sendRequest("GET", database.getPath("_changes"), null),
+            () -> node.sendRequest("HEAD", "/" + database.getName(), null),
+            () -> node.sendRequest("GET", database.getPath("_security"), null),
+            () -> node.sendRequest("GET", database.getPath("_purge_consumers"), null),
+            () -> node.sendRequest("POST", database.getPath("_ensure_full_commit"), Map.of()),
+            () ->
+                node.sendRequest(
+                    "POST", database.getPath("_explain"), Map.of("selector", Map.of())),
             () -> node.sendRequest("GET", database.getQueryPath(document.term()), null));
     // Concurrent, because each request to a paused peer lasts until the server's timeout.
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -53,6 +60,7 @@ class QuorumTest extends ThreeNodeTestBase {
         "/_up to answer 503",
         () -> node.sendRequest("GET", "/_up", null),
         reply -> reply.status() == 503);
+    node.sendRequest("GET", database.getPath("_routing"), null).expectStatus(200);
 
     cluster.restoreNodes();
     node.sendUntilDefinite("GET", database.getPath(document.id()), null).expectStatus(200);

@@ -57,8 +57,12 @@ public final class PurgeFeed {
     this.metadata = workers.getFirst().metadata();
   }
 
-  public List<String> listConsumers(DatabaseInfo database) {
-    return Registration.listAll(database).stream().map(Registration::name).toList();
+  /** Reads from the leader, because a change of the consumers does not wait for the leases. */
+  public CompletableFuture<List<String>> listConsumers(DatabaseInfo database) {
+    return metadata
+        .readLatest()
+        .thenApply(latest -> Registration.listAll(latest.getCurrentState(database)))
+        .thenApply(registrations -> registrations.stream().map(Registration::name).toList());
   }
 
   /**

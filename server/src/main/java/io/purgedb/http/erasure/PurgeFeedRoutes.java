@@ -1,7 +1,5 @@
 package io.purgedb.http.erasure;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.http.Access;
@@ -30,9 +28,8 @@ public final class PurgeFeedRoutes {
         "/{db}/_purge_consumers",
         Access.DATABASE_ADMIN,
         request ->
-            completedFuture(
-                Response.serializeJson(
-                    200, Map.of("consumers", feed.listConsumers(request.getDatabase())))));
+            feed.listConsumers(request.getDatabase())
+                .thenApply(names -> Response.serializeJson(200, Map.of("consumers", names))));
     routes.add(
         HttpMethod.PUT,
         CONSUMER_PATTERN,
