@@ -6,7 +6,13 @@
 
 **Cause.** The node erased only its copies and its Raft files.
 
-**Open.** The operator must erase the directory. The receipt of a design document lists every removed node.
+**Fix.** Once a node learns of its removal after it has erased its copies, it overwrites the file with only the version, and holds the state in memory.
+After a restart it has no state, like an empty directory. But it reports that version as published, and accepts only states that record its removal, so removed nodes form no cluster.
+
+**What remains.** A node that is stopped or cut off before it learns of its removal, or that was removed as lost, keeps its cache: the latter needs it to erase its copies after a restart.
+If the removal is the command that changes the voters, the Raft file stays until the next change. So the operator must still erase the directory, and the receipt of a design document lists every removed node.
+
+**Cost.** A second form of the file, with a value of 8 bytes. A removed node that restarts and reaches no member cannot tell a stale member the current state.
 
 **Failed attempts.** In both, a node that knew of its removal stored a reduced cache. Both passed the test below, and broke the rule of `MetadataFaultTest` that one version names one state.
 
@@ -15,4 +21,4 @@
 
 Deleting the cache was rejected: removed nodes that restart together would form a new, empty cluster. No such fix covers a node that is stopped before it learns of its removal.
 
-**Test.** `MetadataErasureTest.expectedFailureRemovedNodeRetainsNoDatabase`.
+**Tests.** `MetadataErasureTest.removedNodeRetainsNoDatabase` and `removedNodesFormNoClusterAfterAReboot`.

@@ -17,6 +17,9 @@ Removing purged ids from the list was rejected: that is a write, and an order us
 - A selector must stay readable until its scan ends, and may name an id.
 - No copy has an id that was already purged, and the purge feed must deliver it again. The order is a new write of that id.
 
+Two fixes of the second were examined, and not built. Storing only the key loses that delivery if the coordinator fails. Purging such ids before the order is stored
+would delay the 202 of a repeated large order by all its purges, and could purge a concurrent re-creation without any receipt.
+
 **Cost** (reasoned, not measured). A target takes about 50 bytes, whatever its id. If an order is resumed after another request purged its target, the feed delivers the id only for that purge.
 
 **Tests.** `OrderEvidenceTest.stalledOrderRetainsNoIdThatItHasPurged`, `stalledOrderRetainsNoIdOfAPurgedDesignDocument` and `resumedOrderPurgesByKeyAndLogsTheId`.

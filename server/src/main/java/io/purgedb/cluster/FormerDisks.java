@@ -18,10 +18,14 @@ public final class FormerDisks {
     return "_erased_node/" + nodeId;
   }
 
+  static boolean isRemovedAndErased(ClusterMetadata state, int nodeId) {
+    return state.properties().containsKey(formatErasureProperty(nodeId));
+  }
+
   /** Returns the departed nodes without a recorded erasure, in ascending order. */
   public static List<Integer> listUnerasedNodeIds(ClusterMetadata state) {
     return state.listDepartedNodeIds().stream()
-        .filter(nodeId -> !state.properties().containsKey(formatErasureProperty(nodeId)))
+        .filter(nodeId -> !isRemovedAndErased(state, nodeId))
         .toList();
   }
 

@@ -5,6 +5,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
+import io.purgedb.transport.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +25,32 @@ import org.slf4j.LoggerFactory;
  * time before the last reboot. The cache is <em>proven</em> if so, and if it has that version. The
  * marker of a former machine also proves that machine's outdated cache, so a cache is
  * <em>validated</em> only by a linearizable read of the running process.
+ *
+ * <p>No erasure reaches a removed node. Once it has erased its copies, its file therefore holds
+ * only the version, which keeps removed nodes from forming a new cluster.
  */
 final class MetadataCache {
+  /** The value of the file. {@code state} is null on a removed node. */
+  private record StoredState(long version, @Nullable ClusterMetadata state) {}
+
+  private static final Codec<StoredState> CODEC =
+      new Codec<>(
+          (buffer, stored) -> {
+            ClusterMetadata state = stored.state();
+            if (state == null) {
+              buffer.writeLong(stored.version());
+            } else {
+              MetadataCodec.STATE.writer().accept(buffer, state);
+            }
+          },
+          buffer -> {
+            if (buffer.readableBytes() == Long.BYTES) {
+              return new StoredState(buffer.readLong(), null);
+            }
+            ClusterMetadata state = MetadataCodec.STATE.reader().apply(buffer);
+            return new StoredState(state.version(), state);
+          });
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
 
   /** A node with a full disk must still learn of a deleted database, which frees space. */
@@ -36,7 +62,12 @@ final class MetadataCache {
 
   private final EventLoop loop;
   private final Marker marker;
-  private final StateFile<ClusterMetadata> file;
+  private final StateFile<StoredState> file;
+  private final int localNodeId;
+
+  /** The stored version if the node was removed before this process started, or else 0. */
+  private final long removedVersion;
+
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private final LostDisks lostDisks;
   private boolean wasCorrupt;
@@ -51,21 +82,25 @@ final class MetadataCache {
       EventLoop loop,
       FileSystem fileSystem,
       Path directory,
+      int localNodeId,
       List<NodeInfo> nodes,
       LostDisks lostDisks)
       throws IOException {
     this.loop = loop;
+    this.localNodeId = localNodeId;
     this.lostDisks = lostDisks;
     marker = fileSystem.openMarker(directory);
-    file = new StateFile<>(loop, fileSystem, directory, "cache", MetadataCodec.STATE);
-    ClusterMetadata stored = null;
+    file = new StateFile<>(loop, fileSystem, directory, "cache", CODEC);
+    StoredState stored = null;
     try {
       stored = file.read();
     } catch (StateFile.CorruptFileException exception) {
       wasCorrupt = true;
       LOGGER.error("Fetching the metadata again because {}", exception.getMessage());
     }
-    newest = stored != null ? stored : MetadataRules.createEmpty(0, "", nodes);
+    ClusterMetadata state = stored != null ? stored.state() : null;
+    removedVersion = stored != null && state == null ? stored.version() : 0;
+    newest = state != null ? state : MetadataRules.createEmpty(0, "", nodes);
     current = newest;
   }
 
@@ -73,14 +108,14 @@ final class MetadataCache {
     return current;
   }
 
-  /** Returns the current version, or -1 while a corrupt file has not been replaced. */
+  /** Returns the current version, or -1 while a corrupt file or a removal leaves no state. */
   long getKnownVersion() {
-    return wasCorrupt && current.version() == 0 ? -1 : current.version();
+    return (wasCorrupt || removedVersion > 0) && current.version() == 0 ? -1 : current.version();
   }
 
   /** Returns the newest version that this node is known to have published, on any disk. */
   long getPublishedVersion() {
-    return marker.get(VERSION_FIELD);
+    return Math.max(marker.get(VERSION_FIELD), removedVersion);
   }
 
   /** Returns whether the current state includes every state that this machine ever confirmed. */
@@ -115,7 +150,8 @@ final class MetadataCache {
 
   /**
    * Takes a committed state, and returns the current state once that is at least as new. Fails with
-   * status 503 if {@code state} belongs to another cluster, or declares this data directory lost.
+   * status 503 if {@code state} belongs to another cluster, lacks a stored removal of this node, or
+   * declares this data directory lost.
    */
   CompletableFuture<ClusterMetadata> advanceTo(ClusterMetadata state) {
     if (state.version() > 0
@@ -123,13 +159,19 @@ final class MetadataCache {
         && !state.clusterId().equals(newest.clusterId())) {
       return CompletableFuture.failedFuture(reportOtherCluster(state));
     }
+    boolean isRemoved = FormerDisks.isRemovedAndErased(state, localNodeId);
+    if (removedVersion > 0 && state.version() > 0 && !isRemoved) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable(
+              "Node " + localNodeId + " was removed from its cluster."));
+    }
     if (lostDisks.stopIfLost(state, newest, wasCorrupt)) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable("This node's data directory was declared lost."));
     }
     if (state.version() > newest.version() && !LostDisks.lacksDeclaration(state, newest)) {
       newest = state;
-      file.write(state);
+      file.write(new StoredState(state.version(), isRemoved ? null : state));
       CompletableFuture<Void> publication = new CompletableFuture<>();
       newestPublication = publication;
       Runnable task =

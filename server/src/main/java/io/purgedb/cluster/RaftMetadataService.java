@@ -136,7 +136,7 @@ public final class RaftMetadataService implements MetadataService {
     this.secureRandom = secureRandom;
 
     lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
-    cache = new MetadataCache(loop, fileSystem, directory, nodes, lostDisks);
+    cache = new MetadataCache(loop, fileSystem, directory, localNodeId, nodes, lostDisks);
     distributor = new MetadataDistributor(loop, rpc, cache, lostDisks);
     freeSpaceProbe = new FreeSpaceProbe(loop, rpc, fileSystem, directory);
     leader =

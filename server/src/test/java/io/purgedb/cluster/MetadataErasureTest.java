@@ -2,9 +2,9 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,14 +50,35 @@ class MetadataErasureTest {
 
   @ParameterizedTest
   @CsvSource({"0", "3"})
-  void expectedFailureRemovedNodeRetainsNoDatabase(int nodeId) {
+  void removedNodeRetainsNoDatabase(int nodeId) {
     SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(4);
     group.createDatabase(1, "qzclinic");
 
     removeNode(group, nodeId);
 
-    List<?> files = List.copyOf(group.disks[nodeId].findFilesContaining("qzclinic"));
-    KnownBugs.expectFailure("N331", () -> assertThat(files).isEmpty());
+    assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isEmpty();
+
+    group.losePower(nodeId);
+    group.startNode(nodeId);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(group.services[nodeId].getCurrent().hasDeparted(nodeId)).isTrue();
+    assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isEmpty();
+    group.createDatabase(1, "other");
+  }
+
+  @Test
+  void removedNodesFormNoClusterAfterAReboot() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(6);
+    List<Integer> removedIds = List.of(3, 4, 5);
+    removedIds.forEach(nodeId -> removeNode(group, nodeId));
+    IntStream.range(0, 6).forEach(group::losePower);
+    group.members = group.members.subList(3, 6);
+
+    removedIds.forEach(group::startNode);
+    group.scheduler.runFor(Duration.ofSeconds(30));
+
+    SimulatedMetadataGroup.assertUnavailable(() -> group.createDatabase(3, "db"));
   }
 
   private static void removeNode(SimulatedMetadataGroup group, int nodeId) {
