@@ -14,3 +14,4 @@ or a `_find` with `limit` 0, still gets its empty answer there for a deleted dat
 **Cost** (reasoned). Up to two metadata reads a second for each database that gets such requests. The list of consumers needs a majority of the voters.
 
 **Tests.** `QuorumTest`, and `AuthorizerTest.staleNodeResolvesTheCurrentSecurityObjectForTheAdministrator`.
+`ServerRoutesTest` had required the unconfirmed 200 for `HEAD`, to show that the administrator needs no lease. `administratorNeedsNoLeaseForARouteThatReadsTheCopies` shows that now.

@@ -160,6 +160,15 @@ final class AuthorizerTest {
   }
 
   @Test
+  void administratorNeedsNoLeaseForARouteThatReadsTheCopies() {
+    isIsolated = true;
+
+    Route route = authorizer.admit(createBasicRequest(HttpMethod.GET, "/db")).join();
+
+    assertThat(route.pattern()).isEqualTo("/{db}");
+  }
+
+  @Test
   void isolatedNodeAdmitsHeadLikeGet() {
     isIsolated = true;
     String cookie = authenticator.getCookies().formatLoginHeader(admin);

@@ -134,7 +134,7 @@ final class ServerRoutesTest {
 
     hasMajority = false;
     assertThat(getAnonymousStatus("/a")).isEqualTo(503);
-    assertThat(client.sendRequest("HEAD", "/a").status()).isEqualTo(200);
+    assertThat(client.sendRequest("HEAD", "/a").status()).isEqualTo(503);
     hasMajority = true;
     assertThat(getAnonymousStatus("/b")).isEqualTo(401);
     assertThat(getAnonymousStatus("/c")).isEqualTo(200);
