@@ -22,3 +22,4 @@ If the removal is the command that changes the voters, the Raft file stays until
 Deleting the cache was rejected: removed nodes that restart together would form a new, empty cluster. No such fix covers a node that is stopped before it learns of its removal.
 
 **Tests.** `MetadataErasureTest.removedNodeRetainsNoDatabase` and `removedNodesFormNoClusterAfterAReboot`.
+`expectedFailureNodeThatMissedItsRemovalRetainsNoDatabase` shows the remainder.

@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,6 +66,18 @@ class MetadataErasureTest {
     assertThat(group.services[nodeId].getCurrent().hasDeparted(nodeId)).isTrue();
     assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isEmpty();
     group.createDatabase(1, "other");
+  }
+
+  @Test
+  void expectedFailureNodeThatMissedItsRemovalRetainsNoDatabase() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(4);
+    group.createDatabase(1, "qzclinic");
+    group.killNode(3);
+
+    removeNode(group, 3);
+
+    List<?> files = List.copyOf(group.disks[3].findFilesContaining("qzclinic"));
+    KnownBugs.expectFailure("N331", () -> assertThat(files).isEmpty());
   }
 
   @Test
