@@ -272,6 +272,26 @@ final class AccessControlTest {
   }
 
   @Test
+  void userUpdateKeepsASpecialMemberThatTheAdminStored() throws Exception {
+    Map<String, String> basic = cluster.createUser("migrated", "clinic");
+    String userPath = USER_PATH + "migrated";
+    ObjectNode stored = (ObjectNode) cluster.sendGet(0, ADMIN, userPath).expectStatus(200);
+    cluster
+        .send(0, ADMIN, "PUT", userPath, stored.put("_access", "a").toString())
+        .expectStatus(201);
+    ObjectNode user = (ObjectNode) cluster.sendGet(0, basic, userPath).expectStatus(200);
+    String changedAccess = user.deepCopy().put("_access", "b").toString();
+
+    cluster.send(0, basic, "PUT", userPath, changedAccess).expectStatus(403);
+    cluster
+        .send(0, basic, "PUT", userPath, user.put("password", "new").toString())
+        .expectStatus(201);
+
+    assertThat(cluster.sendGet(0, ADMIN, userPath).expectStatus(200).path("_access"))
+        .isEqualTo(stored.path("_access"));
+  }
+
+  @Test
   void revocationHoldsOnEveryNodeOnceAcknowledged() throws Exception {
     for (String name : List.of("deleted", "purged", "demoted")) {
       Map<String, String> basic = cluster.createUser(name, "clinic");

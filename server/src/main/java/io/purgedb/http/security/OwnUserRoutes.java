@@ -55,10 +55,10 @@ final class OwnUserRoutes {
                 throw DatabaseException.createNotFound("missing");
               }
               ObjectNode body = UserDocuments.parseBody(winner.content());
+              body.remove(listHiddenNames(body));
               body.put("_id", UserDocuments.ID_PREFIX + account.name());
               body.put("_rev", winner.revision().toString());
-              return Response.serializeJson(200, body.remove(UserDocuments.HASH_MEMBERS))
-                  .setEntityTag(winner.revision());
+              return Response.serializeJson(200, body).setEntityTag(winner.revision());
             });
   }
 
@@ -127,7 +127,14 @@ final class OwnUserRoutes {
     if (!stored.path("roles").equals(body.path("roles"))) {
       throw DatabaseException.createForbidden("Only an admin may change `roles`.");
     }
-    body.remove(UserDocuments.HASH_MEMBERS).setAll(stored.retain(UserDocuments.HASH_MEMBERS));
+    body.remove(UserDocuments.HASH_MEMBERS).setAll(stored.retain(listHiddenNames(stored)));
+  }
+
+  /** Returns the members of {@code stored} that its user neither reads nor changes. */
+  private static List<String> listHiddenNames(ObjectNode stored) {
+    return stored.propertyNames().stream()
+        .filter(name -> name.startsWith("_") || UserDocuments.HASH_MEMBERS.contains(name))
+        .toList();
   }
 
   private CompletableFuture<Response> saveUser(
