@@ -111,6 +111,22 @@ for (const [fetchName, fetch] of Object.entries({ 'the global fetch': undefined,
   }
 }
 
+test('routing: a longpoll whose last node pauses returns to a node that failed earlier', OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  let requestCount = 0;
+  cluster.handlers = [0, 1, 2].map((node) => (response) => {
+    requestCount++;
+    if (requestCount <= 2) return void response.destroy();
+    response.write('{"results":[');
+    if (requestCount === 3) cluster.pausedNode = node;
+    else response.end('1]}');
+  });
+
+  const response = await cluster.sendRequest('GET', '_changes?feed=longpoll&since=0');
+
+  assert.deepEqual(await response.json(), { results: [1] });
+});
+
 for (const query of ['feed=longpoll&since=now', 'feed=continuous']) {
   test(`routing: a feed with ${query} is not resent after its response head`, OPTIONS, async (context) => {
     const cluster = await startMockCluster(context);

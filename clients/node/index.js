@@ -122,14 +122,14 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
     const routingId = target.partition ?? target.id;
     const table = isDatabaseName(target.database) ? getTable(target.database, origins, init) : undefined;
     const copyNodeIds = table?.salt && routingId ? table.shards[computeShardIndex(table, routingId)] : [];
-    const candidates = rankOrigins(origins, url.origin, copyNodeIds);
+    let candidates = rankOrigins(origins, url.origin, copyNodeIds);
     const method = init.method?.toUpperCase() ?? 'GET';
     const isLongpoll = ['GET', 'POST'].includes(method) && isRepeatableLongpoll(url, init);
     const isRead = isLongpoll || ['GET', 'HEAD'].includes(method);
 
     return new Promise((resolve, reject) => {
-      /** @type {Set<AbortController>} A slow read continues beside its successor, which may be slower. */
-      const pendingAttempts = new Set();
+      /** @type {Map<AbortController, string>} With their origins. A slow read continues beside its successor, which may be slower. */
+      const pendingAttempts = new Map();
       /** @type {Response | undefined} */
       let refusal;
 
@@ -137,13 +137,19 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
         const origin = candidates.shift();
         if (origin === undefined) return;
         const attempt = new AbortController();
-        pendingAttempts.add(attempt);
+        pendingAttempts.set(attempt, origin);
+        let awaitsLongpollBody = false;
         const timer = setTimeout(async () => {
           // A query or a feed may take any time, as long as its node responds.
           const isHealthy = target.id === undefined && (await getProbeResult(origin));
           if (!pendingAttempts.has(attempt)) return;
           if (isHealthy) return void timer.refresh();
           nodeIdsByOrigin.delete(origin);
+          if (awaitsLongpollBody) {
+            // A longpoll can last for hours, so the origins of its failed attempts may have recovered.
+            const pendingOrigins = new Set(pendingAttempts.values());
+            candidates = [...new Set([...candidates, ...origins])].filter((candidate) => !pendingOrigins.has(candidate));
+          }
           if (isRead) void runNextAttempt();
         }, failoverTimeoutMs);
         let failure;
@@ -152,13 +158,14 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
           const signal = AbortSignal.any(signals);
           let response = await fetch(origin + url.pathname + url.search, { ...init, signal });
           // A longpoll waits after its response head, so the attempt lasts until the end of its body.
-          if (isLongpoll && response.status === 200) response = await bufferResponse(response);
+          awaitsLongpollBody = isLongpoll && response.status === 200;
+          if (awaitsLongpollBody) response = await bufferResponse(response);
           SIGNALS_BY_BODY.set(response.body ?? response, [signal, ...signals]);
           refusal?.arrayBuffer().catch(() => {});
           refusal = response.status === 503 ? response : undefined;
           if (refusal === undefined) {
             pendingAttempts.delete(attempt);
-            pendingAttempts.forEach((other) => other.abort());
+            pendingAttempts.forEach((_, other) => other.abort());
             return resolve(response);
           }
         } catch (error) {
