@@ -17,3 +17,4 @@ Each worker remembers when it applied [its latest purges](N314-purge-burst-refus
 **Cost** (reasoned, not measured). One round trip for the slow creation of a purged id. That creation gets 503 if every reachable copy restarted during its body.
 
 **Test.** `StalledUploadTest.jsonUploadThatOverlapsAPurgeCreatesNoDocument` and `OpenOrderBugTest.slowCreationIsRefusedOnlyIfNoCopyAppliedThePurgeBeforeIt`.
+The limit is an expected failure in `fastJsonUploadThatOverlapsAPurgeIsRefused`.

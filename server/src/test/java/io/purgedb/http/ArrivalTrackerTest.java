@@ -67,14 +67,17 @@ final class ArrivalTrackerTest {
     TestConnection client = server.connect();
     client.writeText(formatHead("GET", "/pending") + WRITE_HEAD + "{}");
     CompletableFuture<Response> pending = responses.take();
+    // The only loop responds after it has decoded the first write and stopped reading.
+    server.connect().sendJson("PUT", "/arrival", "{}");
     client.writeText(WRITE_HEAD + "{}");
+    long sentNanos = System.nanoTime();
     Thread.sleep(1000);
     long waitingNanos = System.nanoTime();
     Thread.sleep(3000);
     pending.complete(Response.createOk(200));
     client.readReply();
-    assertThat(readArrivalNanos(client)).isLessThan(waitingNanos);
-    assertThat(readArrivalNanos(client)).isLessThan(waitingNanos);
+    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
+    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
 
     client.writeText(WRITE_HEAD + "{}");
 

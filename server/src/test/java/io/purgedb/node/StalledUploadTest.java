@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.testing.KnownBugs;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -16,6 +18,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,9 @@ import tools.jackson.databind.JsonNode;
 /** An upload whose body arrives after an erasure order. */
 @Timeout(120)
 final class StalledUploadTest {
+  /** Exceeds the 250 ms within which a purge can count as preceding a request. */
+  private static final long SLOW_BODY_MILLIS = 260;
+
   private static final String DOCUMENT_PART =
       "--B\r\nContent-Type: application/json\r\n\r\n"
           + "{\"patient\":\"p1\",\"_attachments\":{\"scan\":{\"follows\":true,\"length\":4}}}";
@@ -259,6 +265,42 @@ final class StalledUploadTest {
   }
 
   @Test
+  void fastJsonUploadThatOverlapsAPurgeIsRefused(@TempDir Path directory) throws Exception {
+    String body = "{\"_attachments\":{\"scan\":{\"data\":\"c2Nhbg==\"}}}";
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      cluster.startNodes().createDatabase("db");
+      sendSlowBody(cluster, "PUT /db/warmup", "application/json", body, "other", 0);
+      long startNanos = System.nanoTime();
+
+      String response =
+          sendSlowBody(cluster, "PUT /db/visit", "application/json", body, "visit", 0);
+
+      assumeTrue(System.nanoTime() - startNanos < Duration.ofMillis(250).toNanos());
+      assertThat(response).containsPattern("^HTTP/1.1 (201|503)");
+      KnownBugs.expectFailure("P83", () -> assertThat(response).startsWith("HTTP/1.1 503"));
+    }
+  }
+
+  @Test
+  void pipelinedCreationThatOverlapsAPurgeIsRefused(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      cluster.startNodes().createDatabase("db");
+      try (Socket socket = openSocket(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
+        socket.getOutputStream().write((LONG_POLL_REQUEST + WRITE_REQUEST).getBytes(UTF_8));
+        assertThat(response.readLine()).startsWith("HTTP/1.1 200");
+        cluster.send(0, ADMIN, "POST", "/db/_purge", "{\"visit\":\"*\"}").expectStatus(201);
+        cluster.send(0, ADMIN, "PUT", "/db/other", "{}").expectStatus(201);
+        String text = response.readAllAsString();
+
+        assertThat(text).containsPattern("HTTP/1.1 (201|503)");
+        KnownBugs.expectFailure("N316", () -> assertThat(text).contains("HTTP/1.1 503"));
+      }
+    }
+  }
+
+  @Test
   void purgeDuringTheJsonPartLeavesNoChunk(@TempDir Path directory) throws Exception {
     String body =
         DOCUMENT_PART.replace(",\"length\":4", "")
@@ -269,7 +311,7 @@ final class StalledUploadTest {
 
       assertThat(
               sendSlowBody(
-                  cluster, "PUT /db/visit", "multipart/related; boundary=B", body, "visit"))
+                  cluster, "PUT /db/visit", "multipart/related; boundary=B", body, "visit", 2000))
           .contains("A purge of the document overlapped");
     }
 
@@ -278,12 +320,17 @@ final class StalledUploadTest {
 
   private static String sendSlowBody(
       LocalCluster cluster, String target, String body, String purgedId) throws Exception {
-    return sendSlowBody(cluster, target, "application/json", body, purgedId);
+    return sendSlowBody(cluster, target, "application/json", body, purgedId, SLOW_BODY_MILLIS);
   }
 
   /** Purges {@code purgedId} between the head and {@code body}, and returns the response. */
   private static String sendSlowBody(
-      LocalCluster cluster, String target, String contentType, String body, String purgedId)
+      LocalCluster cluster,
+      String target,
+      String contentType,
+      String body,
+      String purgedId,
+      long delayMillis)
       throws Exception {
     String head =
         target
@@ -296,8 +343,7 @@ final class StalledUploadTest {
       upload.getOutputStream().write(head.getBytes(UTF_8));
       assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
       assertThat(response.readLine()).isEmpty();
-      // A copy may measure the age of a purge too high by the delay of the query.
-      Thread.sleep(2000);
+      Thread.sleep(delayMillis);
       cluster
           .send(0, ADMIN, "POST", "/db/_purge", "{\"" + purgedId + "\":\"*\"}")
           .expectStatus(201);

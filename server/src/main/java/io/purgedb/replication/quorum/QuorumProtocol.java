@@ -205,8 +205,7 @@ public final class QuorumProtocol {
                   },
                   buffer ->
                       new PurgeAgeQuery(readShard(buffer), readKey(buffer), buffer.readLong())),
-              new Codec<>(
-                  (buffer, ageNanos) -> buffer.writeLong(ageNanos), buffer -> buffer.readLong()))
+              Codec.LONG)
           .withRouting(WorkerRouting.toOwner(PurgeAgeQuery::shard));
 
   static final Method<FenceAgeQuery, EditProtocol.Fenced> QUERY_FENCE_AGES =
