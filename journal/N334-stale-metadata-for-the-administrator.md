@@ -15,3 +15,4 @@ or a `_find` with `limit` 0, still gets its empty answer there for a deleted dat
 
 **Tests.** `QuorumTest`, and `AuthorizerTest.staleNodeResolvesTheCurrentSecurityObjectForTheAdministrator`.
 `ServerRoutesTest` had required the unconfirmed 200 for `HEAD`, to show that the administrator needs no lease. `administratorNeedsNoLeaseForARouteThatReadsTheCopies` shows that now.
+`QuorumTest.expectedFailureEmptyQueryGets503WithoutAQuorum` shows the remainder.

@@ -1,5 +1,8 @@
 package io.purgedb.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestDocument;
@@ -25,6 +28,24 @@ class QuorumTest extends ThreeNodeTestBase {
   @Test
   void answers503WhileBothPeersArePaused() {
     assertUnavailableDuringFault(TestNode::pauseProcess);
+  }
+
+  @Test
+  void expectedFailureEmptyQueryGets503WithoutAQuorum() {
+    cluster.getNode(1).killProcess();
+    cluster.getNode(2).killProcess();
+    TestNode node = cluster.getNode(0);
+    Polling.waitUntil(
+        "the lease to expire",
+        () -> node.sendRequest("HEAD", "/" + database.getName(), null),
+        reply -> reply.status() == 503);
+
+    Map<String, Object> query = Map.of("selector", Map.of(), "limit", 0);
+    int status = node.sendRequest("POST", database.getPath("_find"), query).status();
+    cluster.restoreNodes();
+
+    assertThatThrownBy(() -> assertThat(status).isNotEqualTo(200), "known issue N334")
+        .isInstanceOf(AssertionError.class);
   }
 
   private void assertUnavailableDuringFault(Consumer<TestNode> fault) {
