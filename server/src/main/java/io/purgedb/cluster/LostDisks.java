@@ -189,7 +189,7 @@ final class LostDisks {
     return pendingGenerations.getOrDefault(localNodeId, -1L) == LOST_GENERATION;
   }
 
-  private boolean hasUncommittedGeneration(ClusterMetadata state, int nodeId) {
+  boolean hasUncommittedGeneration(ClusterMetadata state, int nodeId) {
     return getKnownGeneration(state, nodeId) > getGeneration(state, nodeId);
   }
 

@@ -96,6 +96,7 @@ final class MetadataDistributor {
   private final SingleFlight<String, Set<Integer>> broadcasts = new SingleFlight<>();
   private final Map<Integer, Long> publishedVersionsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> reportedRoundTripsByNodeId = new TreeMap<>();
+  private final Map<Integer, Boolean> cacheProofsByNodeId = new TreeMap<>();
   private final long[] roundTripSamples = new long[ROUND_TRIP_SAMPLE_COUNT];
   private long answeredPollCount;
   private long pollCount;
@@ -181,6 +182,11 @@ final class MetadataDistributor {
     return reportedRoundTripsByNodeId.getOrDefault(nodeId, 0L);
   }
 
+  /** Returns the {@link MetadataCache#isProven} that {@code nodeId} reported last, or false. */
+  boolean hasProvenCache(int nodeId) {
+    return cacheProofsByNodeId.getOrDefault(nodeId, false);
+  }
+
   /** Sends {@code state} to one node, once. */
   CompletableFuture<Boolean> pushState(int nodeId, ClusterMetadata state) {
     return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS + getRoundTripNanos());
@@ -258,6 +264,7 @@ final class MetadataDistributor {
         .thenCompose(
             response -> {
               publishedVersionsByNodeId.put(nodeId, response.publishedVersion());
+              cacheProofsByNodeId.put(nodeId, response.isProven());
               reportedRoundTripsByNodeId.put(nodeId, response.roundTripNanos());
               return lostDisks
                   .adoptGeneration(response.diskGeneration())

@@ -147,7 +147,9 @@ public final class RaftMetadataService implements MetadataService {
     ClusterMetadata cached = cache.getCurrent();
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
     ClusterMetadata newClusterState = MetadataRules.createEmpty(1, clusterId, nodes);
-    lossGuard = new MetadataLossGuard(rpc, cache, distributor, newClusterState, this::attemptRead);
+    lossGuard =
+        new MetadataLossGuard(
+            rpc, cache, lostDisks, distributor, newClusterState, this::attemptRead);
     group = startGroup(cached.version() > 0 ? createInitialState(cached) : newClusterState);
     rpc.register(READ, this::serveRead);
     rpc.register(PROPOSE, this::serveProposal);
@@ -278,10 +280,10 @@ public final class RaftMetadataService implements MetadataService {
   private final class VoterMembership implements RaftMembership {
     @Override
     public CompletableFuture<Optional<String>> collectCaches(
-        Set<Integer> lostNodeIds, long logVersion) {
+        Set<Integer> lostNodeIds, long logVersion, List<Integer> emptyVoterIds) {
       // The collected state may name other voters, which must cancel the recovery before it ends.
       return lossGuard
-          .collectCaches(lostNodeIds, logVersion)
+          .collectCaches(lostNodeIds, logVersion, emptyVoterIds)
           .whenCompleteAsync((_, _) -> followVoterEpoch(), loop);
     }
 

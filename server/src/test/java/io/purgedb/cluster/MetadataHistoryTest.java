@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +44,7 @@ final class MetadataHistoryTest {
 
   @Test
   void groupWaitsForUnmountedDisksThatHoldTheLatestChange() {
-    List<SimulatedFileSystem.Snapshot> unmounted = unmountDisksThatHoldSecondDatabase();
+    List<SimulatedFileSystem.Snapshot> unmounted = unmountDisksThatHoldSecondDatabase(false);
     assertUnavailable(() -> group.createDatabase(2, "refused"));
     assertThat(group.services[0].findLossReason().orElseThrow()).contains("accept-loss");
 
@@ -56,7 +57,10 @@ final class MetadataHistoryTest {
 
   @Test
   void acceptedLossReusesNoIdAndOutlastsTheReturnOfTheDisks() {
-    List<SimulatedFileSystem.Snapshot> unmounted = unmountDisksThatHoldSecondDatabase();
+    assertAcceptedLossIsFinal(unmountDisksThatHoldSecondDatabase(false));
+  }
+
+  private void assertAcceptedLossIsFinal(List<SimulatedFileSystem.Snapshot> unmounted) {
     long lostId = group.services[2].getCurrent().version() + 1;
 
     assertThat(group.scheduler.await(group.services[2].acceptLoss(false))).isTrue();
@@ -67,6 +71,69 @@ final class MetadataHistoryTest {
     assertThat(group.createDatabase(0, "fourth").databases())
         .containsOnlyKeys("first", "third", "fourth");
     assertThat(group.scheduler.await(group.services[2].acceptLoss(false))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void groupWaitsForUnmountedDisksAfterAReboot(int remountCount) {
+    List<SimulatedFileSystem.Snapshot> unmounted = unmountDisksThatHoldSecondDatabase(true);
+    assertUnavailable(() -> group.createDatabase(2, "refused"));
+    assertThat(group.services[0].findLossReason().orElseThrow()).contains("accept-loss");
+
+    restartOnDisks(unmounted.subList(0, remountCount));
+
+    assertThat(group.createDatabase(2, "third").databases())
+        .containsOnlyKeys("first", "second", "third");
+    assertThat(group.services).allMatch(service -> service.findLossReason().isEmpty());
+  }
+
+  @Test
+  void lossAcceptedAfterARebootReusesNoIdAndOutlastsTheReturnOfTheDisks() {
+    assertAcceptedLossIsFinal(unmountDisksThatHoldSecondDatabase(true));
+  }
+
+  @Test
+  void oneAcceptanceReleasesAllEmptyVoters() {
+    group = startGroup(9);
+    group.createDatabase(0, "first");
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    IntStream.range(0, 4).forEach(group::killNode);
+    IntStream.range(0, 4).forEach(group::replaceDisk);
+    startNodes(0, 1, 2, 3);
+
+    assertThat(group.scheduler.await(group.services[3].acceptLoss(false))).isTrue();
+
+    assertThat(group.createDatabase(2, "second").databases()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void votersThatWereDeclaredLostRejoinOnEmptyDirectories() {
+    group.createDatabase(0, "first");
+    IntStream.of(0, 1).forEach(group::killNode);
+    IntStream.of(0, 1).forEach(id -> group.scheduler.await(group.services[2].declareLost(id)));
+    IntStream.of(0, 1).forEach(group::replaceDisk);
+    startNodes(0, 1);
+
+    assertThat(group.createDatabase(2, "second").databases()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void expectedFailureDatabaseSurvivesFailedMountsOfAllVotersWithAStaleNonVoter() {
+    group = startGroup(4);
+    group.createDatabase(3, "first");
+    group.killNode(3);
+    group.createDatabase(0, "second");
+    IntStream.range(0, 3).forEach(group::losePower);
+    List<SimulatedFileSystem.Snapshot> unmounted =
+        IntStream.range(0, 3).mapToObj(id -> group.disks[id].createSnapshot()).toList();
+    restartOnDisks(List.of(createEmptyDisk(), createEmptyDisk(), createEmptyDisk()));
+    startNodes(3);
+    group.createDatabase(3, "third");
+
+    restartOnDisks(unmounted);
+
+    ClusterMetadata state = group.readLatest(0);
+    KnownBugs.expectFailure("N381", () -> assertThat(state.databases()).containsKey("second"));
   }
 
   @Test
@@ -124,12 +191,16 @@ final class MetadataHistoryTest {
         .containsEntry(DatabaseInfo.SECURITY_PROPERTY, "{}");
   }
 
-  private List<SimulatedFileSystem.Snapshot> unmountDisksThatHoldSecondDatabase() {
+  private List<SimulatedFileSystem.Snapshot> unmountDisksThatHoldSecondDatabase(
+      boolean isRebooted) {
     group.createDatabase(0, "first");
     group.killNode(2);
     group.createDatabase(0, "second");
     List<SimulatedFileSystem.Snapshot> disks =
         List.of(group.disks[0].createSnapshot(), group.disks[1].createSnapshot());
+    if (isRebooted) {
+      IntStream.of(0, 1).forEach(group::losePower);
+    }
     restartOnDisks(List.of(createEmptyDisk(), createEmptyDisk()));
     startNodes(2);
     return disks;

@@ -54,6 +54,11 @@ record RaftImage(
     return new RaftImage(RaftCodec.createMembers(0, voters, voters), 0, null, null, List.of());
   }
 
+  /** Returns whether the voter has yet to finish its first recovery on this directory. */
+  boolean isNew() {
+    return term == 0 && votedFor == null;
+  }
+
   boolean isLogEmpty() {
     return getLastEntry() == null;
   }

@@ -1,5 +1,6 @@
 package io.purgedb.cluster.raft;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +11,11 @@ public interface RaftMembership {
    * Makes sure that the next leader knows every committed state that a node has cached.
    *
    * @param logVersion the version that the most advanced log leads to, or 0 if all are empty
+   * @param emptyVoterIds the voters that answered without any Raft state
    * @return why the recovery must wait, if it must; never a failure
    */
-  CompletableFuture<Optional<String>> collectCaches(Set<Integer> lostNodeIds, long logVersion);
+  CompletableFuture<Optional<String>> collectCaches(
+      Set<Integer> lostNodeIds, long logVersion, List<Integer> emptyVoterIds);
 
   /** Returns whether an operator gave up committed states that a returning disk may hold. */
   boolean hasAbandonedHistory();

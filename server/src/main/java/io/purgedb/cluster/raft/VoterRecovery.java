@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,8 +87,12 @@ final class VoterRecovery {
     }
     images.put(rpc.getLocalNodeId(), store.getImage());
     VoterHost.ImageRequest request = new VoterHost.ImageRequest(epoch, incarnation);
+    // An empty voter may since have recovered, or returned to its former directory.
     CompletableFuture<?>[] calls =
-        getMissingVoterIds().stream()
+        Stream.concat(
+                getMissingVoterIds().stream(),
+                getEmptyVoterIds().stream()
+                    .filter(id -> id != rpc.getLocalNodeId() && rpc.isResponsive(id)))
             .map(
                 voterId ->
                     rpc.call(voterId, VoterHost.FETCH_IMAGE, request, CALL_TIMEOUT_NANOS)
@@ -148,7 +153,7 @@ final class VoterRecovery {
             snapshot == null ? null : (byte[]) snapshot.getOperation(),
             best.entries().stream().map(entry -> (byte[]) entry.getOperation()).toList());
     membership
-        .collectCaches(Set.copyOf(lostNodeIds), logVersion)
+        .collectCaches(Set.copyOf(lostNodeIds), logVersion, getEmptyVoterIds())
         .thenAcceptAsync(
             waitReason -> {
               if (waitReason.isEmpty()) {
@@ -175,6 +180,12 @@ final class VoterRecovery {
   private List<Integer> getMissingVoterIds() {
     return getVoterIds().stream()
         .filter(voterId -> !images.containsKey(voterId) && !lostVoterIds.contains(voterId))
+        .toList();
+  }
+
+  private List<Integer> getEmptyVoterIds() {
+    return getVoterIds().stream()
+        .filter(id -> images.containsKey(id) && images.get(id).isNew())
         .toList();
   }
 

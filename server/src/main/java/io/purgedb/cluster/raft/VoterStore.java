@@ -85,7 +85,7 @@ final class VoterStore implements RaftStore {
       updateMarker(stored);
     } else {
       // Until its first recovery ends, a voter follows corrections of the configured members.
-      boolean isNew = stored.image().term() == 0 && stored.image().votedFor() == null;
+      boolean isNew = stored.image().isNew();
       stored = new Stored(0, 0, isNew ? emptyImage : stored.image(), stored.knownIncarnations());
     }
   }
