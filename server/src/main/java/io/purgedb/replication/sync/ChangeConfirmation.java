@@ -36,6 +36,12 @@ public final class ChangeConfirmation {
   private static final int MAX_PAGE_CHANGE_COUNT = 2048;
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /**
+   * A peer that is catching up fetches most of a page from this node, in the caller's work class
+   * and beyond the rate limit of catch-up. So it is hedged to only if the other peer has stalled.
+   */
+  private static final long CATCHING_UP_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** What is known of one incarnation of a copy. */
   private static final class Progress {
     final Incarnation incarnation;
@@ -132,7 +138,7 @@ public final class ChangeConfirmation {
       }
     }
     pagesByNode.forEach(this::callPeer);
-    if (!pagesByNode.isEmpty()) {
+    if (pages.stream().anyMatch(page -> !page.result.isDone())) {
       context.loop().schedule(HEDGE_DELAY_NANOS, () -> sendPages(pages));
     }
   }
@@ -172,6 +178,7 @@ public final class ChangeConfirmation {
     private final List<PeerLink> calledLinks = new ArrayList<>();
     private ChangeMerger.ScanResult scan = new ChangeMerger.ScanResult(0, 1);
     private int finishedCallCount;
+    private long lastCallNanos;
 
     Page(ShardCopy copy, Progress progress) {
       this.copy = copy;
@@ -220,8 +227,12 @@ public final class ChangeConfirmation {
                       .thenComparingLong(
                           link -> antiEntropy.getSession(link).getPeerSyncDelayNanos()))
               .orElse(null);
+      if (next != null && !next.isPeerCurrent() && isAwaitingCurrentPeer()) {
+        return null;
+      }
       if (next != null) {
         calledLinks.add(next);
+        lastCallNanos = context.loop().getNanos();
       } else if (finishedCallCount == calledLinks.size()) {
         result.complete(false);
       }
@@ -240,6 +251,13 @@ public final class ChangeConfirmation {
     void finishCall(BitSet syncedIndexes) {
       finishedCallCount++;
       unconfirmedIndexes.andNot(syncedIndexes);
+    }
+
+    private boolean isAwaitingCurrentPeer() {
+      return finishedCallCount < calledLinks.size()
+          && calledLinks.getLast().isPeerCurrent()
+          && context.rpc().isResponsive(calledLinks.getLast().nodeId)
+          && context.loop().getNanos() - lastCallNanos < CATCHING_UP_HEDGE_DELAY_NANOS;
     }
 
     private List<PeerLink> listReachableLinks() {

@@ -15,15 +15,20 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.SyncProtocol;
+import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.DocumentLoader;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +139,44 @@ class UnsavedChangeTest {
     connectSecondCopyWithoutFetches();
     KnownBugs.expectFailure(
         "N62", () -> assertThatCode(() -> readFeed(ChangeFilter.NONE)).doesNotThrowAnyException());
+  }
+
+  @SeededTest
+  void confirmationCallsACatchingUpPeerOnlyAfterTheCurrentPeerStalls(long seed) {
+    scenario = new Scenario(seed);
+    holder = scenario.first;
+    database = scenario.simulation.cluster.getDatabase();
+    // The full disk keeps the second copy in catch-up.
+    scenario.second.disk.setCapacityBytes(scenario.second.disk.getUsedBytes());
+    scenario.runForSeconds(5);
+    KnownRevision revision = scenario.saveUpdate(holder, null);
+    scenario.runForSeconds(5);
+    assertThat(Scenario.getState(scenario.second)).isEqualTo(CopyStatus.State.CATCHING_UP);
+    List<Integer> calledNodeIds = new ArrayList<>();
+    scenario.network.setFilter(
+        (sourceId, targetId, message) -> {
+          int methodId = Scenario.getMethodId(message);
+          if (methodId == ConfirmationProtocol.CONFIRM.id() && sourceId == holder.id) {
+            calledNodeIds.add(targetId);
+            return false;
+          }
+          return methodId != SyncProtocol.PULL.id() || sourceId != scenario.third.id;
+        });
+    scenario.saveUpdate(holder, revision);
+
+    ChangeFeed.Options options = new ChangeFeed.Options("0", 10, 1, false, ChangeFilter.NONE);
+    var _ =
+        holder.call(
+            () ->
+                holder
+                    .getQueries()
+                    .openChanges(database, options)
+                    .thenCompose(ChangeFeed::readBatch));
+    scenario.scheduler.runUntil(() -> !calledNodeIds.isEmpty());
+    scenario.scheduler.runFor(Duration.ofMillis(500));
+    assertThat(calledNodeIds).containsExactly(scenario.third.id);
+    scenario.runForSeconds(1);
+    assertThat(calledNodeIds).containsExactly(scenario.third.id, scenario.second.id);
   }
 
   /** Saves a document on the first and third copies, and then stops the third. */
