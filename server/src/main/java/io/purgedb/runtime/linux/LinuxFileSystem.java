@@ -6,6 +6,7 @@ import io.purgedb.runtime.io.Marker;
 import io.purgedb.runtime.scheduler.DiskScheduler;
 import io.purgedb.runtime.scheduler.DiskStatistics;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ public final class LinuxFileSystem implements FileSystem {
   private final DiskScheduler scheduler = new DiskScheduler(System::nanoTime);
   private final @Nullable Path dataDirectory;
   private final @Nullable Path markerDirectory;
+  private final Map<Path, FileStore> fileStoresByDirectory = new ConcurrentHashMap<>();
 
   /** Creates a file system without markers. */
   public LinuxFileSystem() {
@@ -116,7 +120,14 @@ public final class LinuxFileSystem implements FileSystem {
 
   @Override
   public long getFreeBytes(Path directory) throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
+    FileStore fileStore = fileStoresByDirectory.get(directory);
+    if (fileStore == null) {
+      // The lookup opens /proc/mounts. A measurement is a statvfs of the path, without a
+      // descriptor.
+      fileStore = Files.getFileStore(directory);
+      fileStoresByDirectory.put(directory, fileStore);
+    }
+    return fileStore.getUsableSpace();
   }
 
   @Override
