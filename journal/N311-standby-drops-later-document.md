@@ -11,6 +11,7 @@ It cannot keep the document: no leaf records its creation time, so the backup is
 
 **Still open.** The restore drops the document silently if the purge has no date, as in [N1](N1-standby-restore-returns-erased-patient.md), if the id was never purged on the primary, or if the standby had purged a longer history of it.
 A refusal in the second case would stop every standby that erases an id before a backup brings it.
+By the code, an order that is dated before the backup but purges only after the restore has loaded the document also escapes the check. That was not reproduced.
 
 **Rejected on paper.** Moving the leaves to the next open epoch: the primary's later purges name the former epoch, and would miss them.
 
