@@ -29,3 +29,5 @@ None.
 ## Test
 
 `RestoreContentTest.importReportsARevisionOfAPurgedIdAndStoresItsContentWithoutOne`
+
+`EditRulesTest.retainedRegistryAcceptsTheExportOfARecreatedDocument` has the expected failure.

@@ -18,3 +18,4 @@ that connection is not backdated. A timer on each loop detects a stall of 300 to
 A matching write that follows the order gets 503 too if it is pipelined behind a request from before the order, or if it is read within 100 ms after such a stall.
 
 **Test.** `StalledUploadTest.pipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch` and `unreadPipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch`, and `ArrivalTrackerTest`.
+`ArrivalTrackerTest.expectedFailureWriteThatAShortStallLeftUnreadCountsFromItsHead` shows the late arrival time that remains.

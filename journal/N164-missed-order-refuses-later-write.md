@@ -16,3 +16,4 @@ its coordinator asks all copies for the numbers that they knew at its arrival, a
 **Cost** (reasoned, not measured). Up to 768 bytes in each refusal, 12 bytes of memory for each raise of a copy, and one round trip before a stalled write gets 503.
 
 **Test.** `OpenOrderBugTest.missedOrderDoesNotRefuseALaterUnrelatedWrite` and `missedOrderDoesNotRefuseAWriteThatPrecedesTheCatchUpOfItsCopy`.
+`expectedFailureMissedOrderDoesNotRefuseAWriteThatPrecedesTheStartOfEveryCopy` shows the limit.

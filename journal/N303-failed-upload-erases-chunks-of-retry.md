@@ -12,3 +12,4 @@ In those cases a concurrent retry can still get 503, as [the manual](../docs/ref
 **Cost** (reasoned, not measured). One more test of the overlapping selectors for a failed upload.
 
 **Test.** `StalledUploadTest.retryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder`.
+`expectedFailureRetryOutlastsAnAttemptThatOverlappedAnOrderOnAttachments` shows the remaining 503.

@@ -13,3 +13,4 @@
 **Cost** (calculated). The table grows with the purges, to 4.6 MB for each worker.
 
 **Test.** `OpenOrderBugTest.slowCreationOfAPurgedIdIsSavedDuringManyOtherPurges`.
+`PurgeTimesTest.otherPurgesDoNotChangeTheAgeOfAPurge` has the expected failure.

@@ -13,3 +13,4 @@ If over 256 documents move before those rows, all of them are skipped, and a res
 
 **Tests.** `FindRoutesTest.deepSkipOmitsExactlyThatManyDocuments`, `shortResultFailsIfMoreDocumentsMoveBeforeSkipThanItCanRank` and
 `sortedResultListsUpdatedDocumentsAtTheirNewValues`. In the last, a document that is inserted before the skipped one is now the one that is skipped.
+The second marks the remaining 503 as an expected failure.

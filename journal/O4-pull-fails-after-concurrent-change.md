@@ -17,3 +17,5 @@ PouchDB also downloads an attachment that `_bulk_get` includes. The reproduction
 
 The history checker of `faults` counted every such download as a read of an older revision. It now permits one only if an edit that can still be a leaf kept the stub.
 That edit needs a known lineage of stubs to the requested revision, and no saved purge may have removed it. `PromiseTest` has a violating history for each condition.
+
+**Still open.** The expected failure in `conformance/replication.test.js` purges a document before a pull reads its attachment.

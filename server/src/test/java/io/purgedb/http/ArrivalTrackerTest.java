@@ -7,7 +7,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -48,18 +50,43 @@ final class ArrivalTrackerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writeThatAStalledLoopLeftUnreadCountsFromItsHead(boolean isBodyLate) throws Exception {
+    assertThat(measureArrivalErrorNanos(1000, isBodyLate)).isNegative();
+  }
+
+  @Test
+  void expectedFailureWriteThatAShortStallLeftUnreadCountsFromItsHead() throws Exception {
+    long errorNanos = measureShortStallErrorNanos();
+
+    KnownBugs.expectFailure("N163", () -> assertThat(errorNanos).isNegative());
+  }
+
+  /** Load can prolong a stall, so only a sample from a loop that ran for under 500 ms is valid. */
+  private long measureShortStallErrorNanos() throws Exception {
+    while (true) {
+      stopServer();
+      long startNanos = System.nanoTime();
+      startServer();
+      long errorNanos = measureArrivalErrorNanos(150, true);
+      if (System.nanoTime() - startNanos < Duration.ofMillis(500).toNanos()) {
+        return errorNanos;
+      }
+    }
+  }
+
+  /** Sends a write to a stalled loop. Returns its estimated arrival minus its head's send time. */
+  private long measureArrivalErrorNanos(long stallMillis, boolean isBodyLate) throws Exception {
     TestConnection client = server.connect();
     client.sendJson("PUT", "/arrival", "{}");
     server.connect().writeText(formatHead("GET", "/block"));
     CompletableFuture<Response> stall = responses.take();
     client.writeText(WRITE_HEAD + (isBodyLate ? "" : "{}"));
     long sentNanos = System.nanoTime();
-    Thread.sleep(1000);
+    Thread.sleep(stallMillis);
 
     client.writeText(isBodyLate ? "{}" : "");
     stall.complete(Response.createOk(200));
 
-    assertThat(readArrivalNanos(client)).isLessThan(sentNanos);
+    return readArrivalNanos(client) - sentNanos;
   }
 
   @Test

@@ -355,6 +355,25 @@ final class StalledUploadTest {
   @Test
   void retryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder(@TempDir Path directory)
       throws Exception {
+    assertThat(sendRetryDuringFailedUpload(directory, "{\"patient\":\"p1\"}"))
+        .isEqualTo("HTTP/1.1 201");
+  }
+
+  @Test
+  void expectedFailureRetryOutlastsAnAttemptThatOverlappedAnOrderOnAttachments(
+      @TempDir Path directory) throws Exception {
+    String statusLine = sendRetryDuringFailedUpload(directory, "{\"_attachments.other.length\":1}");
+
+    assertThat(statusLine).isIn("HTTP/1.1 201", "HTTP/1.1 503");
+    KnownBugs.expectFailure("N303", () -> assertThat(statusLine).isEqualTo("HTTP/1.1 201"));
+  }
+
+  /**
+   * An upload overlaps an order with {@code selector}, and fails during its retry. Returns the
+   * retry's status line.
+   */
+  private static String sendRetryDuringFailedUpload(Path directory, String selector)
+      throws Exception {
     String scan = "qzscan".repeat(100_000);
     String head = "PUT /db/visit/scan" + HEADERS + "Content-Length: " + scan.length() + "\r\n";
     String wrongDigestHeader = "Content-MD5: " + Base64.getEncoder().encodeToString(new byte[16]);
@@ -369,7 +388,7 @@ final class StalledUploadTest {
             .write((head + wrongDigestHeader + "\r\nExpect: 100-continue\r\n\r\n").getBytes(UTF_8));
         assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
         assertThat(response.readLine()).isEmpty();
-        erasePatient(cluster);
+        eraseMatches(cluster, selector);
         try (Socket retry = openSocket(cluster)) {
           retry
               .getOutputStream()
@@ -380,9 +399,7 @@ final class StalledUploadTest {
           attempt.getOutputStream().write(scan.getBytes(UTF_8));
           assertThat(response.readLine()).startsWith("HTTP/1.1 400");
           retry.getOutputStream().write('n');
-          String statusLine = new String(retry.getInputStream().readNBytes(12), UTF_8);
-
-          assertThat(statusLine).isEqualTo("HTTP/1.1 201");
+          return new String(retry.getInputStream().readNBytes(12), UTF_8);
         }
       }
     }

@@ -534,6 +534,7 @@ class FindRoutesTest {
     Throwable failure =
         catchThrowable(() -> readRows(reader, () -> cluster.write(movedIds, "{\"a\":0}")));
 
+    KnownBugs.expectFailure("N341", () -> assertThat(failure).isNull());
     assertThat(failure).isNotNull().matches(error -> DatabaseException.hasStatus(error, 503));
   }
 

@@ -11,7 +11,9 @@ import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.UnsearchedChanges;
@@ -283,6 +285,29 @@ class OpenOrderBugTest {
 
   @Test
   void missedOrderDoesNotRefuseAWriteThatPrecedesTheCatchUpOfItsCopy() {
+    assertThat(scheduler.await(sendSlowWriteAfterMissedOrder(List.of())).revisions()).hasSize(1);
+  }
+
+  @Test
+  void expectedFailureMissedOrderDoesNotRefuseAWriteThatPrecedesTheStartOfEveryCopy() {
+    Throwable failure =
+        scheduler.await(
+            sendSlowWriteAfterMissedOrder(holders.subList(1, 3)).handle((_, error) -> error));
+
+    if (failure != null) {
+      assertThat(failure)
+          .matches(error -> DatabaseException.hasStatus(error, 503))
+          .hasMessageContaining("erasure order");
+    }
+    KnownBugs.expectFailure("N164", () -> assertThat(failure).isNull());
+  }
+
+  /**
+   * Sends an unrelated write that overlaps the restarts of {@code restartedPeers} and a second
+   * order.
+   */
+  private CompletableFuture<EditResult> sendSlowWriteAfterMissedOrder(
+      List<SimulatedNode> restartedPeers) {
     SimulatedNode node = holders.getFirst();
     fixture.excludedNode = node;
     node.crashProcess();
@@ -291,6 +316,11 @@ class OpenOrderBugTest {
     long arrivalNanos = scheduler.getNanos();
     node.start();
     fixture.waitUntilErased(orderId);
+    for (SimulatedNode peer : restartedPeers) {
+      peer.crashProcess();
+      peer.start();
+      scheduler.runFor(Duration.ofSeconds(3));
+    }
     scheduler.runFor(Duration.ofSeconds(1));
     saveOrderWithEntry();
     EventLoop loop = node.getWorkers().getFirst().getLoop();
@@ -298,10 +328,7 @@ class OpenOrderBugTest {
         createEdit("unrelated", "{}")
             .withArrivalNanos(loop.getNanos() - (scheduler.getNanos() - arrivalNanos));
     SuppressionGuard guard = fixture.createGuard(node);
-
-    assertThat(
-            scheduler.await(node.call(() -> guard.edit(cluster.getDatabase(), edit))).revisions())
-        .hasSize(1);
+    return node.call(() -> guard.edit(cluster.getDatabase(), edit));
   }
 
   @ParameterizedTest
