@@ -12,6 +12,7 @@
 
 **Measurement.** One run on 4 cores switched the fix every 4 s. Without it, lagging copies fetched up to 1,500 documents a second as queries, and with it almost none.
 Catch-up averaged 2,800 and 4,700 a second, but its rate also rose with time, which favored the fix. No search failed at that size, so the run does not prove that this was the only cause.
+`heal` was not repeated at the load that showed the symptom.
 
 **Cost** (reasoned). If the current peer's disk stalls while the other peer catches up, a scan waits 1 s for each page instead of 50 ms.
 

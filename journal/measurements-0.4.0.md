@@ -1,7 +1,7 @@
 # Measurements for 0.4.0
 
-These runs record what the fixes cost on the main workload. They compare release 0.3.0 (`2787318`) with `1ca0490`, `4a1d93f` and `1b74714`, in that order.
-Fixes after `1b74714` were not measured.
+These runs record what the fixes cost on the main workload. They compare release 0.3.0 (`2787318`) with `1ca0490`, `4a1d93f`, `1b74714` and `dc60699`, in that order.
+Fixes after `dc60699` were not measured.
 
 ## Commit `1ca0490`
 
@@ -112,6 +112,42 @@ Latencies are the median and p99, in ms.
   and each of its runs had a second with a read p99 of 0.7 s or more. The cause was not determined.
 - Runs 16 and 18 had 2 and 5 failed requests of about 2 million each. Both had retries, so writes or purges were among them. Their statuses were not recorded.
 - The median query takes 1.6 times as long as on 0.3.0, and the median `_changes` 1.7 times. Query p99 was about 1 s or more in every run of both versions.
+
+No profile was taken, and there was no open loop or fault.
+
+## Commit `dc60699`
+
+The command and method were the same, on a fourth new guest with 32 AMD EPYC vCPUs, 125 GiB of memory and ext4. Every run is listed, in order.
+
+| Run | Version | Load, s | Requests/s | µs per request | Generator, µs | Purged/s | Failures | Wrong answers | Steal |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 19 | 0.3.0 | 13 | 118,053 | 98.4 | 39.4 | 2,232 | 0 | 0 | 0.62 |
+| 20 | `dc60699` | 11 | 102,746 | 125.8 | 42.4 | 1,772 | 0 | 0 | 0.06 |
+| 21 | 0.3.0 | 12 | 110,511 | 111.9 | 43.9 | 1,935 | 0 | 0 | 0.37 |
+| 22 | `dc60699` | 13 | 96,114 | 133.8 | 45.3 | 1,570 | 0 | 0 | 0.11 |
+| 23 | 0.3.0 | 11 | 112,481 | 104.6 | 41.6 | 2,066 | 0 | 0 | 0.14 |
+| 24 | `dc60699` | 13 | 103,788 | 124.9 | 41.7 | 1,637 | 0 | 0 | 0.27 |
+
+Latencies are the median and p99, in ms.
+
+| Run | Version | Read | Create | Update | Bulk write | Purge | Purge batch | Query | `_changes` | Worst second's read p99 |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 19 | 0.3.0 | 6.4, 14.2 | 31, 268 | 31, 276 | 22, 791 | 50, 224 | 64, 942 | 97, 1343 | 58, 745 | 487.4 |
+| 20 | `dc60699` | 6.4, 12.9 | 41, 214 | 40, 214 | 24, 169 | 62, 131 | 84, 158 | 234, 750 | 143, 309 | 13.8 |
+| 21 | 0.3.0 | 6.7, 15.1 | 36, 173 | 36, 184 | 23, 745 | 59, 196 | 73, 1966 | 101, 926 | 62, 676 | 1286.1 |
+| 22 | `dc60699` | 6.4, 12.9 | 42, 258 | 42, 253 | 24, 84 | 59, 161 | 83, 207 | 295, 590 | 165, 350 | 14.3 |
+| 23 | 0.3.0 | 6.5, 14.1 | 34, 455 | 34, 453 | 23, 461 | 49, 220 | 63, 227 | 97, 664 | 59, 504 | 22.0 |
+| 24 | `dc60699` | 6.6, 12.8 | 36, 246 | 36, 244 | 20, 42 | 49, 112 | 71, 134 | 232, 528 | 99, 218 | 13.2 |
+
+### Result
+
+- The median throughput is 9% lower and the median CPU per request is 20% higher. Neither range overlaps that of 0.3.0.
+  By pair, throughput was 13%, 13% and 8% lower, and CPU per request 28%, 20% and 19% higher.
+- This may understate the cost. `dc60699` served about as many requests as `4a1d93f` and `1b74714`, while 0.3.0 was again slower than on the first two guests.
+  Runs 19 and 21 had the most steal, and a second with a read p99 of 0.5 and 1.3 s. The cause of these stalls was not determined.
+- The median query and the median `_changes` each take 2.4 times as long as on 0.3.0. Queries are slower than in every run of `1b74714`,
+  but that commit did not run on this guest, so the difference is not attributed to the later fixes.
+- No request failed, so the failures of runs 16 and 18 remain unexplained.
 
 No profile was taken, and there was no open loop or fault.
 
