@@ -90,13 +90,15 @@ public final class SimulatedEventLoop implements EventLoop {
   @Override
   public <T> CompletableFuture<T> offload(Callable<T> task) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    schedule(
-        process.drawOffloadDelayNanos(),
+    WorkClass workClass = getWorkClass();
+    Runnable execution =
         () -> {
           long delayNanos = process.drawOffloadDelayNanos();
           Runnable completion = runOffloadedTask(task, future);
           schedule(delayNanos + process.chargeWrites(), completion);
-        });
+        };
+    process.offloadInterceptor.accept(
+        workClass, () -> schedule(workClass, process.drawOffloadDelayNanos(), execution));
     return future;
   }
 

@@ -1,12 +1,14 @@
 package io.purgedb.testing;
 
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -15,6 +17,7 @@ public final class SimulatedProcess {
   private static final long HEAP_BYTES = 256 << 20;
 
   final MemoryBudget memoryBudget = new MemoryBudget(HEAP_BYTES);
+  BiConsumer<WorkClass, Runnable> offloadInterceptor = (_, submission) -> submission.run();
 
   private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
 
@@ -86,6 +89,11 @@ public final class SimulatedProcess {
   /** Sets the upper bound of the delay before and after an offloaded task. Default: 2 ms. */
   public void setMaxOffloadDelay(Duration delay) {
     maxOffloadDelayNanos = delay.toNanos();
+  }
+
+  /** Passes the submission of each offloaded task to {@code interceptor}, which may defer it. */
+  public void setOffloadInterceptor(BiConsumer<WorkClass, Runnable> interceptor) {
+    offloadInterceptor = interceptor;
   }
 
   /** Delays each offloaded task that raises {@code counter} until a disk has written its bytes. */

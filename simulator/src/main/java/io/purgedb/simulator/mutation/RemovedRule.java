@@ -123,7 +123,7 @@ public enum RemovedRule {
       "TwoPhasePurgeTest#savedUpdateSurvivesTwoFailedPurgesAndADelayedSecondPhase",
       new Patch("model/UnresolvedPurges", "!expectedCovers.hasExactCover(cover)", "false")),
   DAMAGE_DURING_QUERY(
-      "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",
+      "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyIsRepairedDuringTheQuery",
       new Patch(
           "shard/ShardResponder",
           "!Arrays.equals(integrityIds, getIntegrityIds(copies))",

@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.replication.copy.CopyStatus.State;
+import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
@@ -25,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /** Restarts, power loss, and old, empty, damaged or full disks. */
 class DiskFaultTest {
@@ -224,9 +228,7 @@ class DiskFaultTest {
   @SeededTest
   void changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery(long seed) {
     Scenario scenario = new Scenario(seed);
-    for (int index = 0; index < 80; index++) {
-      scenario.saveEdit(scenario.first, scenario.createUpdate("other" + index + "zq", null));
-    }
+    saveDocuments(scenario, "other", 80);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(5);
     ShardStore store = getCopy(scenario.first).store();
@@ -244,6 +246,63 @@ class DiskFaultTest {
 
     assertThat(feed).isNotDone();
     assertThat(scenario.scheduler.await(feed)).isTrue();
+    scenario.assertConvergesTo(revision);
+  }
+
+  /**
+   * A recovering copy confirms no changes, which also declines its answer. Here the copy serves
+   * again before that check, because the feed then reads a further group slowly.
+   */
+  @SeededTest
+  void changeFeedSkipsNoWriteWhenItsCopyIsRepairedDuringTheQuery(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode first = scenario.first;
+    // The feed reads one batch, in groups of 2, 64 and 14 documents.
+    saveDocuments(scenario, "other", 3);
+    KnownRevision revision = null;
+    // flipBitInBody cannot damage a marker that spans two segments.
+    do {
+      revision = scenario.saveUpdate(first, revision);
+      scenario.runForSeconds(5);
+    } while (first.disk.findFilesContaining(KnownRevision.getMarker(revision.content)).stream()
+        .noneMatch(path -> path.startsWith("/data/worker0/store")));
+    saveDocuments(scenario, "later", 76);
+    scenario.runForSeconds(5);
+    // A hedged request must not overtake the first copy's answer.
+    int methodId = ChangesEvaluator.METHOD.method().id();
+    scenario.network.delayMessagesUnless(
+        (_, targetId, message) -> targetId == first.id || Scenario.getMethodId(message) != methodId,
+        Duration.ofSeconds(2));
+    scenario.network.holdMessagesContaining(KnownRevision.getMarker(revision.content));
+    ShardStore store = getCopy(first).store();
+    long integrityId = store.getIntegrityId();
+    first.disk.setCacheMissRate(1);
+    AtomicInteger readCount = new AtomicInteger();
+    // The simulated client runs its queries in the class CONTROL.
+    BiConsumer<WorkClass, Runnable> readDelay =
+        (workClass, submission) -> {
+          if (workClass == WorkClass.CONTROL) {
+            readCount.incrementAndGet();
+            scenario.scheduler.schedule(Duration.ofMillis(300).toNanos(), submission);
+          } else {
+            submission.run();
+          }
+        };
+    first.getProcess().setOffloadInterceptor(readDelay);
+
+    CompletableFuture<Boolean> feed = scenario.client.followChanges(first, 1000);
+    scenario.scheduler.runUntil(() -> readCount.get() > 0);
+    flipBitInBody(first, revision);
+    first.getProcess().setOffloadInterceptor((_, submission) -> submission.run());
+    store.load(scenario.simulation.history.getDocument(ID).key, false);
+    scenario.scheduler.runUntil(() -> store.getIntegrityId() != integrityId);
+    first.getProcess().setOffloadInterceptor(readDelay);
+    scenario.scheduler.runUntil(() -> readCount.get() > 30);
+    scenario.network.releaseHeldMessages();
+
+    assertThat(feed).isNotDone();
+    assertThat(scenario.scheduler.await(feed)).isTrue();
+    scenario.network.delayMessagesUnless((_, _, _) -> true, Duration.ZERO);
     scenario.assertConvergesTo(revision);
   }
 
@@ -276,6 +335,12 @@ class DiskFaultTest {
     scenario.scheduler.runFor(ClusterConfig.ERASURE_DEADLINE);
     assertThat(nodes).noneMatch(node -> node.disk.containsText(ID));
     assertThat(nodes).noneMatch(node -> hasMarker(node, superseded) || hasMarker(node, tip));
+  }
+
+  private static void saveDocuments(Scenario scenario, String idPrefix, int documentCount) {
+    for (int index = 0; index < documentCount; index++) {
+      scenario.saveEdit(scenario.first, scenario.createUpdate(idPrefix + index + "zq", null));
+    }
   }
 
   private static void flipBitInBody(SimulatedNode node, KnownRevision revision) {
