@@ -156,7 +156,7 @@ final class ActiveFault {
     node.killProcess();
     nodeLayout.moveToSecondPath();
     node.startProcess();
-    node.waitUntilUp();
+    waitUntilUpOrRemoved();
     loseDisk(Kind.DISK_ROLLBACK, nodeLayout::returnToFirstPath);
   }
 
@@ -165,8 +165,22 @@ final class ActiveFault {
     node.killProcess();
     recorder.recordChange(Kind.DISK_WIPE, node, nodeLayout::unmountData);
     node.startProcess();
-    node.waitUntilUp();
+    waitUntilUpOrRemoved();
     loseDisk(Kind.DISK_ROLLBACK, nodeLayout::remountData);
+  }
+
+  /** A leaving node never serves again once its removal is complete. */
+  private void waitUntilUpOrRemoved() {
+    if (!membership.isLeaving(cluster.getNodes().indexOf(node))) {
+      node.waitUntilUp();
+      return;
+    }
+    Polling.waitUntil(
+        node + " to serve, or its removal to complete",
+        () -> node.sendRequest("GET", "/_up", null),
+        reply ->
+            reply.status() == 200
+                || (reply.body().toString().contains("not a member") && membership.isStable()));
   }
 
   /** The node and the peer are the only quorum, and then both start on empty mount points. */

@@ -82,7 +82,7 @@ final class Membership {
 
   /** Starts the next change if the previous one is complete, and does not wait for its moves. */
   void startChangeIfStable(Recorder recorder) {
-    if (addedCount == maxAddedCount || !isStable(readTopology())) {
+    if (addedCount == maxAddedCount || !isStable()) {
       return;
     }
     finishChange(recorder);
@@ -174,6 +174,11 @@ final class Membership {
     node.waitUntilListening();
     node.saveBackup();
     return element;
+  }
+
+  /** Returns whether the latest change is complete. */
+  boolean isStable() {
+    return isStable(readTopology());
   }
 
   private static boolean isStable(JsonNode topology) {
