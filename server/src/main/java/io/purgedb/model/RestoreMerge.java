@@ -31,7 +31,7 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
       return new RestoreMerge(first.merge(second), false);
     }
     Document backup = first.leaves().isEmpty() ? second : first;
-    Document entry = first.leaves().isEmpty() ? first : second;
+    Document entry = raiseStemVersion(first.leaves().isEmpty() ? first : second, backup);
     RestoreMerge exempted = exemptSparedLeaves(backup, entry);
     Document merged = exempted.state().merge(entry);
     long version = merged.version() + 1;
@@ -70,6 +70,52 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
             : Document.create(
                 merged.key(), backup.id(), leaves, merged.covers(), version, merged.stemVersion());
     return new RestoreMerge(addStemBoundaries(restored, backup.covers()), isAmbiguous);
+  }
+
+  /**
+   * The restore of an older backup lowers the versions, so a leaf of {@code backup} may have been
+   * stemmed although it exceeds the stem version. Returns {@code entry} with a stem version that
+   * includes each leaf for which the covers show that possibility.
+   */
+  private static Document raiseStemVersion(Document entry, Document backup) {
+    if (entry.stemVersion() == 0 || backup.isLocal()) {
+      return entry;
+    }
+    Covers covers = backup.covers().merge(entry.covers());
+    // A gap below a covered revision of the backup belongs to the history of that revision.
+    int coveredGeneration =
+        backup.leaves().stream()
+            .flatMap(leaf -> leaf.getPath(leaf.getAncestorCount() + 1).stream())
+            .filter(revision -> covers.coversExactly(backup.id(), revision))
+            .mapToInt(Revision::generation)
+            .max()
+            .orElse(0);
+    int boundaryGeneration = StemmedAncestors.findBoundaryGeneration(covers);
+    boolean hasBoundaryAboveLeaves =
+        backup.leaves().stream()
+            .allMatch(leaf -> leaf.revision().generation() < boundaryGeneration);
+    long stemVersion = entry.stemVersion();
+    for (Leaf leaf : backup.leaves()) {
+      if (leaf.version() <= stemVersion || covers.covers(backup.id(), leaf)) {
+        continue;
+      }
+      int generation = Math.max(leaf.revision().generation(), coveredGeneration);
+      List<Revision> purges = StemmedAncestors.listPurgesAboveGap(covers, generation, _ -> false);
+      if (listAddedCovers(backup.covers(), covers, leaf.epoch()).stream()
+              .anyMatch(cover -> purges.contains(cover.keyedHash()))
+          || (hasBoundaryAboveLeaves && mayPrecedeStemmedPurge(leaf, backup.covers(), covers))) {
+        stemVersion = leaf.version();
+      }
+    }
+    return stemVersion == entry.stemVersion()
+        ? entry
+        : new Document(
+            entry.key(),
+            entry.id(),
+            entry.leaves(),
+            entry.covers(),
+            Math.max(entry.version(), stemVersion),
+            stemVersion);
   }
 
   /**

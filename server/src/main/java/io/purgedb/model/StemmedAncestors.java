@@ -177,7 +177,7 @@ final class StemmedAncestors {
    * the unknown ones that {@code mayBeStemmed} rejects. A purge of a stemmed revision covers no
    * ancestor, so a gap always precedes it.
    */
-  private static List<Revision> listPurgesAboveGap(
+  static List<Revision> listPurgesAboveGap(
       Covers covers, int generation, Predicate<ExactCover> mayBeStemmed) {
     Predicate<ExactCover> isPurge =
         cover ->

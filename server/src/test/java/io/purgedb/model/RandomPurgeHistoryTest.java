@@ -463,6 +463,45 @@ final class RandomPurgeHistoryTest {
     assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondRestoreReturnsNoAncestorOfAPurgedRevision(boolean purgesStemmedRevision) {
+    Revision root = resetDocument(0);
+    Revision conflict = appendRevisions(root, 1);
+    Document older = state;
+    Revision ancestor = appendRevisions(root, 100);
+    Document later = state;
+    state = older;
+    state = ((Verdict.Admitted) evaluatePush(ancestor)).mutation().applyTo(state);
+    Revision child = appendRevisions(ancestor, 1);
+    Revision leaf = appendRevisions(child, 60);
+    purgeRevisions(List.of(purgesStemmedRevision ? child : leaf));
+    assertThat(later.findLeaf(ancestor).version()).isGreaterThan(state.stemVersion());
+
+    RestoreMerge merge = restoreBackup(later, listLeaves(state));
+
+    assertThat(merge.isAmbiguous()).isTrue();
+    assertThat(listLeaves(merge.state())).containsExactly(conflict);
+    // A copy may have stored the backup before the registry entry.
+    assertThat(listLeaves(later.merge(merge.state()))).containsExactly(conflict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void purgeInAnotherBranchOfTheBackupMakesNoRecentLeafAmbiguous(int purgeDistance) {
+    Revision root = resetDocument(0);
+    Revision parent = appendRevisions(root, 1);
+    Revision leaf = appendRevisions(root, 100);
+    Revision conflict = appendRevisions(parent, 1);
+    Document backup = state;
+    purgeRevisions(List.of(listPath(leaf).get(purgeDistance)));
+
+    RestoreMerge merge = restoreBackup(backup);
+
+    assertThat(merge.isAmbiguous()).isFalse();
+    assertThat(listLeaves(merge.state())).contains(conflict);
+  }
+
   private Revision createRoot() {
     Verdict creation = EditRules.evaluate(state, new Edit.Update(ID, null, CONTENT), REVS_LIMIT);
     state = ((Verdict.Admitted) creation).mutation().applyTo(state);
