@@ -28,7 +28,7 @@ public record FileHeader(long salt, long startPosition, long durablePosition) {
    * Each version only adds encodings, so it reads the earlier ones unchanged. Version 2 adds
    * registry files and their state records. Version 3 adds padded commit records and cover fields.
    */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   private static final int MIN_FORMAT_VERSION = 1;
 

@@ -26,7 +26,7 @@ import javax.crypto.spec.SecretKeySpec;
 record HandshakeMessage(
     int version, int nodeId, int laneIndex, long clusterHash, byte[] challenge) {
   /** Increase it in each release that changes a message. Release 0.1.0 has version 1. */
-  static final int PROTOCOL_VERSION = 4;
+  static final int PROTOCOL_VERSION = 5;
 
   static final int PROOF_BYTES = 32;
 
