@@ -23,6 +23,8 @@
     <assertj.version>3.27.7</assertj.version>
     <!-- One test JVM for every 8 cores. -->
     <forkCount>0.125C</forkCount>
+    <!-- Further options of the test JVMs, such as -DtestJvmOptions=-Xmx4g. -->
+    <testJvmOptions />
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- FutureReturnValueIgnored reports every Netty write. ArrayRecordComponent reports every record
          that holds document bytes. -->
@@ -204,7 +206,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${testJvmOptions}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <purgedb.home>${maven.multiModuleProjectDirectory}</purgedb.home>
