@@ -42,6 +42,7 @@ class ArchitectureTest {
           "cluster",
           "transport",
           "runtime",
+          "rule",
           "selector",
           "model");
 
@@ -52,6 +53,7 @@ class ArchitectureTest {
     "io.purgedb.index..",
     "io.purgedb.storage..",
     "io.purgedb.cluster..",
+    "io.purgedb.rule..",
     "io.purgedb.model..",
     "io.purgedb.transport",
     "io.purgedb.runtime"

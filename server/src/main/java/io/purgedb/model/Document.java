@@ -80,6 +80,16 @@ public record Document(
     return leaves.isEmpty() ? null : leaves.getFirst();
   }
 
+  /** A copy answers no read, query or edit for a document with a pending leaf. */
+  public boolean hasPendingLeaf() {
+    for (Leaf leaf : leaves) {
+      if (leaf.isPending()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public @Nullable Leaf findLeaf(Revision revision) {
     for (Leaf leaf : leaves) {
       if (leaf.revision().equals(revision)) {

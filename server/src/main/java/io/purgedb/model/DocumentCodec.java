@@ -30,6 +30,12 @@ public final class DocumentCodec {
   /** Precedes a leaf's {@link SparedAncestor} unless there is none. */
   private static final int SPARED_ANCESTOR_TAG = 5;
 
+  /** Precedes a leaf's {@link Leaf#exemptions} unless there are none. */
+  private static final int EXEMPTIONS_TAG = 6;
+
+  /** Marks a leaf that {@link Leaf#isPending}. */
+  private static final int PENDING_TAG = 7;
+
   private DocumentCodec() {}
 
   public static void writeShard(ByteBuf buffer, ShardId shard) {
@@ -143,6 +149,12 @@ public final class DocumentCodec {
       writeVarLong(buffer.writeByte(SPARED_ANCESTOR_TAG), spared.generation());
       buffer.writeLong(spared.purgeDigest());
     }
+    if (!leaf.exemptions().isEmpty()) {
+      writeList(buffer.writeByte(EXEMPTIONS_TAG), leaf.exemptions(), Exemption::writeExemption);
+    }
+    if (leaf.isPending()) {
+      buffer.writeByte(PENDING_TAG);
+    }
     writeContent(buffer, leaf.content());
   }
 
@@ -170,6 +182,14 @@ public final class DocumentCodec {
           samples.withSparedAncestor(
               new SparedAncestor(readVarInt(buffer.skipBytes(1)), buffer.readLong()));
     }
+    List<Exemption> exemptions =
+        buffer.getByte(buffer.readerIndex()) == EXEMPTIONS_TAG
+            ? readList(buffer.skipBytes(1), Exemption::readExemption)
+            : List.of();
+    boolean isPending = buffer.getByte(buffer.readerIndex()) == PENDING_TAG;
+    if (isPending) {
+      buffer.skipBytes(1);
+    }
     return new Leaf(
         revision,
         epoch,
@@ -179,7 +199,9 @@ public final class DocumentCodec {
         fences,
         readContent(buffer),
         contentStamp,
-        samples);
+        samples,
+        exemptions,
+        isPending);
   }
 
   /** Writes the revision count and, unless it is 0, the id, version and optional hashes. */

@@ -71,6 +71,7 @@ public final class EditCodec {
         writeVarLong(buffer, addLeaf.revsLimit());
         writeVarLong(buffer, addLeaf.fenceNumber());
         writeVarLong(buffer, addLeaf.contentStamp());
+        Encoding.writeList(buffer, addLeaf.exemptions(), Exemption::writeExemption);
       }
       case Mutation.AddCovers addCovers ->
           writeCovers(buffer.writeByte(ADD_COVERS), addCovers.covers());
@@ -89,7 +90,8 @@ public final class EditCodec {
               readContent(buffer),
               readVarInt(buffer),
               readVarInt(buffer),
-              readVarLong(buffer));
+              readVarLong(buffer),
+              Encoding.readList(buffer, Exemption::readExemption));
       case ADD_COVERS -> new Mutation.AddCovers(id, readCovers(buffer));
       default -> throw new IllegalArgumentException("unknown mutation tag " + tag);
     };

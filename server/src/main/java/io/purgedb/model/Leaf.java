@@ -12,6 +12,8 @@ import java.util.List;
  * @param archive the ancestors before those of {@code recentHashes}
  * @param contentStamp identifies the proposal of a replicated revision, whose id does not determine
  *     its content; otherwise 0. Of two instances, a merge keeps the content with the higher stamp
+ * @param exemptions sorted and distinct
+ * @param isPending whether the leaf violates a {@link RulePhase#BLOCKED} rule of its copy
  */
 public record Leaf(
     Revision revision,
@@ -22,7 +24,9 @@ public record Leaf(
     FenceHistory fences,
     Content content,
     long contentStamp,
-    AncestorSamples samples) {
+    AncestorSamples samples,
+    List<Exemption> exemptions,
+    boolean isPending) {
   /** Creates a leaf that precedes every selector order. */
   public Leaf(
       Revision revision,
@@ -40,7 +44,9 @@ public record Leaf(
         FenceHistory.EMPTY,
         content,
         0,
-        AncestorSamples.EMPTY);
+        AncestorSamples.EMPTY,
+        List.of(),
+        false);
   }
 
   public boolean isDeleted() {
@@ -101,22 +107,88 @@ public record Leaf(
       result = Hashing.mix(result, contentStamp);
     }
     result = samples.mixInto(result);
+    for (Exemption exemption : exemptions) {
+      result = Hashing.mix(exemption.ruleId().mixInto(result), exemption.generation());
+    }
+    if (isPending) {
+      result = Hashing.mix(result, 1);
+    }
     return fences.mixInto(Hashing.mix(Hashing.mix(result, archive.id()), archive.version()));
   }
 
   public Leaf withArchive(Archive newArchive) {
     return new Leaf(
-        revision, epoch, version, recentHashes, newArchive, fences, content, contentStamp, samples);
+        revision,
+        epoch,
+        version,
+        recentHashes,
+        newArchive,
+        fences,
+        content,
+        contentStamp,
+        samples,
+        exemptions,
+        isPending);
   }
 
   public Leaf withFences(FenceHistory newFences) {
     return new Leaf(
-        revision, epoch, version, recentHashes, archive, newFences, content, contentStamp, samples);
+        revision,
+        epoch,
+        version,
+        recentHashes,
+        archive,
+        newFences,
+        content,
+        contentStamp,
+        samples,
+        exemptions,
+        isPending);
+  }
+
+  public Leaf withExemptions(List<Exemption> newExemptions) {
+    return new Leaf(
+        revision,
+        epoch,
+        version,
+        recentHashes,
+        archive,
+        fences,
+        content,
+        contentStamp,
+        samples,
+        newExemptions,
+        isPending);
+  }
+
+  public Leaf withPending(boolean newIsPending) {
+    return new Leaf(
+        revision,
+        epoch,
+        version,
+        recentHashes,
+        archive,
+        fences,
+        content,
+        contentStamp,
+        samples,
+        exemptions,
+        newIsPending);
   }
 
   Leaf withVersion(long newVersion) {
     return new Leaf(
-        revision, epoch, newVersion, recentHashes, archive, fences, content, contentStamp, samples);
+        revision,
+        epoch,
+        newVersion,
+        recentHashes,
+        archive,
+        fences,
+        content,
+        contentStamp,
+        samples,
+        exemptions,
+        isPending);
   }
 
   Leaf withContentOf(Leaf other) {
@@ -129,7 +201,9 @@ public record Leaf(
         fences,
         other.content,
         other.contentStamp,
-        samples);
+        samples,
+        exemptions,
+        isPending);
   }
 
   /** Returns (epoch, generation) as one number that orders lexicographically. */

@@ -43,6 +43,7 @@ public sealed interface Mutation {
    *     or further if they extend its history
    * @param fenceNumber see {@link FenceHistory}
    * @param contentStamp see {@link Leaf}
+   * @param exemptions all those of the new leaf, inherited ones included
    */
   record AddLeaf(
       byte[] id,
@@ -51,7 +52,8 @@ public sealed interface Mutation {
       Content content,
       int revsLimit,
       int fenceNumber,
-      long contentStamp)
+      long contentStamp,
+      List<Exemption> exemptions)
       implements Mutation {
     /** The bounds of the number of edits between two changes of a leaf's archive. */
     private static final int MIN_ARCHIVE_INTERVAL = 4;
@@ -59,15 +61,20 @@ public sealed interface Mutation {
     private static final int MAX_ARCHIVE_INTERVAL = 32;
 
     public AddLeaf(byte[] id, List<Revision> path, int epoch, Content content, int revsLimit) {
-      this(id, path, epoch, content, revsLimit, 0, 0);
+      this(id, path, epoch, content, revsLimit, 0, 0, List.of());
     }
 
     public AddLeaf withFenceNumber(int number) {
-      return new AddLeaf(id, path, epoch, content, revsLimit, number, contentStamp);
+      return new AddLeaf(id, path, epoch, content, revsLimit, number, contentStamp, exemptions);
     }
 
     public AddLeaf withContentStamp(long stamp) {
-      return new AddLeaf(id, path, epoch, content, revsLimit, fenceNumber, stamp);
+      return new AddLeaf(id, path, epoch, content, revsLimit, fenceNumber, stamp, exemptions);
+    }
+
+    public AddLeaf withExemptions(List<Exemption> newExemptions) {
+      return new AddLeaf(
+          id, path, epoch, content, revsLimit, fenceNumber, contentStamp, newExemptions);
     }
 
     @Override
@@ -142,7 +149,9 @@ public sealed interface Mutation {
               fences,
               content,
               contentStamp,
-              samples));
+              samples,
+              exemptions,
+              false));
       return Document.create(document.key(), id, leaves, document.covers(), version, stemVersion);
     }
 

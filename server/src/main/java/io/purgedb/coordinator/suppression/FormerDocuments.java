@@ -8,6 +8,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -10,6 +10,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeToken;

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.suppression;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.selector.RevisionTrees;
 import io.purgedb.selector.Selector;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.replication.copy.UnsearchedChanges;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.scheduler.WorkClass;

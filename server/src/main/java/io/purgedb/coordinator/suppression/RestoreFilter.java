@@ -11,6 +11,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.Revision;
 import io.purgedb.model.Verdict;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Iterator;

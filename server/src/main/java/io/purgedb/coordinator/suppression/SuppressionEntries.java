@@ -13,6 +13,8 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.JsonHasher;
+import io.purgedb.rule.Term;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.Condition;
 import io.purgedb.selector.Selector;

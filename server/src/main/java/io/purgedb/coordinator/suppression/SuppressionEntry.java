@@ -3,6 +3,7 @@ package io.purgedb.coordinator.suppression;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
+import io.purgedb.rule.JsonHasher;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;

@@ -13,6 +13,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;

@@ -13,6 +13,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.Term;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;

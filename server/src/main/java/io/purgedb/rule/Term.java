@@ -1,4 +1,4 @@
-package io.purgedb.coordinator.suppression;
+package io.purgedb.rule;
 
 import io.purgedb.selector.Condition;
 import java.util.ArrayList;
@@ -13,18 +13,18 @@ import tools.jackson.databind.JsonNode;
  * A hashed scalar and its path without array indexes. Entries are indexed by terms such that every
  * revision that matches an entry has one of its terms.
  */
-record Term(long pathHash, String value) {
+public record Term(long pathHash, String value) {
   /** Every revision has this term. It indexes the selectors that require no particular value. */
-  static final Term UNIVERSAL = new Term(0, "");
+  public static final Term UNIVERSAL = new Term(0, "");
 
-  static long extendPath(long pathHash, String hashedName) {
+  public static long extendPath(long pathHash, String hashedName) {
     return JsonHasher.isArrayIndex(hashedName)
         ? pathHash
         : 31 * pathHash + JsonHasher.decodePrefix(hashedName);
   }
 
   /** Visits the terms of the hashed {@code value}, whose path is {@code pathHash}. */
-  static void visitTerms(long pathHash, JsonNode value, Consumer<Term> visitor) {
+  public static void visitTerms(long pathHash, JsonNode value, Consumer<Term> visitor) {
     if (value.isObject()) {
       value.forEachEntry((name, member) -> visitTerms(extendPath(pathHash, name), member, visitor));
     } else if (value.isArray()) {
@@ -39,7 +39,7 @@ record Term(long pathHash, String value) {
    * the operand whose terms index the fewest entries, so a common value such as a document type
    * does not collect the entries of all patients.
    */
-  static List<Term> selectTerms(
+  public static List<Term> selectTerms(
       long pathHash, Condition condition, ToIntFunction<Term> entryCounts) {
     return switch (condition) {
       case Condition.And and ->

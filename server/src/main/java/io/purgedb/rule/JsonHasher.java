@@ -1,4 +1,4 @@
-package io.purgedb.coordinator.suppression;
+package io.purgedb.rule;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
@@ -24,7 +24,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * preserves equality, so a hashed selector matches a hashed revision exactly if the originals match
  * in an erasure order. The results are stored, so they must never change.
  */
-record JsonHasher(byte[] hashKey) {
+public record JsonHasher(byte[] hashKey) {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Base64.Encoder BASE_64 = Base64.getUrlEncoder().withoutPadding();
   private static final int MAX_INDEX_LENGTH = 3;
@@ -34,17 +34,17 @@ record JsonHasher(byte[] hashKey) {
   private static final byte DOMAIN_TAG = (byte) 0xFE;
 
   /** Returns whether {@code name} may index an array, and is therefore not hashed. */
-  static boolean isArrayIndex(String name) {
+  public static boolean isArrayIndex(String name) {
     return name.length() <= MAX_INDEX_LENGTH && FieldPath.isArrayIndex(name);
   }
 
   /** Returns the first 64 bits of a hashed name. */
-  static long decodePrefix(String hashedName) {
+  public static long decodePrefix(String hashedName) {
     return ByteBuffer.wrap(Base64.getUrlDecoder().decode(hashedName)).getLong();
   }
 
   /** Hashes those top-level members of {@code revision} whose hashed name is included. */
-  JsonNode hashRevision(IncomingRevision revision, Predicate<String> isIncluded) {
+  public JsonNode hashRevision(IncomingRevision revision, Predicate<String> isIncluded) {
     return hashValue(
         RevisionTrees.createTree(
             revision.id(),
@@ -54,7 +54,7 @@ record JsonHasher(byte[] hashKey) {
   }
 
   /** Returns the hashed selector. Throws status 400 if hashes cannot express {@code condition}. */
-  JsonNode hashCondition(Condition condition) {
+  public JsonNode hashCondition(Condition condition) {
     return switch (condition) {
       case Condition.And and -> createObject("$and", hashConditions(and.conditions()));
       case Condition.Or or -> createObject("$or", hashConditions(or.conditions()));
@@ -80,7 +80,7 @@ record JsonHasher(byte[] hashKey) {
     };
   }
 
-  static DatabaseException createInexpressibleError(String cause) {
+  public static DatabaseException createInexpressibleError(String cause) {
     return DatabaseException.createBadRequest(
         "A suppression entry cannot express "
             + cause

@@ -1,0 +1,40 @@
+package io.purgedb.coordinator.rule;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleTarget;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs Scan and Prepare of a batch of selector orders on one shard. After status 503 the caller
+ * starts again with {@link #scanShard}.
+ */
+public interface RulePreparer {
+  /** A rule in the phase BLOCKED. Its result has at most {@code maxMatchCount + 1} matches. */
+  record Candidate(Rule rule, int maxMatchCount) {}
+
+  /** A target and its document id, which is for digests and must not be stored. */
+  record Match(RuleTarget target, String id) {}
+
+  /** The matches of all candidates, and the reason for each one that could not be evaluated. */
+  record Result(List<Match> matches, Map<RuleId, DatabaseException> failures) {}
+
+  /** A finished scan of one copy. */
+  interface Scan {
+    /** Returns the matches at the time of the scan, which are not final. */
+    Result getResult();
+
+    /**
+     * Blocks the candidates {@code ruleIds} on the scanned copy and on one peer, and returns every
+     * document with a violating leaf that is saved or may yet be saved.
+     */
+    CompletableFuture<Result> prepareRules(List<RuleId> ruleIds);
+  }
+
+  /** Tests every leaf of one copy of {@code shard}, without any effect. */
+  CompletableFuture<Scan> scanShard(ShardId shard, List<Candidate> candidates);
+}

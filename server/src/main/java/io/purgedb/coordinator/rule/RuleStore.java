@@ -1,0 +1,22 @@
+package io.purgedb.coordinator.rule;
+
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleTarget;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads and writes the rules of a shard on two of its copies. Every call is idempotent, however
+ * late it is repeated, and fails with status 503 without a quorum.
+ */
+public interface RuleStore {
+  /**
+   * Merges the covers of {@code targets}, which name their rules, and then {@code rules}. Completes
+   * once the same two copies have synced both. This is Apply, and without targets, a release.
+   */
+  CompletableFuture<Void> applyRules(ShardId shard, List<RuleTarget> targets, List<Rule> rules);
+
+  /** Returns each rule in at least the phase that was saved before the call. */
+  CompletableFuture<List<Rule>> readRules(ShardId shard);
+}
