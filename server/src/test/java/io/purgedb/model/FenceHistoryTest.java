@@ -45,7 +45,8 @@ class FenceHistoryTest {
         generation == 1
             ? List.of(createRevision(1))
             : List.of(createRevision(generation), createRevision(generation - 1));
-    return new Mutation.AddLeaf(new byte[] {'a'}, path, 0, Content.TOMBSTONE, 1000, fenceNumber, 0)
+    return new Mutation.AddLeaf(
+            new byte[] {'a'}, path, 0, Content.TOMBSTONE, 1000, fenceNumber, 0, List.of())
         .applyTo(document);
   }
 
