@@ -12,7 +12,8 @@ import tools.jackson.databind.node.StringNode;
  * A node of a normalized selector, which tests one JSON value. As in CouchDB, fields and negations
  * are pushed down: a {@link Field} holds no {@link And}, {@link Or} or other field directly, and
  * {@link Not} holds only an operator that has no inverse. A missing field therefore fails a negated
- * comparison too. An {@link And} holds no other directly.
+ * comparison too. An {@link And} holds no other directly. The exception is a range of an exact
+ * selector, which {@link TypedRanges} replaces by a combination with a {@link Type}.
  */
 public sealed interface Condition {
   /** Tests {@code value} without a step limit. */

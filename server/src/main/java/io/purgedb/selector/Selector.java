@@ -15,8 +15,10 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Selector {
   /** {@code memberNames} are the top-level members that it reads; a match parses no others. */
   private record Program(Condition condition, Set<String> memberNames) {
-    static Program compileSource(JsonNode source) {
-      Program program = new Program(SelectorParser.parse(source), new HashSet<>());
+    static Program compileSource(JsonNode source, boolean isExact) {
+      Condition parsed = SelectorParser.parse(source);
+      Program program =
+          new Program(isExact ? TypedRanges.restrictRanges(parsed) : parsed, new HashSet<>());
       program.collectMemberNames(program.condition);
       return program;
     }
@@ -39,7 +41,7 @@ public final class Selector {
   private volatile @Nullable Program program;
 
   private Selector(JsonNode source, boolean isExact) {
-    this(Program.compileSource(source), JsonTrees.serialize(source), isExact);
+    this(Program.compileSource(source, isExact), JsonTrees.serialize(source), isExact);
   }
 
   private Selector(@Nullable Program program, byte[] json, boolean isExact) {
@@ -73,7 +75,8 @@ public final class Selector {
 
   /**
    * Returns a selector that compares strings by code point after NFC. The default collation equates
-   * distinct identifiers, such as those that differ in a control character or a digit's script.
+   * distinct identifiers, such as those that differ in a control character or a digit's script. Its
+   * ranges are {@link TypedRanges}.
    */
   public static Selector parseExact(JsonNode source) {
     return new Selector(NfcTrees.normalize(source), true);
@@ -144,7 +147,7 @@ public final class Selector {
 
   private synchronized Program compileProgram() {
     if (program == null) {
-      program = Program.compileSource(JsonTrees.parse(json));
+      program = Program.compileSource(JsonTrees.parse(json), isExact);
     }
     return program;
   }

@@ -46,7 +46,12 @@ final class OrderSelectors {
         String pattern = argument.stringValue();
         checkPattern(pattern.equals("^$") || BoundedRegex.requiresCharacter(pattern), path);
       }
-      case "$eq", "$ne", "$lt", "$lte", "$gt", "$gte" -> {}
+      case "$lt", "$lte", "$gt", "$gte" -> {
+        if (!argument.isString() && !argument.isNumber()) {
+          throw createError(path, "needs a string or a number; to select any value, use `$exists`");
+        }
+      }
+      case "$eq", "$ne" -> {}
       default -> checkBranch(argument, path);
     }
   }

@@ -1,8 +1,10 @@
 package io.purgedb.http.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.selector.JsonTrees;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -34,6 +36,14 @@ class OrderSelectorsTest {
       strings = {"\\bAda\\b", "^.", "^$", "[$^]", "\\$", "\\p{^Greek}", "\\Q^\\E", "a|\\bb"})
   void acceptsPatternThatRequiresACharacter(String pattern) {
     assertThatNoException().isThrownBy(() -> parseSelector(pattern));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "true", "[2017]", "{}"})
+  void refusesRangeWithoutStringOrNumber(String operand) {
+    byte[] json = ("{\"date\":{\"$gt\":" + operand + "}}").getBytes(UTF_8);
+    assertThatThrownBy(() -> OrderSelectors.parseSelector(JsonTrees.parse(json)))
+        .hasMessageContaining("`selector.date.$gt` needs a string or a number");
   }
 
   private static void parseSelector(String pattern) {
