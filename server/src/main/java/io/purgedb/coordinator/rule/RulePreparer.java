@@ -20,8 +20,16 @@ public interface RulePreparer {
   /** A target and its document id, which is for digests and must not be stored. */
   record Match(RuleTarget target, String id) {}
 
-  /** The matches of all candidates, and the reason for each one that could not be evaluated. */
-  record Result(List<Match> matches, Map<RuleId, DatabaseException> failures) {}
+  /**
+   * The matches of all candidates, and the reason for each one that could not be evaluated.
+   *
+   * @param matchCounts has every candidate. Above {@code maxMatchCount} the candidate's matches are
+   *     incomplete, and only {@link #countMatches} returns the exact number
+   */
+  record Result(
+      List<Match> matches,
+      Map<RuleId, Long> matchCounts,
+      Map<RuleId, DatabaseException> failures) {}
 
   /** A finished scan of one copy. */
   interface Scan {
@@ -37,4 +45,7 @@ public interface RulePreparer {
 
   /** Tests every leaf of one copy of {@code shard}, without any effect. */
   CompletableFuture<Scan> scanShard(ShardId shard, List<Candidate> candidates);
+
+  /** Counts all matches among the saved leaves of {@code shard}, for a dry run. */
+  CompletableFuture<Result> countMatches(ShardId shard, List<Candidate> candidates);
 }
