@@ -107,4 +107,15 @@ public final class Refetches {
     writeAttribute();
     return true;
   }
+
+  private void writeAttribute() {
+    ByteBuf buffer = Unpooled.buffer();
+    for (Backlog backlog : backlogs) {
+      Encoding.writeList(
+          buffer.writeBoolean(backlog.hasOverflowed),
+          List.copyOf(backlog.versionsByKey.keySet()),
+          DocumentCodec::writeKey);
+    }
+    copy.store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
+  }
 }
