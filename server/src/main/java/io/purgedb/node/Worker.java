@@ -12,6 +12,7 @@ import io.purgedb.coordinator.erasure.ErasureWorker;
 import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.feed.ConsumerCheckpoints;
 import io.purgedb.coordinator.feed.FeedSource;
+import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.Replication;
@@ -78,6 +79,7 @@ public final class Worker {
   private final QueryWorker queryWorker;
   private final AdminWorker adminWorker;
   private final WorkerParts parts;
+  private final JobRunner jobRunner;
   private final ErasureWorker erasureWorker;
   private final StoreRegistration registration;
   private Map<ShardStore, ConsumerInput> consumerInputs = Map.of();
@@ -110,6 +112,7 @@ public final class Worker {
     queryWorker = new QueryWorker(loop, rpc, store, replication, indexManager, metadataService);
     parts = new WorkerParts(loop, rpc, store, replication, indexManager, metadataService);
     adminWorker = new AdminWorker(parts);
+    jobRunner = new JobRunner(parts);
     erasureWorker = new ErasureWorker(parts);
     new FeedSource(parts).registerMethods();
     registration =
@@ -140,6 +143,10 @@ public final class Worker {
 
   public WorkerParts getParts() {
     return parts;
+  }
+
+  public JobRunner getJobRunner() {
+    return jobRunner;
   }
 
   public ErasureWorker getErasureWorker() {
