@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param purgedGeneration the highest generation of the wholly purged trees
  * @param exactCovers sorted and distinct in {@link ExactCover#ORDER}; none is in a closed epoch
  * @param legacyRevisions the revisions that formats 1 and 2 covered exactly, sorted and distinct
+ * @param orderIds the erasure orders that have the document as a target, sorted and distinct
  */
 public record Covers(
     long watermark,
     int pendingEpochCount,
     int purgedGeneration,
     List<ExactCover> exactCovers,
-    List<Revision> legacyRevisions) {
+    List<Revision> legacyRevisions,
+    List<RuleId> orderIds) {
   public static final Covers NONE = new Covers(0, List.of());
 
   /** Bounds the generation of a new root, so that clients can still name its descendants. */
@@ -33,7 +35,7 @@ public record Covers(
 
   /** Creates covers with the components of formats 1 and 2. */
   public Covers(long watermark, List<Revision> legacyRevisions) {
-    this(watermark, 0, 0, List.of(), legacyRevisions);
+    this(watermark, 0, 0, List.of(), legacyRevisions, List.of());
   }
 
   static long toPosition(int epoch, int generation) {
@@ -43,20 +45,36 @@ public record Covers(
   /** Returns covers that close {@code lastEpoch} and all earlier epochs. */
   static Covers createClosed(int lastEpoch, int purgedGeneration) {
     return new Covers(
-        toPosition(lastEpoch, Integer.MAX_VALUE), 0, purgedGeneration, List.of(), List.of());
+        toPosition(lastEpoch, Integer.MAX_VALUE),
+        0,
+        purgedGeneration,
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  /** Returns covers that close {@code lastEpoch} and all earlier epochs in the name of an order. */
+  public static Covers createClosed(int lastEpoch, int purgedGeneration, RuleId orderId) {
+    return createClosed(lastEpoch, purgedGeneration).withOrderIds(List.of(orderId));
+  }
+
+  Covers withOrderIds(List<RuleId> newOrderIds) {
+    return new Covers(
+        watermark, pendingEpochCount, purgedGeneration, exactCovers, legacyRevisions, newOrderIds);
   }
 
   /** Returns covers that cover nothing, and give new roots the epoch after {@code lastEpoch}. */
   static Covers createPending(int lastEpoch, int purgedGeneration) {
-    return new Covers(0, Math.addExact(lastEpoch, 1), purgedGeneration, List.of(), List.of());
+    return new Covers(
+        0, Math.addExact(lastEpoch, 1), purgedGeneration, List.of(), List.of(), List.of());
   }
 
   static Covers createExact(List<ExactCover> exactCovers) {
-    return new Covers(0, 0, 0, mergeExactCovers(exactCovers, List.of(), 0), List.of());
+    return new Covers(0, 0, 0, mergeExactCovers(exactCovers, List.of(), 0), List.of(), List.of());
   }
 
   public boolean isEmpty() {
-    return watermark == 0 && pendingEpochCount == 0 && getExactCount() == 0;
+    return watermark == 0 && pendingEpochCount == 0 && orderIds.isEmpty() && getExactCount() == 0;
   }
 
   /** Returns the number of individually covered revisions. */
@@ -97,7 +115,7 @@ public record Covers(
         exactCovers.stream()
             .filter(cover -> cover.hasKnownEpoch() || cover.kind() != Kind.SUBTREE)
             .toList();
-    return !new Covers(watermark, 0, 0, others, legacyRevisions).covers(id, leaf);
+    return !new Covers(watermark, 0, 0, others, legacyRevisions, List.of()).covers(id, leaf);
   }
 
   /** Returns whether no edit may store {@code revision}. */
@@ -212,13 +230,15 @@ public record Covers(
             isEpochClosed(epochCount - 1, mergedWatermark) ? 0 : epochCount,
             Math.max(purgedGeneration, other.purgedGeneration),
             mergeExactCovers(exactCovers, other.exactCovers, mergedWatermark),
-            other.legacyRevisions.isEmpty()
-                ? legacyRevisions
-                : Stream.concat(legacyRevisions.stream(), other.legacyRevisions.stream())
-                    .sorted()
-                    .distinct()
-                    .toList());
+            mergeSorted(legacyRevisions, other.legacyRevisions),
+            mergeSorted(orderIds, other.orderIds));
     return merged.equals(this) ? this : merged;
+  }
+
+  private static <T extends Comparable<T>> List<T> mergeSorted(List<T> first, List<T> second) {
+    return second.isEmpty()
+        ? first
+        : Stream.concat(first.stream(), second.stream()).sorted().distinct().toList();
   }
 
   private static List<ExactCover> mergeExactCovers(
@@ -256,7 +276,8 @@ public record Covers(
     for (Revision revision : legacyRevisions) {
       hashed.add(ExactCover.create(id, revision, ExactCover.UNKNOWN_EPOCH, kind));
     }
-    return new Covers(watermark, pendingEpochCount, purgedGeneration, exactCovers, List.of())
+    return new Covers(
+            watermark, pendingEpochCount, purgedGeneration, exactCovers, List.of(), orderIds)
         .merge(createExact(hashed));
   }
 
@@ -293,6 +314,9 @@ public record Covers(
     for (ExactCover cover : exactCovers) {
       result = Hashing.mix(result, cover.keyedHash());
       result = Hashing.mix(result, CoversCodec.packEpochAndKind(cover));
+    }
+    for (RuleId orderId : orderIds) {
+      result = orderId.mixInto(result);
     }
     return result;
   }

@@ -20,14 +20,21 @@ import java.util.List;
  * full    2 * pending epoch count + 1, 0, purged generation, exact covers, the basic form
  * </pre>
  *
- * <p>An exact cover is its keyed hash as a revision, and the number {@link #packEpochAndKind}.
+ * <p>An exact cover is its keyed hash as a revision, and the number {@link #packEpochAndKind}. If
+ * the covers name orders, {@link #EXTENSION_PREFIX} and the list of their ids precede the form.
  */
 final class CoversCodec {
   private static final List<Kind> KINDS = List.of(Kind.values());
 
+  /** A padded encoding of the number 0, with which no form starts. */
+  private static final short EXTENSION_PREFIX = (short) 0x8000;
+
   private CoversCodec() {}
 
   static void writeCovers(ByteBuf buffer, Covers covers) {
+    if (!covers.orderIds().isEmpty()) {
+      writeList(buffer.writeShort(EXTENSION_PREFIX), covers.orderIds(), RuleId::writeId);
+    }
     if (covers.isClosed()) {
       writeHeader(buffer, 2L * covers.getRootEpoch(), covers);
       return;
@@ -44,6 +51,18 @@ final class CoversCodec {
   }
 
   static Covers readCovers(ByteBuf buffer) {
+    if (!hasExtension(buffer)) {
+      return readForm(buffer);
+    }
+    List<RuleId> orderIds = readList(buffer.skipBytes(Short.BYTES), RuleId::readId);
+    return readForm(buffer).withOrderIds(orderIds);
+  }
+
+  private static boolean hasExtension(ByteBuf buffer) {
+    return buffer.getShort(buffer.readerIndex()) == EXTENSION_PREFIX;
+  }
+
+  private static Covers readForm(ByteBuf buffer) {
     long tag = readVarLong(buffer);
     int generation = readVarInt(buffer);
     if (isBasicForm(tag, generation)) {
@@ -59,11 +78,20 @@ final class CoversCodec {
     List<ExactCover> exactCovers = readList(buffer, CoversCodec::readExactCover);
     long watermark = Covers.toPosition(readVarInt(buffer), readVarInt(buffer));
     return new Covers(
-        watermark, epochCount, purgedGeneration, exactCovers, DocumentCodec.readRevisions(buffer));
+        watermark,
+        epochCount,
+        purgedGeneration,
+        exactCovers,
+        DocumentCodec.readRevisions(buffer),
+        List.of());
   }
 
   /** Allocates nothing for covers that consist of three numbers, which most do. */
   static void skipCovers(ByteBuf buffer) {
+    if (hasExtension(buffer)) {
+      readCovers(buffer);
+      return;
+    }
     int startIndex = buffer.readerIndex();
     long tag = readVarLong(buffer);
     int generation = readVarInt(buffer);

@@ -206,6 +206,7 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
    */
   private static Covers narrowSubtrees(Covers covers, Predicate<ExactCover> isSelected) {
     return new Covers(covers.watermark(), covers.legacyRevisions())
+        .withOrderIds(covers.orderIds())
         .merge(
             Covers.createExact(
                 covers.exactCovers().stream()
@@ -271,7 +272,8 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
   private static Covers createTreeCovers(Document state, List<ExactCover> covers) {
     int generation =
         state.leaves().stream().mapToInt(leaf -> leaf.revision().generation()).max().orElse(0);
-    return new Covers(0, 0, generation, Covers.createExact(covers).exactCovers(), List.of());
+    return new Covers(
+        0, 0, generation, Covers.createExact(covers).exactCovers(), List.of(), List.of());
   }
 
   static boolean hasOmissionMarker(Covers covers, byte[] id, Revision revision) {
