@@ -64,13 +64,11 @@ final class Exchange {
     this.head = head;
   }
 
-  /** {@code arrivalNanos} is when the head was decoded. */
-  void start(long arrivalNanos) {
+  void start() {
     try {
       checkFraming();
       request = new Request(head, connection.getLoop());
       request.client = connection.getClient();
-      request.arrivalNanos = arrivalNanos;
       server
           .authorizer
           .admit(request)
@@ -121,9 +119,6 @@ final class Exchange {
     }
     if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
       receiver = null;
-      if (request != null) {
-        request.recordBodyEnd();
-      }
       if (resources == null) {
         runStep(() -> reserveReceivedBody(body));
       } else {

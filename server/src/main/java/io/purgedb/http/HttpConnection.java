@@ -12,7 +12,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
@@ -51,7 +50,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private final HttpServer server;
   private final SocketChannel channel;
   private final RequestDecoder decoder;
-  private final ArrivalTracker arrivals;
   private final InputBudget.Usage inputUsage;
   private final HttpLoops loops;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
@@ -63,9 +61,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** The loop that the requests since the last idle check required, and so the next target. */
   private EpollEventLoop requiredLoop;
-
-  /** The arrival time of the requests in {@link #inbound}. */
-  private long inboundNanos;
 
   private @Nullable Client client;
   private @Nullable Exchange exchange;
@@ -83,7 +78,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       HttpServer server,
       SocketChannel channel,
       RequestDecoder decoder,
-      ArrivalTracker arrivals,
       HttpLoops loops,
       LoadShedder shedder) {
     this.shedder = shedder;
@@ -95,7 +89,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     this.server = server;
     this.channel = channel;
     this.decoder = decoder;
-    this.arrivals = arrivals;
     inputUsage = server.inputBudget.createUsage(channel);
     channel.closeFuture().addListener(_ -> releaseInputMemory());
   }
@@ -212,12 +205,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     if (isClosing) {
       ReferenceCountUtil.release(message);
     } else {
-      if (inbound.isEmpty()) {
-        inboundNanos = System.nanoTime();
-      }
-      if (message instanceof HttpRequest head && !head.method().equals(HttpMethod.GET)) {
-        inboundNanos = Math.min(inboundNanos, arrivals.estimateArrivalNanos());
-      }
       inbound.add(message);
       processInbound();
     }
@@ -282,7 +269,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
         requireLoop(loops.overflow());
       }
     }
-    arrivals.setReading(inbound.isEmpty());
     if (targetLoop != loop && exchange == null && !isClosing && !server.isStopping) {
       moveToTargetLoop();
     }
@@ -404,7 +390,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     try {
       if (exchange == null || exchange.isComplete()) {
         exchange = new Exchange(server, this, (HttpRequest) message);
-        exchange.start(inboundNanos);
+        exchange.start();
       } else {
         exchange.handleContent((HttpContent) message);
       }

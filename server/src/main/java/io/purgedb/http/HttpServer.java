@@ -12,7 +12,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -208,22 +207,15 @@ public final class HttpServer implements AutoCloseable {
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
     EpollEventLoop loop = loops.get(nextLoopIndex).worker();
     RequestDecoder decoder = new RequestDecoder();
-    ArrivalTracker arrivals = new ArrivalTracker((EpollSocketChannel) socket);
     socket
         .pipeline()
         .addLast(
             decoder,
             new HttpConnection(
-                this,
-                socket,
-                decoder,
-                arrivals,
-                loops.get(nextLoopIndex),
-                shedders.get(nextLoopIndex)));
+                this, socket, decoder, loops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }
-    socket.pipeline().addFirst(arrivals);
     ReadStartQueue readStartQueue = readStartQueues.get(nextLoopIndex);
     ChannelFuture registration = loop.getNettyLoop().register(socket);
     // Reading starts last: the table must list the socket before a request authenticates it.

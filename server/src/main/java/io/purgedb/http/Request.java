@@ -10,19 +10,15 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
 import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Edit;
-import io.purgedb.model.EditResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -32,8 +28,6 @@ import tools.jackson.databind.JsonNode;
  * with a 4xx status for invalid input.
  */
 public final class Request {
-  /** A purge during a shorter wait for the body counts as one that preceded the request. */
-  private static final long MIN_SLOW_BODY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final byte[] NO_BYTES = {};
   private static final AsciiString FORWARDED_FOR = AsciiString.cached("x-forwarded-for");
@@ -52,12 +46,6 @@ public final class Request {
   @Nullable Client client;
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
-  long arrivalNanos;
-
-  /** Unlike the arrival time, this follows a purge that was pipelined before the request. */
-  private final long startNanos = System.nanoTime();
-
-  private @Nullable Long slowBodyStartNanos;
 
   volatile boolean isAborted;
 
@@ -110,31 +98,9 @@ public final class Request {
 
   /**
    * Returns {@code documents} with the caller's rights, for edits whose ids are not in the path.
-   * Each write gets the arrival times of this request.
    */
   public DocumentService restrict(DocumentService documents) {
-    return new DocumentServiceDecorator(isAdmin ? documents : new MemberDocuments(documents)) {
-      @Override
-      public CompletableFuture<EditResult> edit(DatabaseInfo target, Edit edit) {
-        Edit timed =
-            edit instanceof Edit.Update update
-                ? update.withSlowBodyStartNanos(slowBodyStartNanos)
-                : edit;
-        return this.documents.edit(target, timed.withArrivalNanos(arrivalNanos));
-      }
-    };
-  }
-
-  /** Records that the body is complete. If it was slow, a purge during it refuses a creation. */
-  public void recordBodyEnd() {
-    if (System.nanoTime() - startNanos > MIN_SLOW_BODY_NANOS) {
-      slowBodyStartNanos = startNanos;
-    }
-  }
-
-  /** Returns when the head arrived, as a value of {@link System#nanoTime}. */
-  public long getArrivalNanos() {
-    return arrivalNanos;
+    return isAdmin ? documents : new MemberDocuments(documents);
   }
 
   public Parameters getParameters() {

@@ -8,26 +8,6 @@ public sealed interface Edit {
   /** Returns the UTF-8 document id. */
   byte[] id();
 
-  /**
-   * Returns when the request of a write reached its coordinator, by that node's monotonic clock, or
-   * null for now. No message carries it.
-   */
-  default @Nullable Long arrivalNanos() {
-    return null;
-  }
-
-  /** Returns this edit with {@link #arrivalNanos}, if it is a write. */
-  default Edit withArrivalNanos(long nanos) {
-    return switch (this) {
-      case Update update ->
-          new Update(
-              update.id(), update.parent(), update.content(), nanos, update.slowBodyStartNanos());
-      case Replicate replicate ->
-          new Replicate(replicate.id(), replicate.path(), replicate.content(), nanos);
-      case Purge _, PurgeAll _ -> this;
-    };
-  }
-
   /** Returns the size of the content that the edit stores, which is 0 for a purge. */
   default int getContentSizeBytes() {
     return switch (this) {
@@ -37,45 +17,15 @@ public sealed interface Edit {
     };
   }
 
-  /**
-   * An ordinary write. Without {@code parent} it creates the document or extends a tombstone.
-   *
-   * @param slowBodyStartNanos when the coordinator began to wait for the request's body, or null
-   *     unless that took long. A later purge of {@code id} refuses a creation. No message carries
-   *     it
-   */
-  record Update(
-      byte[] id,
-      @Nullable Revision parent,
-      Content content,
-      @Nullable Long arrivalNanos,
-      @Nullable Long slowBodyStartNanos)
-      implements Edit {
-    public Update(byte[] id, @Nullable Revision parent, Content content) {
-      this(id, parent, content, null);
-    }
-
-    public Update(
-        byte[] id, @Nullable Revision parent, Content content, @Nullable Long arrivalNanos) {
-      this(id, parent, content, arrivalNanos, null);
-    }
-
+  /** An ordinary write. Without {@code parent} it creates the document or extends a tombstone. */
+  record Update(byte[] id, @Nullable Revision parent, Content content) implements Edit {
     public Update withContent(Content replacement) {
-      return new Update(id, parent, replacement, arrivalNanos, slowBodyStartNanos);
-    }
-
-    public Update withSlowBodyStartNanos(@Nullable Long nanos) {
-      return new Update(id, parent, content, arrivalNanos, nanos);
+      return new Update(id, parent, replacement);
     }
   }
 
   /** A write with {@code new_edits=false}. {@code path} is the revision, then its ancestors. */
-  record Replicate(byte[] id, List<Revision> path, Content content, @Nullable Long arrivalNanos)
-      implements Edit {
-    public Replicate(byte[] id, List<Revision> path, Content content) {
-      this(id, path, content, null);
-    }
-  }
+  record Replicate(byte[] id, List<Revision> path, Content content) implements Edit {}
 
   /** A purge of the named revisions. */
   record Purge(byte[] id, List<Revision> revisions) implements Edit {}

@@ -44,7 +44,6 @@ import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.replication.sync.SyncSource;
 import io.purgedb.replication.sync.SyncTarget;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
@@ -191,23 +190,6 @@ public final class Replication implements ChangeCursors {
         .filter(Objects::nonNull)
         .filter(ShardCopy::isServing)
         .toList();
-  }
-
-  /**
-   * Makes {@code fenceNumber} durable on two copies of {@code shards}, and returns those for which
-   * that succeeded.
-   */
-  public CompletableFuture<List<ShardId>> raiseFences(List<ShardId> shards, int fenceNumber) {
-    List<ShardCopy> serving = listServingCopies(shards);
-    return Futures.awaitAll(
-            serving.stream().map(copy -> copy.fence.raiseNumber(fenceNumber)).toList())
-        .thenCompose(
-            _ ->
-                barrier.await(
-                    serving.stream()
-                        .filter(ShardCopy::isServing)
-                        .map(ShardCopy::getShard)
-                        .toList()));
   }
 
   /** Returns the placement of a shard of this worker, or throws a {@link DatabaseException}. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.testing.KnownBugs;
@@ -18,14 +17,12 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -221,82 +218,6 @@ final class StalledUploadTest {
       int status = cluster.sendGet(0, ADMIN, "/db/visit").getStatus();
 
       assertThat(status).isEqualTo(404);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"PUT /db/visit,1", "PUT /db/visit,2000", "POST /db,1", "POST /db/_bulk_docs,1"})
-  void jsonUploadThatOverlapsAPurgeCreatesNoDocument(
-      String target, int repeatCount, @TempDir Path directory) throws Exception {
-    String data = Base64.getEncoder().encodeToString("qzscan".repeat(repeatCount).getBytes(UTF_8));
-    String document = "{\"_id\":\"visit\",\"_attachments\":{\"scan\":{\"data\":\"" + data + "\"}}}";
-    String body = target.endsWith("_bulk_docs") ? "{\"docs\":[" + document + "]}" : document;
-    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
-      cluster.startNodes().createDatabase("db");
-
-      assertThat(sendSlowBody(cluster, target, body, "visit"))
-          .contains("A purge of the document overlapped");
-
-      assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
-      assertThat(mayContainScan(directory)).isFalse();
-      assertThat(sendSlowBody(cluster, target, body, "other")).startsWith("HTTP/1.1 201");
-      cluster.sendGet(0, ADMIN, "/db/visit").expectStatus(200);
-    }
-  }
-
-  @Test
-  void streamedBulkWriteThatOverlapsAPurgeCreatesNoDocument(@TempDir Path directory)
-      throws Exception {
-    String body =
-        "{\"docs\":[{\"_id\":\"visit\"}"
-            + (",{\"padding\":\"" + "x".repeat(500_000) + "\"}").repeat(9)
-            + "]}";
-    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
-      cluster.startNodes().createDatabase("db");
-
-      assertThat(sendSlowBody(cluster, "POST /db/_bulk_docs", body, "visit"))
-          .contains("A purge of the document overlapped");
-
-      assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
-      assertThat(sendSlowBody(cluster, "POST /db/_bulk_docs", body, "other"))
-          .startsWith("HTTP/1.1 201");
-      cluster.sendGet(0, ADMIN, "/db/visit").expectStatus(200);
-    }
-  }
-
-  @Test
-  void fastJsonUploadThatOverlapsAPurgeIsRefused(@TempDir Path directory) throws Exception {
-    String body = "{\"_attachments\":{\"scan\":{\"data\":\"c2Nhbg==\"}}}";
-    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
-      cluster.startNodes().createDatabase("db");
-      sendSlowBody(cluster, "PUT /db/warmup", "application/json", body, "other", 0);
-      long startNanos = System.nanoTime();
-
-      String response =
-          sendSlowBody(cluster, "PUT /db/visit", "application/json", body, "visit", 0);
-
-      assumeTrue(System.nanoTime() - startNanos < Duration.ofMillis(250).toNanos());
-      assertThat(response).containsPattern("^HTTP/1.1 (201|503)");
-      KnownBugs.expectFailure("P83", () -> assertThat(response).startsWith("HTTP/1.1 503"));
-    }
-  }
-
-  @Test
-  void pipelinedCreationThatOverlapsAPurgeIsRefused(@TempDir Path directory) throws Exception {
-    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
-      cluster.startNodes().createDatabase("db");
-      try (Socket socket = openSocket(cluster);
-          BufferedReader response =
-              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
-        socket.getOutputStream().write((LONG_POLL_REQUEST + WRITE_REQUEST).getBytes(UTF_8));
-        assertThat(response.readLine()).startsWith("HTTP/1.1 200");
-        cluster.send(0, ADMIN, "POST", "/db/_purge", "{\"visit\":\"*\"}").expectStatus(201);
-        cluster.send(0, ADMIN, "PUT", "/db/other", "{}").expectStatus(201);
-        String text = response.readAllAsString();
-
-        assertThat(text).containsPattern("HTTP/1.1 (201|503)");
-        KnownBugs.expectFailure("N316", () -> assertThat(text).contains("HTTP/1.1 503"));
-      }
     }
   }
 

@@ -3,7 +3,6 @@ package io.purgedb.coordinator.attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.document.ChunkFence;
 import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
@@ -68,14 +67,12 @@ public final class AttachmentService extends DocumentServiceDecorator {
    */
   public AttachmentUpload startUpload(
       DatabaseInfo database, Document owner, Edit edit, Attachment declared) {
-    ChunkFence fence = new ChunkFence(edit.arrivalNanos(), createChunkCheck(database, edit));
-    return new AttachmentUpload(chunks, sizes, database, owner, edit, fence, declared);
+    return new AttachmentUpload(chunks, sizes, database, owner, edit, declared);
   }
 
   /**
-   * Runs {@code write}, which adds each upload of its edit to its argument. If it fails and may
-   * match a selector order that overlapped it, their chunks are erased before the result fails,
-   * because the order's audit may have preceded them. Other unused chunks expire, because a
+   * Runs {@code write}, which adds each upload of its edit to its argument. If it fails with status
+   * 403, their chunks are erased before the result fails. Other unused chunks expire, because a
    * concurrent upload of the same bytes shares them.
    */
   public <T> CompletableFuture<T> runUploads(
@@ -84,23 +81,12 @@ public final class AttachmentService extends DocumentServiceDecorator {
     CompletableFuture<T> result = write.apply(uploads);
     return result.exceptionallyCompose(
         failure ->
-            uploads.isEmpty()
+            !DatabaseException.hasStatus(failure, 403)
                 ? result
-                : eraseMatchingChunks(database, uploads, failure)
+                : Futures.awaitAll(
+                        uploads.stream().map(AttachmentUpload::eraseUnusedChunks).toList())
                     .exceptionally(_ -> null)
                     .thenCompose(_ -> result));
-  }
-
-  private CompletableFuture<Void> eraseMatchingChunks(
-      DatabaseInfo database, List<AttachmentUpload> uploads, Throwable failure) {
-    return mayMatchOverlappingOrder(database, uploads.getFirst().getEdit(), failure)
-        .exceptionally(_ -> true)
-        .thenCompose(
-            mayMatch ->
-                mayMatch
-                    ? Futures.awaitAll(
-                        uploads.stream().map(AttachmentUpload::eraseUnusedChunks).toList())
-                    : completedFuture(null));
   }
 
   /**
@@ -174,7 +160,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
     return switch (edit) {
       case Edit.Update update -> update.withContent(content);
       case Edit.Replicate replicate ->
-          new Edit.Replicate(replicate.id(), replicate.path(), content, edit.arrivalNanos());
+          new Edit.Replicate(replicate.id(), replicate.path(), content);
       case Edit.Purge _, Edit.PurgeAll _ -> throw new IllegalArgumentException("edit is a purge");
     };
   }
@@ -212,11 +198,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
       List<Attachment> attachments,
       List<AttachmentUpload> startedUploads) {
     List<Attachment> stored = new ArrayList<>();
-    Long arrivalNanos = edit.arrivalNanos();
-    CompletableFuture<Void> uploads =
-        arrivalNanos != null && attachments.stream().anyMatch(this::needsChunks)
-            ? checkNewOrders(database, edit, arrivalNanos)
-            : completedFuture(null);
+    CompletableFuture<Void> uploads = completedFuture(null);
     for (Attachment attachment : attachments) {
       uploads =
           uploads
@@ -239,7 +221,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
    */
   private static List<Attachment> verifyPositions(
       Document owner, Edit edit, List<Attachment> attachments) {
-    if (!(edit instanceof Edit.Replicate(_, List<Revision> path, _, _))) {
+    if (!(edit instanceof Edit.Replicate(_, List<Revision> path, _))) {
       return attachments;
     }
     Leaf ancestor =

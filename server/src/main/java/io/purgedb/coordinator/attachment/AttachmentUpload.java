@@ -3,7 +3,6 @@ package io.purgedb.coordinator.attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.document.ChunkFence;
 import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
@@ -28,7 +27,6 @@ public final class AttachmentUpload {
   private final DatabaseInfo database;
   private final Document owner;
   private final Edit edit;
-  private final ChunkFence fence;
   private final Attachment declared;
   private final MessageDigest md5 = createMd5();
   private final LongList chunkIds = new LongArrayList();
@@ -43,14 +41,12 @@ public final class AttachmentUpload {
       DatabaseInfo database,
       Document owner,
       Edit edit,
-      ChunkFence fence,
       Attachment declared) {
     this.chunks = chunks;
     this.sizes = sizes;
     this.database = database;
     this.owner = owner.toRegistryEntry();
     this.edit = edit;
-    this.fence = fence;
     this.declared = declared;
   }
 
@@ -79,7 +75,7 @@ public final class AttachmentUpload {
     chunkIds.add(hash.id());
     checksums.add(hash.checksumHigh());
     checksums.add(hash.checksumLow());
-    pendingStores.add(chunks.storeChunk(database, owner, hash.id(), bytes, fence));
+    pendingStores.add(chunks.storeChunk(database, owner, hash.id(), bytes));
     return pendingStores.size() < AttachmentService.WINDOW_CHUNK_COUNT
         ? completedFuture(null)
         : pendingStores.remove();

@@ -9,7 +9,6 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.BackupNumbers;
-import io.purgedb.coordinator.suppression.FenceRaiser;
 import io.purgedb.coordinator.suppression.FormerDocuments;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -108,9 +107,7 @@ public final class RegistryRetention {
    * a backup, {@code backupNumber} is 0.
    */
   public CompletableFuture<?> prepareDatabase(DatabaseInfo database, int backupNumber) {
-    return backups
-        .recordHistoryGap(database, backupNumber)
-        .thenCompose(_ -> new FenceRaiser(loop).raiseFencesToCounter(queries, database));
+    return backups.recordHistoryGap(database, backupNumber);
   }
 
   private void resumeDeletions() {

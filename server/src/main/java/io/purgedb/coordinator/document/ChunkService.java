@@ -10,11 +10,11 @@ import java.util.function.Predicate;
 public interface ChunkService {
   /**
    * Makes a chunk available to a following edit of {@code owner}, which is a state that was read
-   * before the upload. Fails with status 503 if a purge has followed that state or the check of
-   * {@code fence} fails, and with 409 if {@code chunkId} is in use for other bytes.
+   * before the upload. Fails with status 503 if a purge has followed that state, and with 409 if
+   * {@code chunkId} is in use for other bytes.
    */
   CompletableFuture<Void> storeChunk(
-      DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkFence fence);
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes);
 
   /** Erases those of {@code chunkIds} that no leaf uses from the responsive copies. */
   CompletableFuture<Void> eraseUnusedChunks(

@@ -13,27 +13,21 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
-import io.purgedb.replication.quorum.CopyPolls;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Runs each document request on the worker that owns its shard. */
 public final class DocumentCoordinator implements DocumentService, ChunkService {
   private final List<Replication> workers;
   private final List<ReplicaSetLimits> limitsByWorkerIndex;
   private final WriteRouting routing;
-  private final Map<Long, KnownFenceNumbers> fenceNumbersByDatabaseId = new ConcurrentHashMap<>();
 
   /** {@code workers} is ordered by worker index. */
   public DocumentCoordinator(List<Replication> workers, WriteRouting routing) {
@@ -77,45 +71,6 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    return forwardEdit(
-        database,
-        edit,
-        createFence(
-            database,
-            edit.arrivalNanos(),
-            () -> CompletableFuture.completedFuture(null),
-            LateWriteCheck.NONE));
-  }
-
-  /**
-   * As {@link #edit}, unless {@code check} fails. Whenever a selector order may have intervened, it
-   * runs again, and so does {@code lateCheck}.
-   */
-  public CompletableFuture<EditResult> editAfterCheck(
-      DatabaseInfo database,
-      Edit edit,
-      Supplier<CompletableFuture<Void>> check,
-      LateWriteCheck lateCheck) {
-    EditFence fence = createFence(database, edit.arrivalNanos(), check, lateCheck);
-    return check.get().thenCompose(_ -> forwardEdit(database, edit, fence));
-  }
-
-  private EditFence createFence(
-      DatabaseInfo database,
-      @Nullable Long knownArrivalNanos,
-      Supplier<CompletableFuture<Void>> check,
-      LateWriteCheck lateCheck) {
-    KnownFenceNumbers numbers =
-        fenceNumbersByDatabaseId.computeIfAbsent(database.id(), _ -> new KnownFenceNumbers());
-    long arrivalNanos =
-        Objects.requireNonNullElseGet(
-            knownArrivalNanos, workers.getFirst().getContext().loop()::getNanos);
-    return new EditFence(
-        numbers.getNumberAt(arrivalNanos), numbers, arrivalNanos, check, lateCheck);
-  }
-
-  private CompletableFuture<EditResult> forwardEdit(
-      DatabaseInfo database, Edit edit, EditFence fence) {
     if (database.isPartitioned()
         && (edit instanceof Edit.Update || edit instanceof Edit.Replicate)
         && !Partition.isValidDocumentId(edit.id())) {
@@ -129,7 +84,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         database.getShard(key),
         EditProtocol.isSheddable(edit),
         (worker, replicaSet) ->
-            new EditForwarding(worker.getContext(), replicaSet, routing, key, edit, fence).start());
+            new EditForwarding(worker.getContext(), replicaSet, routing, key, edit).start());
   }
 
   private <T> CompletableFuture<T> runRequest(
@@ -147,40 +102,12 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   }
 
   @Override
-  public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
-    Long startNanos = PurgeOverlapCheck.findStartNanos(edit);
-    return startNanos == null || document.covers().isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : runOnWorker(
-            database.getShard(document.key()),
-            (worker, replicaSet) ->
-                PurgeOverlapCheck.checkCreation(
-                    new CopyPolls(worker.getContext(), replicaSet),
-                    document.key(),
-                    document.computeRemovalDigest(),
-                    startNanos));
-  }
-
-  @Override
   public CompletableFuture<Void> storeChunk(
-      DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkFence fence) {
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
     return runOnWorker(
         database.getShard(owner.key()),
-        (worker, replicaSet) -> {
-          if (fence.current == null) {
-            fence.current =
-                createFence(
-                    database,
-                    fence.arrivalNanos,
-                    () -> CompletableFuture.completedFuture(null),
-                    fence.lateCheck);
-          }
-          return fence.storeChunk(
-              new CopyPolls(worker.getContext(), replicaSet),
-              number ->
-                  worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes, number),
-              worker.getContext().loop().getNanos());
-        });
+        (worker, replicaSet) ->
+            worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes));
   }
 
   @Override

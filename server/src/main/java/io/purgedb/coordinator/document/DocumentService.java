@@ -31,27 +31,4 @@ public interface DocumentService {
       DatabaseInfo database, Document document, Edit edit) {
     return CompletableFuture.completedFuture(null);
   }
-
-  /**
-   * Fails with status 503 if the write {@code edit} may match a selector order that this node
-   * learned of from {@code startNanos} on. That order would not erase a chunk that is stored now.
-   */
-  default CompletableFuture<Void> checkNewOrders(
-      DatabaseInfo database, Edit edit, long startNanos) {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  /** Returns the check of the chunks of {@code edit}, whose attachments are unfinished. */
-  default LateWriteCheck createChunkCheck(DatabaseInfo database, Edit edit) {
-    return LateWriteCheck.NONE;
-  }
-
-  /**
-   * Returns whether {@code edit}, which ended with {@code failure}, may match a selector order that
-   * is known to have overlapped it.
-   */
-  default CompletableFuture<Boolean> mayMatchOverlappingOrder(
-      DatabaseInfo database, Edit edit, Throwable failure) {
-    return CompletableFuture.completedFuture(false);
-  }
 }

@@ -24,20 +24,4 @@ public abstract class DocumentServiceDecorator implements DocumentService {
   public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
     return documents.checkContent(database, document, edit);
   }
-
-  @Override
-  public LateWriteCheck createChunkCheck(DatabaseInfo database, Edit edit) {
-    return documents.createChunkCheck(database, edit);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> mayMatchOverlappingOrder(
-      DatabaseInfo database, Edit edit, Throwable failure) {
-    return documents.mayMatchOverlappingOrder(database, edit, failure);
-  }
-
-  @Override
-  public CompletableFuture<Void> checkNewOrders(DatabaseInfo database, Edit edit, long startNanos) {
-    return documents.checkNewOrders(database, edit, startNanos);
-  }
 }

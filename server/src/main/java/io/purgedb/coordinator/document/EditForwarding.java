@@ -10,7 +10,6 @@ import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ResponseTimes;
-import io.purgedb.replication.quorum.CopyPolls;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +30,6 @@ final class EditForwarding implements HedgeTimer.Operation {
   private final long requestId;
   private final long startNanos;
   private final CompletableFuture<EditResult> result = new CompletableFuture<>();
-  private EditFence fence;
   private Edit edit;
   private long assumption;
   private boolean mayBeStored;
@@ -53,8 +51,7 @@ final class EditForwarding implements HedgeTimer.Operation {
       ReplicaSet replicaSet,
       WriteRouting routing,
       DocumentKey key,
-      Edit edit,
-      EditFence fence) {
+      Edit edit) {
     this.context = context;
     this.replicaSet = replicaSet;
     this.responseTimes = context.getForwardingHop().responseTimes();
@@ -62,7 +59,6 @@ final class EditForwarding implements HedgeTimer.Operation {
     this.key = key;
     this.requestId = context.loop().getRandom().nextLong();
     this.edit = edit;
-    this.fence = fence;
     this.startNanos = context.loop().getNanos();
     this.lastResponsiveNanos = startNanos;
   }
@@ -114,7 +110,7 @@ final class EditForwarding implements HedgeTimer.Operation {
     }
     EditProtocol.Request request =
         new EditProtocol.Request(
-            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored, fence.number());
+            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored);
     context.handleOutcome(
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
         response -> {
@@ -136,55 +132,10 @@ final class EditForwarding implements HedgeTimer.Operation {
             // Every attempt that can have an effect names this epoch.
             edit = new Edit.PurgeAll(edit.id(), Math.toIntExact(assumption));
           }
-          resendAfterPurgeCheck();
-        }
-      }
-      case EditProtocol.Fenced fenced -> {
-        if (attempt == attemptNumber && !result.isDone()) {
-          mayBeStored |= fenced.mayBeStored();
-          resendWithNumber(fenced);
+          sendTo(targetIndex);
         }
       }
     }
-  }
-
-  private void resendAfterPurgeCheck() {
-    Long bodyStartNanos = PurgeOverlapCheck.findStartNanos(edit);
-    if (bodyStartNanos == null) {
-      sendTo(targetIndex);
-    } else {
-      resendAfter(
-          PurgeOverlapCheck.checkCreation(
-              new CopyPolls(context, replicaSet), key, assumption, bodyStartNanos));
-    }
-  }
-
-  private void resendWithNumber(EditProtocol.Fenced refusal) {
-    if (context.loop().getNanos() - startNanos >= TIMEOUT_NANOS) {
-      result.completeExceptionally(
-          Refusals.createUnknownOutcome("The write timed out during an erasure order."));
-      return;
-    }
-    resendAfter(
-        fence
-            .renewNumber(refusal, new CopyPolls(context, replicaSet))
-            .thenAccept(renewed -> fence = renewed));
-  }
-
-  /** {@code check} completes on the loop. */
-  private void resendAfter(CompletableFuture<Void> check) {
-    int copyIndex = targetIndex;
-    targetIndex = -1;
-    context.handleOutcome(
-        check,
-        _ -> {
-          if (!result.isDone()) {
-            sendTo(copyIndex);
-          }
-        },
-        error ->
-            result.completeExceptionally(
-                mayBeStored ? Refusals.createUnknownOutcome(error.getReason()) : error));
   }
 
   private void receiveError(int attempt, DatabaseException error) {

@@ -4,10 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.erasure.ErasureAuditor.Cohort;
-import io.purgedb.coordinator.suppression.LateLeafPurger;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A round sends one message to each worker, for all orders. Those that were saved since the last
  * round form a cohort. A later audit also covers an earlier order, so a cohort joins the next one
  * once their ages are similar, and the number of cohorts is logarithmic in the oldest age.
- *
- * <p>An order first needs the {@link OrderBarrier} and, if it has a selector, the {@link
- * LateLeafPurger}. Only a later cohort covers the purges that those end with. While they are
- * blocked, a provisional cohort audits the available copies. After a clean audit, an order passes
- * the barrier again if a later order may have stored its ids. It does so only once, or a stream of
- * orders would keep it from finishing.
  */
 final class DatabaseAudit {
   private static final class SavedOrder {
@@ -125,7 +116,6 @@ final class DatabaseAudit {
   private final EventLoop loop;
   private final OrderRecords records;
   private final ClusterAudit audit;
-  private final OrderBarrier barrier;
   private final long sessionId;
   private final StepLimiter writeLimiter;
   private final SortedMap<String, SavedOrder> ordersById = new TreeMap<>();
@@ -145,7 +135,6 @@ final class DatabaseAudit {
     this.loop = loop;
     this.records = records;
     this.audit = audit;
-    barrier = new OrderBarrier(loop, records);
     sessionId = loop.getRandom().nextLong();
     writeLimiter = new StepLimiter(loop, 16);
   }
@@ -169,17 +158,8 @@ final class DatabaseAudit {
   }
 
   private void passBarrier(SavedOrder order) {
-    order.hasPassedBarrier = false;
-    barrier
-        .awaitOrders()
-        .thenAccept(
-            orderShards -> {
-              order.hasPassedBarrier = true;
-              if (!order.shards.isEmpty()) {
-                order.shards.or(orderShards);
-              }
-              restartAuditIfReady(order);
-            });
+    order.hasPassedBarrier = true;
+    restartAuditIfReady(order);
   }
 
   private void restartAuditIfReady(SavedOrder order) {
@@ -384,7 +364,8 @@ final class DatabaseAudit {
 
   private void runSearch() {
     List<SavedOrder> orders = List.copyOf(searchQueue);
-    purgeLateLeaves(orders)
+    completedFuture(records.database())
+        .thenApply(audit.metadata().getCurrent()::getCurrentState)
         .whenCompleteAsync(
             (database, failure) -> {
               if (failure == null) {
@@ -400,40 +381,6 @@ final class DatabaseAudit {
               }
             },
             loop);
-  }
-
-  /**
-   * Returns the placement that it searched. Also sets the error of each element of {@code orders}
-   * that must fail instead of becoming erased.
-   */
-  private CompletableFuture<DatabaseInfo> purgeLateLeaves(List<SavedOrder> orders) {
-    return Futures.collectAll(
-            orders.stream()
-                .map(order -> writeLimiter.submitStep(() -> records.readSearch(order.id)))
-                .toList())
-        .thenCompose(
-            searches -> {
-              DatabaseInfo database =
-                  audit.metadata().getCurrent().getCurrentState(records.database());
-              return new LateLeafPurger(
-                      loop,
-                      records.queries(),
-                      database,
-                      searches.stream().flatMap(Optional::stream).toList(),
-                      records::recordLatePurges)
-                  .purgeLeaves(audit.metadata().listFencedNodeIds())
-                  .thenApplyAsync(
-                      errorsByOrderId -> {
-                        for (SavedOrder order : orders) {
-                          if (errorsByOrderId.containsKey(order.id)) {
-                            order.error = errorsByOrderId.get(order.id);
-                            order.storedObligationsHash = 0;
-                          }
-                        }
-                        return database;
-                      },
-                      loop);
-            });
   }
 
   /** Visits the next few orders in a cycle, and stores their obligations if those have changed. */

@@ -10,7 +10,6 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.ErasedIds;
-import io.purgedb.coordinator.suppression.RemountedCopySearch;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -91,17 +90,10 @@ public final class ErasureService {
     AdminJson.prepareType(Order.class);
     worker = workers.getFirst();
     counter = new MatchCounter(worker.parts, queries);
-    scheduler =
-        new OrderScheduler(
-            workers.stream().map(each -> each.parts).toList(), counter, worker.notices);
+    scheduler = new OrderScheduler(workers.stream().map(each -> each.parts).toList(), counter);
     search = new OrphanSearch(worker, scheduler, this::openRecords);
-    worker.coordinator =
-        new ErasureWorker.Coordinator(
-            scheduler, search, counter, new RetainedSelectorCache(loop, this::openRecords));
+    worker.coordinator = new ErasureWorker.Coordinator(scheduler, search, counter);
     loop.execute(search::scheduleSearch);
-    for (ErasureWorker each : workers) {
-      each.parts.loop().execute(new RemountedCopySearch(each.parts, queries)::scheduleSearches);
-    }
   }
 
   /** Returns the first receipt once the order is durable. After status 503 it may still run. */

@@ -6,8 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.document.DocumentCoordinator;
-import io.purgedb.coordinator.suppression.OrderNotices;
-import io.purgedb.coordinator.suppression.PauseDetector;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
@@ -32,11 +30,7 @@ public final class ErasureWorker {
   record CoordinatedOrders(Map<String, List<Obligation>> obligationsByOrder) {}
 
   /** The parts of the {@link ErasureService}, which starts after the workers. */
-  record Coordinator(
-      OrderScheduler scheduler,
-      OrphanSearch search,
-      MatchCounter counter,
-      RetainedSelectorCache selectors) {}
+  record Coordinator(OrderScheduler scheduler, OrphanSearch search, MatchCounter counter) {}
 
   /** The request is the id of a database. */
   static final Method<Long, Boolean> ANNOUNCE_ORDER =
@@ -49,8 +43,6 @@ public final class ErasureWorker {
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final WorkerParts parts;
-  final OrderNotices notices;
-  private @Nullable PauseDetector pauses;
 
   /** Set on the first worker only. */
   volatile @Nullable Coordinator coordinator;
@@ -58,7 +50,6 @@ public final class ErasureWorker {
   /** Registers the methods. Call it on the worker's loop. */
   public ErasureWorker(WorkerParts parts) {
     this.parts = parts;
-    notices = new OrderNotices(parts);
     ErasureAuditor auditor = new ErasureAuditor(parts);
     Rpc rpc = parts.rpc();
     rpc.register(ErasureAuditor.AUDIT, request -> completedFuture(auditor.auditCohorts(request)));
@@ -81,18 +72,8 @@ public final class ErasureWorker {
   }
 
   /** Returns the service that tests writes against orders. Call it on the first worker only. */
-  public synchronized SuppressionGuard createGuard(DocumentCoordinator documents) {
-    if (pauses == null) {
-      pauses = new PauseDetector(parts.loop());
-    }
-    return new SuppressionGuard(
-        parts.loop(),
-        documents,
-        notices,
-        pauses,
-        (database, maxFenceNumber) ->
-            getCoordinator()
-                .thenCompose(local -> local.selectors().listSearches(database, maxFenceNumber)));
+  public SuppressionGuard createGuard(DocumentCoordinator documents) {
+    return new SuppressionGuard(parts.loop(), documents);
   }
 
   /** Asks the accepting node of each order; see {@link #queryNodes}. */

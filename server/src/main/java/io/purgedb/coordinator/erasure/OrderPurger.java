@@ -6,9 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.suppression.ErasedIds;
-import io.purgedb.coordinator.suppression.FenceRaiser;
 import io.purgedb.coordinator.suppression.HistoryGap;
-import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.coordinator.suppression.SharedCounterEdits;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
@@ -33,20 +31,16 @@ final class OrderPurger {
   record Resources(
       EventLoop loop,
       MatchCounter counter,
-      OrderNotices notices,
-      FenceRaiser fences,
       SharedCounterEdits counterEdits,
       StepLimiter smallOrders,
       StepLimiter largeOrders,
       StepLimiter selectorSteps,
       StepLimiter separateScans,
       StepLimiter finalScans) {
-    Resources(EventLoop loop, MatchCounter counter, OrderNotices notices) {
+    Resources(EventLoop loop, MatchCounter counter) {
       this(
           loop,
           counter,
-          notices,
-          new FenceRaiser(loop),
           new SharedCounterEdits(),
           new StepLimiter(loop, 64),
           new StepLimiter(loop, 4),
@@ -280,25 +274,18 @@ final class OrderPurger {
                     next -> continueScan(next, scan, selector, continuation)));
   }
 
-  /**
-   * Saves any suppression entry as pending, raises the fences, and scans once more. That scan
-   * counts and bounds the writes that were saved below the fence, some without a test against the
-   * entry.
-   */
+  /** Saves any suppression entry as pending, and scans once more. */
   private CompletableFuture<Receipt> completeScan(
       OrderRecords.StoredOrder stored, Selector selector, String endToken) {
     StepLimiter steps = resources.selectorSteps();
     ScanContinuation finish = (last, _) -> steps.submitStep(() -> finishScan(last, null));
     if (!stored.order().needsSuppressionEntry()) {
-      return raiseFences(selector, null, endToken, 0)
-          .thenCompose(
-              _ ->
-                  purgeLaterMatches(
-                      new OrderRecords.StoredOrder(
-                          stored.order().withScanEnd(endToken, null), stored.revision()),
-                      selector,
-                      resources.finalScans(),
-                      finish));
+      return purgeLaterMatches(
+          new OrderRecords.StoredOrder(
+              stored.order().withScanEnd(endToken, null), stored.revision()),
+          selector,
+          resources.finalScans(),
+          finish);
     }
     return steps
         .submitStep(
@@ -320,35 +307,7 @@ final class OrderPurger {
                                 orderId,
                                 Objects.requireNonNull(numbered.order().backupNumber()))),
                     ENTRY_ERROR,
-                    _ ->
-                        raiseFences(
-                                selector,
-                                SuppressionEntries.computeEntryId(records.database(), selector),
-                                endToken,
-                                Objects.requireNonNull(numbered.order().backupNumber()))
-                            .thenCompose(
-                                _ ->
-                                    purgeLaterMatches(
-                                        numbered, selector, resources.finalScans(), finish))));
-  }
-
-  /** The orders wait for a shared raise of the fences outside the limit on their steps. */
-  private CompletableFuture<?> raiseFences(
-      Selector selector, @Nullable String entryId, String endToken, int entryNumber) {
-    return resources
-        .notices()
-        .publishSelector(records.documents(), records.database(), selector, entryId != null)
-        .thenCompose(
-            _ ->
-                resources
-                    .fences()
-                    .raiseFences(
-                        records.queries(), records.database(), entryId, endToken, entryNumber))
-        .thenCompose(
-            position ->
-                resources
-                    .selectorSteps()
-                    .submitStep(() -> records.saveScanPosition(orderId, position)));
+                    _ -> purgeLaterMatches(numbered, selector, resources.finalScans(), finish)));
   }
 
   /**

@@ -7,7 +7,6 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.suppression.LateLeafPurger;
 import io.purgedb.coordinator.suppression.ScanPosition;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
@@ -27,7 +26,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -159,43 +157,6 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         database,
         new Edit.Replicate(
             createMarkerId(orderId), List.of(new Revision(1, hash.high(), hash.low())), content));
-  }
-
-  /** Returns nothing if the order is closed, or has purged its selector and needs no search. */
-  CompletableFuture<Optional<LateLeafPurger.Search>> readSearch(String orderId) {
-    return readScanPositions(orderId)
-        .thenCompose(
-            positions ->
-                !positions.isEmpty() && positions.getFirst().entryId() == null
-                    ? readSelectorSearch(orderId, positions)
-                    : completedFuture(
-                        positions.stream()
-                            .findFirst()
-                            .map(found -> new LateLeafPurger.Search(orderId, found, null, false))));
-  }
-
-  private CompletableFuture<Optional<LateLeafPurger.Search>> readSelectorSearch(
-      String orderId, List<ScanPosition> positions) {
-    String instance = computeDatabaseInstance();
-    return readOrder(orderId)
-        .thenApply(StoredOrder::order)
-        .thenApply(
-            order ->
-                Optional.of(
-                    new LateLeafPurger.Search(
-                        orderId,
-                        positions.getFirst(),
-                        order.parseSelector(),
-                        !instance.equals(order.databaseInstance()))))
-        .exceptionally(
-            failure -> {
-              DatabaseException.requireStatus(failure, 404);
-              return positions.stream()
-                      .anyMatch(position -> instance.equals(position.searchedInstance()))
-                  ? Optional.empty()
-                  : Optional.of(
-                      new LateLeafPurger.Search(orderId, positions.getFirst(), null, true));
-            });
   }
 
   /**

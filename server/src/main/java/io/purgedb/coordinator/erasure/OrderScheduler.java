@@ -3,7 +3,6 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.WorkerParts;
-import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import java.util.List;
@@ -43,10 +42,10 @@ final class OrderScheduler {
 
   private final Map<Long, DatabaseAudit> auditsByDatabase = new TreeMap<>();
 
-  OrderScheduler(List<WorkerParts> workers, MatchCounter counter, OrderNotices notices) {
+  OrderScheduler(List<WorkerParts> workers, MatchCounter counter) {
     loop = workers.getFirst().loop();
     clusterAudit = new ClusterAudit(workers, workers.getFirst().metadata());
-    resources = new OrderPurger.Resources(loop, counter, notices);
+    resources = new OrderPurger.Resources(loop, counter);
     receiptReads = new StepLimiter(loop, 32);
     loop.execute(new DroppedDatabaseAudit(workers, workers.getFirst().metadata())::scheduleAudits);
   }

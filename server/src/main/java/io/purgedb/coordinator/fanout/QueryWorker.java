@@ -10,12 +10,10 @@ import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.shard.ChangesEvaluator;
-import io.purgedb.shard.FenceEvaluator;
 import io.purgedb.shard.FetchEvaluator;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.IdScanEvaluator;
 import io.purgedb.shard.IndexInfoEvaluator;
-import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.PeerPositions;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.SearchCancellations;
@@ -71,9 +69,6 @@ public final class QueryWorker {
             loop, rpc, store, barrier, replication.getChangeConfirmation(), metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
-    responder.register(LateLeafScan.METHOD, new LateLeafScan(cursors));
-    responder.register(
-        FenceEvaluator.METHOD, new FenceEvaluator(replication), CompletableFuture::completedFuture);
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);
     // A listing needs no barrier: a change that the copy still lacks gets a later sequence.

@@ -25,10 +25,8 @@ import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.ChangeToken;
-import io.purgedb.shard.FenceEvaluator;
 import io.purgedb.shard.IndexInfo;
 import io.purgedb.shard.IndexInfoEvaluator;
-import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.PurgeInfo;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.SearchHits;
@@ -233,31 +231,6 @@ public final class QueryService {
         .thenApply(
             answers ->
                 answers.stream().flatMap(answer -> answer.result().stream()).limit(limit).toList());
-  }
-
-  /** Returns a page for each of {@code shards}, from the copy that {@code parameters} names. */
-  public CompletableFuture<List<LateLeafScan.Page>> readLateLeaves(
-      DatabaseInfo database, BitSet shards, LateLeafScan.Parameters parameters) {
-    return fanOut
-        .run(
-            new ShardQuery<>(
-                database,
-                LateLeafScan.METHOD,
-                shards,
-                _ -> parameters,
-                _ -> parameters.copyIndex()))
-        .thenApply(
-            answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList());
-  }
-
-  /**
-   * Completes once two copies of every shard durably refuse writes with a lower {@code
-   * fenceNumber}.
-   */
-  public CompletableFuture<?> raiseFences(DatabaseInfo database, int fenceNumber) {
-    return fanOut.run(
-        new ShardQuery<>(
-            database, FenceEvaluator.METHOD, ShardQuery.getAllShards(database), _ -> fenceNumber));
   }
 
   /** Returns the next page of the stored states of one shard. */

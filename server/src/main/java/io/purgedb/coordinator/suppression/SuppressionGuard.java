@@ -3,10 +3,8 @@ package io.purgedb.coordinator.suppression;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
-import io.purgedb.coordinator.document.LateWriteCheck;
-import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -18,142 +16,41 @@ import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an external revision that matches a suppression entry and branches from a revision that
  * was superseded before its order. A new document and an edit of a leaf are tested only against the
- * entries of a {@link HistoryGap}. Every other request passes, unless it is a match that started
- * before its order or repeats an unsaved write from before it.
+ * entries of a {@link HistoryGap}. Every other request passes.
  */
 public final class SuppressionGuard extends DocumentServiceDecorator {
-  /** Stands for the revision of an update, which only the admitting copy computes. */
-  private static final Revision UNASSIGNED_REVISION = new Revision(1, 0, 0);
 
   private final EventLoop loop;
-  private final DocumentCoordinator coordinator;
-  private final OrderNotices notices;
-  private final PauseDetector pauses;
-  private final RetainedSelectors selectors;
 
   /** The gaps of a database are final before it serves. */
   private final Map<Long, List<HistoryGap>> gapsByDatabaseId = new ConcurrentHashMap<>();
 
-  public SuppressionGuard(
-      EventLoop loop,
-      DocumentCoordinator coordinator,
-      OrderNotices notices,
-      PauseDetector pauses,
-      RetainedSelectors selectors) {
-    super(coordinator);
-    this.pauses = pauses;
-    this.selectors = selectors;
-    this.notices = notices;
-    this.coordinator = coordinator;
+  public SuppressionGuard(EventLoop loop, DocumentService documents) {
+    super(documents);
     this.loop = loop;
   }
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    if (!IncomingRevision.isSelectable(edit.id())) {
+    if (!(edit instanceof Edit.Replicate) || !IncomingRevision.isSelectable(edit.id())) {
       return documents.edit(database, edit);
     }
-    return switch (edit) {
-      case Edit.Replicate external -> saveExternalRevision(database, external);
-      case Edit.Update(byte[] id, _, Content content, _, _) ->
-          sendWrite(
-              database,
-              edit,
-              () -> completedFuture(null),
-              new IncomingRevision(id, UNASSIGNED_REVISION, content));
-      case Edit.Purge _, Edit.PurgeAll _ -> documents.edit(database, edit);
-    };
-  }
-
-  /** A pause before the arrival counts only for the orders that this node did not answer. */
-  private CompletableFuture<EditResult> sendWrite(
-      DatabaseInfo database,
-      Edit edit,
-      Supplier<CompletableFuture<Void>> check,
-      IncomingRevision revision) {
-    long arrivalNanos = getArrivalNanos(edit);
-    return coordinator.editAfterCheck(
-        database,
-        edit.withArrivalNanos(pauses.estimateEarliestArrival(arrivalNanos)),
-        check,
-        (arrivalNumber, isStalled) ->
-            createMatcher(database, revision).checkWrite(arrivalNanos, arrivalNumber, isStalled));
-  }
-
-  private CompletableFuture<EditResult> saveExternalRevision(
-      DatabaseInfo database, Edit.Replicate edit) {
-    Revision revision = edit.path().getFirst();
-    AtomicBoolean wasStoredAtCheck = new AtomicBoolean();
-    return sendWrite(
-            database,
-            edit,
-            () ->
-                read(database, edit.id(), true)
-                    .thenCompose(
-                        document -> {
-                          wasStoredAtCheck.set(document.findDescendant(revision) != null);
-                          return checkContent(database, document, edit);
-                        }),
-            new IncomingRevision(edit.id(), revision, edit.content()))
-        .thenCompose(
-            result ->
-                result.remaining().isEmpty() || wasStoredAtCheck.get()
-                    ? completedFuture(result)
-                    : checkConcurrentLeaf(database, edit).thenApply(_ -> result));
-  }
-
-  /**
-   * Tests a revision that another write stored between the check of {@code edit} and its verdict.
-   */
-  private CompletableFuture<Void> checkConcurrentLeaf(DatabaseInfo database, Edit.Replicate edit) {
-    Revision revision = edit.path().getFirst();
     return read(database, edit.id(), true)
-        .thenCompose(
-            document -> {
-              Leaf stored = document.findLeaf(revision);
-              return stored == null
-                  ? completedFuture(document.findDescendant(revision) == null)
-                  : mayBePurged(database, document, stored);
-            })
-        .thenAccept(LateWriteMatcher::refuseWriteIf);
-  }
-
-  /** A repeated write leaves the fence number of {@code leaf} unchanged. */
-  private CompletableFuture<Boolean> mayBePurged(
-      DatabaseInfo database, Document document, Leaf leaf) {
-    return createMatcher(database, new IncomingRevision(document, leaf))
-        .mayBePurged(leaf.fences().getLatestNumber(), selectors);
-  }
-
-  private LateWriteMatcher createMatcher(DatabaseInfo database, IncomingRevision revision) {
-    return new LateWriteMatcher(
-        new SuppressionRecords(loop, documents, database), notices, revision);
+        .thenCompose(document -> checkContent(database, document, edit))
+        .thenCompose(_ -> documents.edit(database, edit));
   }
 
   @Override
   public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
     if (!(edit instanceof Edit.Replicate external) || !IncomingRevision.isSelectable(edit.id())) {
       return documents.checkContent(database, document, edit);
-    }
-    Leaf stored = document.findLeaf(external.path().getFirst());
-    if (stored != null) {
-      return mayBePurged(database, document, stored)
-          .thenAccept(
-              isRefused -> {
-                if (isRefused) {
-                  throw DatabaseException.createForbidden(LateWriteMatcher.REASON);
-                }
-              });
     }
     if (!needsTest(database, document, external)) {
       return completedFuture(null);
@@ -166,58 +63,6 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
                     "The revision branches from a superseded revision and matches an erasure order.");
               }
             });
-  }
-
-  @Override
-  public CompletableFuture<Boolean> mayMatchOverlappingOrder(
-      DatabaseInfo database, Edit edit, Throwable failure) {
-    if (DatabaseException.unwrap(failure) instanceof DatabaseException error
-        && LateWriteMatcher.REASON.equals(error.getReason())) {
-      return completedFuture(true);
-    }
-    LateWriteMatcher matcher = createUploadMatcher(database, edit);
-    return matcher == null
-        ? completedFuture(false)
-        : matcher.mayMatchFinishedUpload(getArrivalNanos(edit));
-  }
-
-  @Override
-  public CompletableFuture<Void> checkNewOrders(DatabaseInfo database, Edit edit, long startNanos) {
-    LateWriteMatcher matcher = createUploadMatcher(database, edit);
-    return matcher == null ? completedFuture(null) : matcher.checkNotices(startNanos);
-  }
-
-  @Override
-  public LateWriteCheck createChunkCheck(DatabaseInfo database, Edit edit) {
-    long arrivalNanos = getArrivalNanos(edit);
-    return (arrivalNumber, isStalled) -> {
-      LateWriteMatcher matcher = createUploadMatcher(database, edit);
-      return matcher == null
-          ? completedFuture(null)
-          : matcher
-              .checkNotices(arrivalNanos)
-              .thenCompose(
-                  _ -> matcher.checkMissingNotices(arrivalNanos, arrivalNumber, isStalled));
-    };
-  }
-
-  private long getArrivalNanos(Edit edit) {
-    return Objects.requireNonNullElseGet(edit.arrivalNanos(), loop::getNanos);
-  }
-
-  /** Returns a matcher of {@code edit} without its attachments, or null if no order tests it. */
-  private @Nullable LateWriteMatcher createUploadMatcher(DatabaseInfo database, Edit edit) {
-    IncomingRevision revision =
-        switch (edit) {
-          case Edit.Replicate(byte[] id, List<Revision> path, Content content, _) ->
-              new IncomingRevision(id, path.getFirst(), content.withAttachments(List.of()));
-          case Edit.Update(byte[] id, _, Content content, _, _) ->
-              new IncomingRevision(id, UNASSIGNED_REVISION, content.withAttachments(List.of()));
-          case Edit.Purge _, Edit.PurgeAll _ -> null;
-        };
-    return revision != null && IncomingRevision.isSelectable(edit.id())
-        ? createMatcher(database, revision)
-        : null;
   }
 
   private CompletableFuture<Boolean> isSuppressed(

@@ -162,8 +162,7 @@ public final class UserDeletions {
       body.put(FINAL_MEMBER, true);
     }
     Content content = UserDocuments.replaceBody(update.content(), body);
-    return documents.edit(
-        database, new Edit.Update(update.id(), update.parent(), content, update.arrivalNanos()));
+    return documents.edit(database, new Edit.Update(update.id(), update.parent(), content));
   }
 
   /** A re-creation extends a final tombstone last, so that a failure before it revives no leaf. */
@@ -215,7 +214,7 @@ public final class UserDeletions {
         body.equals(expectedBody)
             ? update.content()
             : UserDocuments.replaceBody(update.content(), expectedBody);
-    return new Edit.Update(update.id(), parent.revision(), content, update.arrivalNanos());
+    return new Edit.Update(update.id(), parent.revision(), content);
   }
 
   /** A status of 4xx means that nothing was stored, so a refusal after a deletion becomes 503. */

@@ -94,7 +94,6 @@ final class BulkDocsHandler implements Handler {
     request.getResources().awaitBuffers(4L * SPOOL_BUFFER_BYTES).join();
     try (SpoolFile file = spoolDirectory.createFile()) {
       BulkBodySplitter splitter = UploadStream.consumeBody(request, body -> spoolBody(body, file));
-      request.recordBodyEnd();
       AtomicLong totalIdBytes = new AtomicLong();
       visitGroups(
           request,

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A streamed request body as blocking input, for a virtual thread. */
@@ -130,17 +129,6 @@ final class UploadStream extends InputStream {
     }
   }
 
-  /** Returns a blocking task that tests {@code edit} against the orders since its previous run. */
-  private static Runnable createOrderCheck(
-      Request request, AttachmentService attachments, Edit edit) {
-    AtomicLong lastCheckNanos = new AtomicLong(request.getArrivalNanos());
-    return () ->
-        attachments
-            .checkNewOrders(
-                request.getDatabase(), edit, lastCheckNanos.getAndSet(System.nanoTime()))
-            .join();
-  }
-
   private static boolean isCompressed(Request request) {
     return AttachmentParser.isCompressed(
         Objects.requireNonNullElse(
@@ -152,8 +140,8 @@ final class UploadStream extends InputStream {
   }
 
   /**
-   * Stores the rest of {@code input} as the bytes of {@code declared}, unless {@code edit} matches
-   * a new order. Adds its upload to {@code uploads}. Blocks.
+   * Stores the rest of {@code input} as the bytes of {@code declared}. Adds its upload to {@code
+   * uploads}. Blocks.
    */
   static Attachment storeAttachment(
       AttachmentService attachments,
@@ -164,18 +152,11 @@ final class UploadStream extends InputStream {
       InputStream input,
       List<AttachmentUpload> uploads)
       throws IOException {
-    AttachmentUpload upload =
-        attachments.startUpload(
-            request.getDatabase(),
-            owner,
-            edit.withArrivalNanos(request.getArrivalNanos()),
-            declared);
-    Runnable chunkCheck = createOrderCheck(request, attachments, edit);
+    AttachmentUpload upload = attachments.startUpload(request.getDatabase(), owner, edit, declared);
     uploads.add(upload);
     for (byte[] chunk = input.readNBytes(attachments.getChunkSizeBytes());
         chunk.length > 0;
         chunk = input.readNBytes(attachments.getChunkSizeBytes())) {
-      chunkCheck.run();
       upload.appendChunk(chunk).join();
     }
     return upload.finishUpload().join();

@@ -9,11 +9,9 @@ import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
-import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -44,22 +42,11 @@ public final class ChunkClient {
    */
   public CompletableFuture<Void> storeChunk(
       ReplicaSet replicaSet, Document owner, long chunkId, byte[] bytes) {
-    return storeChunk(replicaSet, owner, chunkId, bytes, Integer.MAX_VALUE).thenApply(_ -> null);
-  }
-
-  /**
-   * As the other overload, but returns the refusal of a copy whose fence exceeds {@code
-   * fenceNumber}.
-   */
-  public CompletableFuture<Optional<EditProtocol.Fenced>> storeChunk(
-      ReplicaSet replicaSet, Document owner, long chunkId, byte[] bytes, int fenceNumber) {
     Upload upload =
         new Upload(
             replicaSet,
             new ChunkStoreProtocol.Request(
-                new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId),
-                bytes,
-                fenceNumber));
+                new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId), bytes));
     upload.sendToCopies();
     return upload.result;
   }
@@ -132,7 +119,7 @@ public final class ChunkClient {
 
   /** The attempts to store one chunk. */
   private final class Upload {
-    final CompletableFuture<Optional<EditProtocol.Fenced>> result = new CompletableFuture<>();
+    final CompletableFuture<Void> result = new CompletableFuture<>();
 
     private final ReplicaSet replicaSet;
     private final ChunkStoreProtocol.Request request;
@@ -177,10 +164,8 @@ public final class ChunkClient {
           context
               .rpc()
               .call(nodeId, ChunkStoreProtocol.STORE, request, ChunkProtocol.TIMEOUT_NANOS),
-          response -> {
-            if (response.fenced() != null) {
-              result.complete(Optional.of(response.fenced()));
-            } else if (response.isStored()) {
+          isStored -> {
+            if (isStored) {
               storedCopies |= copyBit;
             } else {
               purgedCopies |= copyBit;
@@ -205,7 +190,7 @@ public final class ChunkClient {
     private void checkProgress() {
       int minorityCount = replicaSet.getCopyCount() / 2;
       if (Integer.bitCount(storedCopies) > minorityCount) {
-        result.complete(Optional.empty());
+        result.complete(null);
       } else if (purgedCopies != 0) {
         result.completeExceptionally(DatabaseException.createUnavailable(PURGE_OVERLAP_REASON));
       } else if (!isRetryScheduled

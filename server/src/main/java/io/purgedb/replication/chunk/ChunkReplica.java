@@ -11,7 +11,6 @@ import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.ShardCopy;
-import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.CompletableFuture;
@@ -42,22 +41,18 @@ public final class ChunkReplica {
         .thenApply(_ -> true);
   }
 
-  private CompletableFuture<ChunkStoreProtocol.Response> storeChunk(
-      ChunkStoreProtocol.Request request) {
+  private CompletableFuture<Boolean> storeChunk(ChunkStoreProtocol.Request request) {
     ChunkAddress address = request.address();
     ShardCopy copy = copies.getServingCopy(address.shard());
-    if (request.fenceNumber() < copy.fence.getNumber()) {
-      return completedFuture(
-          new ChunkStoreProtocol.Response(
-              false,
-              new EditProtocol.Fenced(copy.fence.getNumber(), copy.fence.getAgeNanos(), false)));
-    }
     return applyCovers(copy, address.owner())
         .thenCompose(
             _ ->
                 writer.storeChunk(
-                    copy, address.owner(), address.chunkId(), request.bytes(), MergePolicy.DEFAULT))
-        .thenApply(isStored -> new ChunkStoreProtocol.Response(isStored, null));
+                    copy,
+                    address.owner(),
+                    address.chunkId(),
+                    request.bytes(),
+                    MergePolicy.DEFAULT));
   }
 
   /** A copy that refuses service answers too: it may be the source of a recovery or a move. */

@@ -29,7 +29,6 @@ public final class CopyWriter {
   private final LongSupplier clock;
   private final ChunkFetcher chunkFetcher;
   private final DiskReserve reserve;
-  private final PurgeTimes purgeTimes;
 
   /** A direct-mapped cache of recently replaced states, which anti-entropy need not fetch. */
   private final long[] formerDigests = new long[FORMER_DIGEST_COUNT];
@@ -38,13 +37,8 @@ public final class CopyWriter {
     this.store = store;
     localNodeId = context.rpc().getLocalNodeId();
     clock = context.loop()::getNanos;
-    purgeTimes = new PurgeTimes(clock);
     reserve = new DiskReserve(store, localNodeId);
     chunkFetcher = new ChunkFetcher(context.rpc(), this);
-  }
-
-  public PurgeTimes getPurgeTimes() {
-    return purgeTimes;
   }
 
   public ChunkFetcher getChunkFetcher() {
@@ -289,9 +283,6 @@ public final class CopyWriter {
       boolean requiresErasure,
       Runnable onSync) {
     recordFormerState(copy, previous);
-    if (!next.covers().equals(previous.covers())) {
-      purgeTimes.recordPurge(copy.getShard(), next.key());
-    }
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(next, requiresErasure, clock);
     copy.unsyncedChanges.putDocument(

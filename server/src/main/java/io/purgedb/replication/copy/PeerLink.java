@@ -362,8 +362,7 @@ public final class PeerLink {
         durableUpdateCursor,
         purgeSequence,
         durablePurgeCursor,
-        registryCursor,
-        copy.fence.getNumber());
+        registryCursor);
   }
 
   /** Returns how far the peer is known to have come. All of that was durable on the peer. */

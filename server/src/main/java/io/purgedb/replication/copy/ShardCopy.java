@@ -48,7 +48,6 @@ public final class ShardCopy {
   public final CopyReseed reseed = new CopyReseed(this);
   public final ChunkTable chunks;
   public final LossGuard lossGuard;
-  public final CopyFence fence;
   public final UnsyncedChanges unsyncedChanges;
 
   /** The synced state of each key whose only unsynced change is one edit. */
@@ -127,7 +126,6 @@ public final class ShardCopy {
     role = new CopyRole(this, copyIndex, nowNanos);
     unsyncedChanges = new UnsyncedChanges(store, this::recordChange);
     chunks = new ChunkTable(store, unsyncedChanges, nowNanos);
-    fence = new CopyFence(store, clock);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     // No peer can show that a sole copy vanished with the records that its store lost.
     lossGuard =
@@ -283,11 +281,6 @@ public final class ShardCopy {
             store.getUpdateSequence(),
             store.getPurgeLog().getSequence());
     if (observed.isAheadOf(stored) && role.getKind() != CopyRole.Kind.INCOMING) {
-      if (role.getKind() == CopyRole.Kind.OUTGOING
-          && observed.incarnation() > stored.incarnation()) {
-        // An outgoing copy takes no incarnation, and its successor inherits the search.
-        UnsearchedChanges.requireFullSearch(store, fence.getNumber());
-      }
       rollbackListener.run();
       recordLoss();
       requireIncarnation();
@@ -347,15 +340,6 @@ public final class ShardCopy {
   }
 
   public void startIncarnation(int number) {
-    boolean followsOtherDisk =
-        !lineage.isEmpty()
-            && role.getKind() == CopyRole.Kind.HOLDER
-            && number > getHighestOwnIncarnation() + 1;
-    if (followsOtherDisk && UnsearchedChanges.readAttribute(store) == null) {
-      long startSequence =
-          links.stream().mapToLong(PeerLink::getAcknowledgedUpdateSequence).min().orElse(0);
-      new UnsearchedChanges(startSequence, fence.getNumber()).writeAttribute(store);
-    }
     incarnation =
         new Incarnation(number, store.getUpdateSequence(), store.getPurgeLog().getSequence());
     store.startIncarnation(number);

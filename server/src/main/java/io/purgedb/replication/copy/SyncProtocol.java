@@ -40,8 +40,6 @@ public final class SyncProtocol {
    * @param durableUpdateCursor the value of {@code updateCursor} that the target has synced
    * @param checkpoint the purge sequence through which the target has durably applied the log
    * @param registryCursor see {@link PeerLink#registryCursor}
-   * @param fenceNumber that of the target's {@link CopyFence}, which the source syncs before it
-   *     answers
    */
   public record Position(
       ShardId shard,
@@ -53,8 +51,7 @@ public final class SyncProtocol {
       long durableUpdateCursor,
       long purgeCursor,
       long checkpoint,
-      long registryCursor,
-      int fenceNumber) {}
+      long registryCursor) {}
 
   /**
    * Asks for at most {@code maxPurgeCount} purges and {@code maxChangeCount} changes after each
@@ -98,7 +95,6 @@ public final class SyncProtocol {
    * @param purgeCursor the next purge cursor; in a reseed, the position of the target's checkpoint
    * @param pendingCount an upper bound of what was left out; 0 exactly if the page reaches the end
    *     of a snapshot
-   * @param unsearchedFenceNumber see {@link UnsearchedChanges#readFenceNumber}
    */
   public record Page(
       Incarnation incarnation,
@@ -110,9 +106,7 @@ public final class SyncProtocol {
       long[] changes,
       long cursor,
       long purgeCursor,
-      long pendingCount,
-      int fenceNumber,
-      int unsearchedFenceNumber)
+      long pendingCount)
       implements PullResult {}
 
   /**
@@ -208,7 +202,6 @@ public final class SyncProtocol {
     buffer.writeLong(position.updateCursor()).writeLong(position.durableUpdateCursor());
     buffer.writeLong(position.purgeCursor());
     buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
-    writeVarLong(buffer, position.fenceNumber());
   }
 
   private static Position readPosition(ByteBuf buffer) {
@@ -222,8 +215,7 @@ public final class SyncProtocol {
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
-        buffer.readLong(),
-        readVarInt(buffer));
+        buffer.readLong());
   }
 
   private static void writeResponse(ByteBuf buffer, PullResponse response) {
@@ -262,8 +254,6 @@ public final class SyncProtocol {
         Encoding.writeLongs(buffer, page.changes());
         buffer.writeLong(page.cursor()).writeLong(page.purgeCursor());
         writeVarLong(buffer, page.pendingCount());
-        writeVarLong(buffer, page.fenceNumber());
-        buffer.writeInt(page.unsearchedFenceNumber());
       }
     }
   }
@@ -284,9 +274,7 @@ public final class SyncProtocol {
               Encoding.readLongs(buffer),
               buffer.readLong(),
               buffer.readLong(),
-              readVarLong(buffer),
-              readVarInt(buffer),
-              buffer.readInt());
+              readVarLong(buffer));
       default -> throw new IllegalArgumentException("unknown pull result tag " + tag);
     };
   }

@@ -1,7 +1,6 @@
 package io.purgedb.replication.quorum;
 
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
@@ -12,17 +11,11 @@ import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** The questions that an edit asks every copy of its shard. A copy that fails confirms nothing. */
-public record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
-  /**
-   * A copy measures an age at an unknown time within the round trip. This much of that delay is
-   * tolerated, so that a purge just before a request counts as earlier.
-   */
-  private static final long MAX_AGE_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
 
   /** Returns whether a copy applied {@code revision} for the request with {@code requestId}. */
   CompletableFuture<Boolean> isAppliedOnAnyCopy(long requestId, Revision revision) {
@@ -40,39 +33,6 @@ public record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
             replicaSet.getShard(), document.key(), Detail.DIGEST, false, ReadRequest.ANY_DIGEST),
         response -> response.digest() == digest,
         replicaSet.getCopyCount());
-  }
-
-  /**
-   * Returns whether a copy had the covers of {@code removalDigest} at {@code startNanos}. Two
-   * copies apply a purge before its response, and the third may do so much later.
-   */
-  public CompletableFuture<Boolean> hasOnlyEarlierPurges(
-      DocumentKey key, long removalDigest, long startNanos) {
-    long minAgeNanos = context.loop().getNanos() - startNanos;
-    return pollCopies(
-        QuorumProtocol.QUERY_PURGE_AGE,
-        new QuorumProtocol.PurgeAgeQuery(replicaSet.getShard(), key, removalDigest),
-        ageNanos ->
-            ageNanos >= minAgeNanos
-                && ageNanos >= context.loop().getNanos() - startNanos - MAX_AGE_ERROR_NANOS,
-        1);
-  }
-
-  /** Returns the highest fence number that a copy knew at {@code startNanos}, or 0. */
-  public CompletableFuture<Integer> findFenceNumberAt(long startNanos) {
-    AtomicInteger number = new AtomicInteger();
-    return pollCopies(
-            QuorumProtocol.QUERY_FENCE_AGES,
-            new QuorumProtocol.FenceAgeQuery(
-                replicaSet.getShard(), context.loop().getNanos() - startNanos),
-            ages -> {
-              // The delay of the response can only lower the number.
-              number.accumulateAndGet(
-                  ages.findNumberOlderThan(context.loop().getNanos() - startNanos), Math::max);
-              return true;
-            },
-            replicaSet.getCopyCount())
-        .thenApply(_ -> number.get());
   }
 
   private <Q, R> CompletableFuture<Boolean> pollCopies(

@@ -204,9 +204,6 @@ public final class EditAdmission {
   }
 
   private void propose(Document document, Verdict.Admitted admitted) {
-    if (respondIfFenced(admitted)) {
-      return;
-    }
     try {
       services.writer().checkCapacity(copy, admitted.mutation());
       // Only the admitting copy checks, so that every copy applies a purge that has started.
@@ -247,24 +244,11 @@ public final class EditAdmission {
         }
         if (Refusals.isDiskFull(cause)) {
           fail(cause);
-        } else if (!respondIfFenced(admitted)) {
+        } else {
           readQuorum(cause);
         }
       }
     }
-  }
-
-  /**
-   * Returns whether the edit may precede a selector order, so that only its coordinator can
-   * continue it.
-   */
-  private boolean respondIfFenced(Verdict.Admitted admitted) {
-    boolean isFenced = copy.fence.refusesMutation(admitted.mutation());
-    if (isFenced) {
-      response.complete(
-          new EditProtocol.Fenced(copy.fence.getNumber(), copy.fence.getAgeNanos(), mayBeStored));
-    }
-    return isFenced;
   }
 
   /** If the copies refuse it, as after a concurrent purge, the first phase is repeated. */
@@ -395,9 +379,7 @@ public final class EditAdmission {
             ? cachedVerdict.verdict()
             : EditRules.evaluate(document, request.edit(), copy.revsLimit);
     return verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
-        ? new Verdict.Admitted(
-            write.withFenceNumber(request.fenceNumber()).withContentStamp(createContentStamp()),
-            result)
+        ? new Verdict.Admitted(write.withContentStamp(createContentStamp()), result)
         : verdict;
   }
 

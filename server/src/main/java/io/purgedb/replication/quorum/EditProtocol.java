@@ -12,15 +12,11 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditCodec;
 import io.purgedb.model.EditResult;
-import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /** The message with which a coordinator hands an edit to one copy. */
 public final class EditProtocol {
@@ -31,8 +27,6 @@ public final class EditProtocol {
    * @param assumption the state on which the edit was decided, so that it does nothing if it runs
    *     much later: 0, or a {@link Resend}'s. See {@link io.purgedb.model.EditAssumptions}
    * @param mayBeStored whether an earlier attempt has an unknown outcome
-   * @param fenceNumber the latest {@link io.purgedb.model.FenceHistory fence number} that the
-   *     coordinator knows
    */
   public record Request(
       ShardId shard,
@@ -40,8 +34,7 @@ public final class EditProtocol {
       Edit edit,
       long requestId,
       long assumption,
-      boolean mayBeStored,
-      int fenceNumber) {}
+      boolean mayBeStored) {}
 
   /** The answer to a {@link Request} that was not refused. */
   public sealed interface Response {}
@@ -52,26 +45,8 @@ public final class EditProtocol {
   /** The assumption was wrong; the coordinator may send the edit again with this one. */
   public record Resend(long assumption) implements Response {}
 
-  /**
-   * The request's fence number is below {@code fenceNumber}, with which the coordinator may resend.
-   *
-   * @param ageNanosByNumber for how long the copy has known that number and some earlier ones
-   */
-  public record Fenced(int fenceNumber, Map<Integer, Long> ageNanosByNumber, boolean mayBeStored)
-      implements Response {
-    /** Returns the highest number that the copy has known for over {@code ageNanos}, or 0. */
-    public int findNumberOlderThan(long ageNanos) {
-      return ageNanosByNumber.entrySet().stream()
-          .filter(age -> age.getValue() > ageNanos)
-          .mapToInt(Map.Entry::getKey)
-          .max()
-          .orElse(0);
-    }
-  }
-
   private static final int RESEND_TAG = 0;
   private static final int SAVED_TAG = 1;
-  private static final int FENCED_TAG = 2;
 
   public static final Method<Request, Response> EDIT =
       new Method<Request, Response>(
@@ -97,7 +72,6 @@ public final class EditProtocol {
         .writeLong(request.requestId())
         .writeLong(request.assumption())
         .writeBoolean(request.mayBeStored());
-    Encoding.writeVarLong(buffer, request.fenceNumber());
   }
 
   private static Request readRequest(ByteBuf buffer) {
@@ -107,8 +81,7 @@ public final class EditProtocol {
         EditCodec.readEdit(buffer),
         buffer.readLong(),
         buffer.readLong(),
-        buffer.readBoolean(),
-        Encoding.readVarInt(buffer));
+        buffer.readBoolean());
   }
 
   private static void writeResponse(ByteBuf buffer, Response response) {
@@ -118,24 +91,7 @@ public final class EditProtocol {
         writeRevisions(buffer, result.remaining());
       }
       case Resend(long assumption) -> buffer.writeByte(RESEND_TAG).writeLong(assumption);
-      case Fenced fenced -> writeFenced(buffer.writeByte(FENCED_TAG), fenced);
     }
-  }
-
-  public static void writeFenced(ByteBuf buffer, Fenced fenced) {
-    Encoding.writeList(
-        buffer.writeInt(fenced.fenceNumber()),
-        List.copyOf(fenced.ageNanosByNumber().entrySet()),
-        (target, age) -> target.writeInt(age.getKey()).writeLong(age.getValue()));
-    buffer.writeBoolean(fenced.mayBeStored());
-  }
-
-  public static Fenced readFenced(ByteBuf buffer) {
-    return new Fenced(
-        buffer.readInt(),
-        Encoding.readList(buffer, source -> Map.entry(source.readInt(), source.readLong())).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        buffer.readBoolean());
   }
 
   private static Response readResponse(ByteBuf buffer) {
@@ -143,7 +99,6 @@ public final class EditProtocol {
     return switch (tag) {
       case SAVED_TAG -> new Saved(new EditResult(readRevisions(buffer), readRevisions(buffer)));
       case RESEND_TAG -> new Resend(buffer.readLong());
-      case FENCED_TAG -> readFenced(buffer);
       default -> throw new IllegalArgumentException("unknown edit response tag " + tag);
     };
   }

@@ -174,9 +174,6 @@ final class Proposal implements HedgeTimer.Operation {
           } else {
             hasMismatch = true;
             services.stamps().recordPeerRefusal(response.maxRefusedStamp());
-            if (copy.isActive()) {
-              copy.fence.raiseNumber(response.fenceNumber());
-            }
             if (!response.isStale()) {
               stalePeers.add(link);
               repairStalePeers();
@@ -196,10 +193,7 @@ final class Proposal implements HedgeTimer.Operation {
 
   private void receiveMatch(StoreResponse response) {
     mayBeStored = true;
-    // An erasure order finds a fenced write on the peer, unless that has since lost its disk.
-    boolean isVoid =
-        copy.fence.refusesMutation(mutation) && copy.getVote().voidsVote(response.vote());
-    if (localVote.formsQuorumWith(response.vote()) && !isVoid) {
+    if (localVote.formsQuorumWith(response.vote())) {
       matchingCopies |= 1 << response.vote().copyIndex();
       if (isLocked) {
         applyLocally();

@@ -141,8 +141,7 @@ public final class PurgeQueue {
         new Edit.Purge(first.edit().id(), revisions),
         first.requestId(),
         first.assumption(),
-        first.mayBeStored(),
-        first.fenceNumber());
+        first.mayBeStored());
   }
 
   /** Reports each removed leaf to the first request that names it, or else to the first request. */

@@ -57,15 +57,6 @@ public final class QuorumProtocol {
   record AppliedQuery(ShardId shard, long tag) {}
 
   /**
-   * Asks for how many nanoseconds a copy has had {@link Document#computeRemovalDigest
-   * removalDigest}. The response is negative if it has another digest.
-   */
-  record PurgeAgeQuery(ShardId shard, DocumentKey key, long removalDigest) {}
-
-  /** Asks for the latest fence numbers that a copy has known for {@code minAgeNanos}. */
-  record FenceAgeQuery(ShardId shard, long minAgeNanos) {}
-
-  /**
    * Asks a copy to merge {@code document}.
    *
    * @param isUnanimousPurge whether it is the second phase of a purge whose first phase matched the
@@ -95,11 +86,9 @@ public final class QuorumProtocol {
   /**
    * An interim response means "applied", and a final one with {@code isStored} "synced".
    *
-   * @param fenceNumber that of the copy; only a refusal transmits it
    * @param maxRefusedStamp see {@link ContentStamps}; only a refusal transmits it
    */
-  record StoreResponse(
-      Vote vote, boolean isStale, boolean isStored, int fenceNumber, long maxRefusedStamp) {}
+  record StoreResponse(Vote vote, boolean isStale, boolean isStored, long maxRefusedStamp) {}
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
@@ -109,7 +98,6 @@ public final class QuorumProtocol {
             Vote.write(buffer, response.vote());
             buffer.writeBoolean(response.isStale()).writeBoolean(response.isStored());
             if (!response.isStored()) {
-              Encoding.writeVarLong(buffer, response.fenceNumber());
               buffer.writeLong(response.maxRefusedStamp());
             }
           },
@@ -117,12 +105,7 @@ public final class QuorumProtocol {
             Vote vote = Vote.read(buffer);
             boolean isStale = buffer.readBoolean();
             boolean isStored = buffer.readBoolean();
-            return new StoreResponse(
-                vote,
-                isStale,
-                isStored,
-                isStored ? 0 : Encoding.readVarInt(buffer),
-                isStored ? 0 : buffer.readLong());
+            return new StoreResponse(vote, isStale, isStored, isStored ? 0 : buffer.readLong());
           });
 
   static final Method<ReadRequest, ReadResponse> READ =
@@ -193,32 +176,6 @@ public final class QuorumProtocol {
                   buffer -> new AppliedQuery(readShard(buffer), buffer.readLong())),
               Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(AppliedQuery::shard));
-
-  static final Method<PurgeAgeQuery, Long> QUERY_PURGE_AGE =
-      new Method<PurgeAgeQuery, Long>(
-              101,
-              new Codec<>(
-                  (buffer, query) -> {
-                    writeShard(buffer, query.shard());
-                    writeKey(buffer, query.key());
-                    buffer.writeLong(query.removalDigest());
-                  },
-                  buffer ->
-                      new PurgeAgeQuery(readShard(buffer), readKey(buffer), buffer.readLong())),
-              Codec.LONG)
-          .withRouting(WorkerRouting.toOwner(PurgeAgeQuery::shard));
-
-  static final Method<FenceAgeQuery, EditProtocol.Fenced> QUERY_FENCE_AGES =
-      new Method<FenceAgeQuery, EditProtocol.Fenced>(
-              102,
-              new Codec<>(
-                  (buffer, query) -> {
-                    writeShard(buffer, query.shard());
-                    buffer.writeLong(query.minAgeNanos());
-                  },
-                  buffer -> new FenceAgeQuery(readShard(buffer), buffer.readLong())),
-              new Codec<>(EditProtocol::writeFenced, EditProtocol::readFenced))
-          .withRouting(WorkerRouting.toOwner(FenceAgeQuery::shard));
 
   /** Makes a copy refuse the proposals for a key that still wait for its disk. */
   static final Method<DocumentKey, Boolean> WITHDRAW =

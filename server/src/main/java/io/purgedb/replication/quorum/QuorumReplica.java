@@ -5,7 +5,6 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.UnresolvedPurges;
-import io.purgedb.replication.copy.CopyFence;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
@@ -63,32 +62,8 @@ public final class QuorumReplica {
     rpc.register(
         QuorumProtocol.QUERY_APPLIED,
         query -> CompletableFuture.completedFuture(appliedRequests.containsTag(query.tag())));
-    rpc.register(QuorumProtocol.QUERY_PURGE_AGE, this::servePurgeAgeQuery);
-    rpc.register(QuorumProtocol.QUERY_FENCE_AGES, this::serveFenceAgeQuery);
     rpc.register(QuorumProtocol.WITHDRAW, this::refuseWaitingProposals);
     rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
-  }
-
-  private CompletableFuture<Long> servePurgeAgeQuery(QuorumProtocol.PurgeAgeQuery query) {
-    ShardCopy copy = getServingCopy(query.shard());
-    return copy.store
-        .load(query.key(), false)
-        .thenApply(
-            document -> {
-              if (document.computeRemovalDigest() != query.removalDigest()) {
-                return -1L;
-              }
-              return document.covers().isEmpty()
-                  ? Long.MAX_VALUE
-                  : writer.getPurgeTimes().computeMinAgeNanos(query.shard(), query.key());
-            });
-  }
-
-  private CompletableFuture<EditProtocol.Fenced> serveFenceAgeQuery(
-      QuorumProtocol.FenceAgeQuery query) {
-    CopyFence fence = getServingCopy(query.shard()).fence;
-    return CompletableFuture.completedFuture(
-        new EditProtocol.Fenced(fence.getNumber(), fence.getAgeNanos(query.minAgeNanos()), false));
   }
 
   private CompletableFuture<ReadResponse> serveReadRequest(ReadRequest request) {
@@ -143,7 +118,6 @@ public final class QuorumReplica {
               // A copy with its own proposal in flight refuses, so that only one of the two wins.
               if (!copy.isServing()
                   || locks.isLocked(request.key())
-                  || copy.fence.refusesMutation(mutation)
                   || stamps.refusesMutation(mutation)
                   || document.computeDigest() != request.expectedDigest()) {
                 return CompletableFuture.completedFuture(createResponse(copy, false));
@@ -256,12 +230,7 @@ public final class QuorumReplica {
   }
 
   private StoreResponse createResponse(ShardCopy copy, boolean isStored) {
-    return new StoreResponse(
-        copy.getVote(),
-        copy.isStale(),
-        isStored,
-        copy.fence.getNumber(),
-        stamps.getMaxRefusedStamp());
+    return new StoreResponse(copy.getVote(), copy.isStale(), isStored, stamps.getMaxRefusedStamp());
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(

@@ -22,7 +22,6 @@ import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
 import io.purgedb.replication.copy.SyncedState;
-import io.purgedb.replication.copy.UnsearchedChanges;
 import io.purgedb.replication.sync.ChangeMerger.ScanResult;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ColdPage;
@@ -139,10 +138,8 @@ public final class SyncSource {
       // From here on, every vote of this copy voids the votes of the target's former disk.
       copy.observeIncarnation(link, position.incarnation());
     }
-    CompletableFuture<Void> fenceSync = copy.fence.raiseNumber(position.fenceNumber());
     // The page must include the changes with earlier votes, and all of an outgoing copy.
     return (isPeer ? copy.awaitStateSync() : copy.store.awaitSync())
-        .thenCompose(_ -> fenceSync)
         .thenCompose(_ -> readResult(link, position, request))
         .thenCompose(
             result -> {
@@ -247,9 +244,7 @@ public final class SyncSource {
         changes,
         scan.cursor(),
         purgeCursor,
-        pendingPurgeCount + scan.pendingCount(),
-        copy.fence.getNumber(),
-        UnsearchedChanges.readFenceNumber(store));
+        pendingPurgeCount + scan.pendingCount());
   }
 
   /** Reads a page of a reseed. The first one revives the checkpoint, before anything is read. */
@@ -282,9 +277,7 @@ public final class SyncSource {
                               NO_CHANGES,
                               scan.cursor(),
                               resumeSequence,
-                              scan.pendingCount(),
-                              link.copy.fence.getNumber(),
-                              UnsearchedChanges.readFenceNumber(store)));
+                              scan.pendingCount()));
             });
   }
 

@@ -14,7 +14,6 @@ import io.purgedb.replication.copy.SyncProtocol.Page;
 import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
-import io.purgedb.replication.copy.UnsearchedChanges;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeRecord;
 import java.util.ArrayList;
@@ -222,11 +221,7 @@ public final class SyncTarget {
             link.copy.recordLoss();
           }
           if (isCurrent(link, resetCount, page.incarnation())) {
-            if (link.copy.role.awaitsHandover(link)) {
-              UnsearchedChanges.requireFullSearch(link.copy.store, page.unsearchedFenceNumber());
-            }
             link.confirmCheckpoint();
-            link.copy.fence.raiseNumber(page.fenceNumber());
             applyPage(link, resetCount, page);
           } else {
             finishLink(link);

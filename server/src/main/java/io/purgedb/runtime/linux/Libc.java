@@ -212,7 +212,7 @@ final class Libc {
   }
 
   /** Returns whether {@code request} succeeded. */
-  static boolean tryIoctl(int descriptor, long request, MemorySegment argument) {
+  private static boolean tryIoctl(int descriptor, long request, MemorySegment argument) {
     return callOnce(_ -> (int) IOCTL.invokeExact(descriptor, request, argument)) == 0;
   }
 

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.coordinator.attachment.AttachmentService;
-import io.purgedb.coordinator.document.ChunkFence;
 import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.RouteTable;
@@ -70,7 +69,7 @@ final class AttachmentRoutesTest implements ChunkService {
 
   @Override
   public CompletableFuture<Void> storeChunk(
-      DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkFence fence) {
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
     if (refusesChunks) {
       return CompletableFuture.failedFuture(DatabaseException.createUnavailable("No quorum."));
     }

@@ -66,7 +66,7 @@ final class PurgeQueueTest {
   private CompletableFuture<EditProtocol.Response> submitPurge(Revision revision) {
     Edit.Purge purge = new Edit.Purge(new byte[] {'a'}, List.of(revision));
     return queue.submitPurge(
-        new EditProtocol.Request(new ShardId(1, 0), new DocumentKey(1, 1), purge, 1, 0, false, 0),
+        new EditProtocol.Request(new ShardId(1, 0), new DocumentKey(1, 1), purge, 1, 0, false),
         purge);
   }
 

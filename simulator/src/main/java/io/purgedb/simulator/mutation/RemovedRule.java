@@ -135,24 +135,12 @@ public enum RemovedRule {
       "SuppressionTest#editOfARevisionThatWasSupersededBeforeTheOrderIsRefused",
       new Patch(
           "coordinator/suppression/SuppressionGuard", "return !hasLaterChildren", "return false")),
-  SUPPRESSION_AFTER_FENCE(
-      "LateWriteTest#stalledExternalRevisionIsTestedAgainAfterTheOrder",
-      new Patch(
-          "coordinator/document/EditFence",
-          "check.get()",
-          "CompletableFuture.completedFuture(null)")),
   SUPPRESSION_IN_RESTORE(
       "SuppressionTest#restorePurgesTheMatchesOfAnOlderBackup",
       new Patch(
           "coordinator/suppression/RestoreFilter",
           "backupNumber <= match.lastBackupNumber()",
           "false")),
-  LATE_LEAF_SEARCH(
-      "LateWriteTest#orderPurgesAnUnsavedConflictAndRetainsEverySavedWrite",
-      new Patch("coordinator/suppression/LateLeafPurger", "tokens.isEmpty()", "true")),
-  WRITE_FENCE(
-      "LateWriteTest#messageOfADeadCoordinatorIsRefusedAfterTheOrder",
-      new Patch("replication/copy/CopyFence", "write.fenceNumber() < number", "false")),
   MERGE_SOURCE_VOTES(
       "LateWriteTest#readRepairFromASinceLostDiskIsRefused",
       new Patch("replication/quorum/QuorumReplica", "copy.getVote()::voidsVote", "_ -> false")),

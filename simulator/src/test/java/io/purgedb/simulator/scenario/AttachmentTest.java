@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentDownload;
-import io.purgedb.coordinator.document.ChunkFence;
-import io.purgedb.coordinator.document.LateWriteCheck;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
@@ -276,14 +274,13 @@ class AttachmentTest extends AttachmentTestBase {
                     cluster.getDatabase(),
                     Document.createAbsent(collidingKey),
                     Chunks.computeHash(collidingKey, bytes).id(),
-                    bytes,
-                    new ChunkFence(null, LateWriteCheck.NONE)));
+                    bytes));
 
     // No id with such a key is known, so the purge goes to the copy by key.
     SimulatedCopy copy = Scenario.getCopy(second);
     EditProtocol.Request purge =
         new EditProtocol.Request(
-            copy.getShard(), collidingKey, new Edit.PurgeAll(new byte[] {'b'}, 0), 0, 0, false, 0);
+            copy.getShard(), collidingKey, new Edit.PurgeAll(new byte[] {'b'}, 0), 0, 0, false);
     scheduler.await(
         copy.worker()
             .getParts()
@@ -306,11 +303,7 @@ class AttachmentTest extends AttachmentTestBase {
             () ->
                 getChunks(node)
                     .storeChunk(
-                        cluster.getDatabase(),
-                        Document.createAbsent(key),
-                        chunkId,
-                        bytes,
-                        new ChunkFence(null, LateWriteCheck.NONE))));
+                        cluster.getDatabase(), Document.createAbsent(key), chunkId, bytes)));
   }
 
   private void sendRandomRequests(CompletableFuture<Void> completion) {

@@ -47,8 +47,7 @@ class ChunkSyncTest extends AttachmentTestBase {
             0,
             source.store().getPurgeLog().getSequence(),
             0,
-            PeerLink.NO_RESEED,
-            0);
+            PeerLink.NO_RESEED);
     SyncProtocol.PullResponse response =
         callSecond(
             SyncProtocol.PULL, new SyncProtocol.PullRequest(List.of(position), 100, 100, true, 0));

@@ -15,11 +15,9 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
-import io.purgedb.shard.LateLeafScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.math.BigInteger;
@@ -125,33 +123,6 @@ class LateWriteTest {
     assertLeaves();
     assertThat(fixture.readDocument("later").findLeaf(laterMatch)).isNotNull();
     assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText("qzbound"));
-  }
-
-  @SeededTest
-  void orderFailsInsteadOfPurgingAnUnsavedMatchThatReplacedASavedLeaf(long seed) {
-    startCluster(seed);
-    Revision saved = fixture.pushRevision(ID, CORRECTED);
-    storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), saved, LATE));
-
-    String orderId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
-    // A purge that arrives before the unsaved leaf has replaced its parent would retain the parent.
-    cluster.network.setFilter(
-        (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
-    holders.getLast().start();
-    scheduler.runUntil(() -> cluster.findDivergence() == null);
-    cluster.network.setFilter((_, _, _) -> true);
-    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
-
-    List<Revision> leaves = fixture.readDocument(ID).leaves().stream().map(Leaf::revision).toList();
-    assertThat(leaves).hasSize(1);
-    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
-    assertThat(receipt.error()).contains("submit the order again");
-    assertThat(receipt.latePurgeDigests()).isNull();
-    KnownBugs.expectFailure("K8", () -> assertThat(leaves).containsExactly(saved));
-
-    String repeatedId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
-    assertThat(fixture.waitForState(repeatedId, Receipt.State.ERASED).purgedCount()).isOne();
-    assertLeaves();
   }
 
   @SeededTest

@@ -14,7 +14,6 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
-import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -238,28 +237,6 @@ class SuppressionTest {
   }
 
   @SeededTest
-  void restoredOrderFailsInsteadOfPurgingAMatchThatItNeverCounted(long seed) {
-    startCluster(seed);
-    Revision old = fixture.pushRevision(ID, MATCHING);
-    int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
-    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
-    Edit correction = new Edit.Update(ID.getBytes(UTF_8), old, CORRECTED);
-    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), correction));
-    cluster.network.setFilter(
-        (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
-    String orderId = fixture.saveOrder(SELECTOR, true);
-    fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
-
-    cluster.network.setFilter((_, _, _) -> true);
-    fixture.callAnyNode(
-        node -> fixture.getErasures(node).resumeOrder(cluster.getDatabase(), orderId));
-
-    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).error()).contains("restored");
-    assertThat(fixture.readDocument(ID).findLeaf(old)).isNotNull();
-  }
-
-  @SeededTest
   void erasedRevisionDoesNotReturnAsTheChildOfARestoredLeaf(long seed) {
     startCluster(seed);
     Edit.Replicate root = fixture.createExternalEdit(ID, CORRECTED);
@@ -287,25 +264,6 @@ class SuppressionTest {
             .revisions()
             .getFirst();
     assertThat(fixture.pushRevision("later", MATCHING, laterMatch)).isNotNull();
-  }
-
-  @SeededTest
-  void restoredOrderRetainsALaterWrite(long seed) {
-    startCluster(seed);
-    cluster.network.setFilter(
-        (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
-    String orderId = fixture.saveOrder(SELECTOR);
-    int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
-    fixture.replaceDatabase(backupNumber, fixture.scanStates(StateScan.Scope.ALL));
-    Revision later = fixture.pushRevision(ID, MATCHING);
-
-    cluster.network.setFilter((_, _, _) -> true);
-    fixture.callAnyNode(
-        node -> fixture.getErasures(node).resumeOrder(cluster.getDatabase(), orderId));
-
-    fixture.waitUntilErased(orderId);
-    assertThat(fixture.readDocument(ID).findLeaf(later)).isNotNull();
   }
 
   @SeededTest
