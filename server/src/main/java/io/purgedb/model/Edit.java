@@ -36,10 +36,17 @@ public sealed interface Edit {
    * @param epoch the last epoch to cover, from {@link Covers#getRootEpoch}, which makes the purge
    *     idempotent; or {@link #CURRENT_EPOCH}
    * @param key names the document to its coordinator if {@code id} is empty
+   * @param orderId the erasure order that the cover names. The purge does nothing if the covers
+   *     name it already, and otherwise closes the root epoch, even if that exceeds {@code epoch}
    */
-  record PurgeAll(byte[] id, int epoch, @Nullable DocumentKey key) implements Edit {
+  record PurgeAll(byte[] id, int epoch, @Nullable DocumentKey key, @Nullable RuleId orderId)
+      implements Edit {
     /** Stands for the root epoch at the time of the purge. */
     public static final int CURRENT_EPOCH = -1;
+
+    public PurgeAll(byte[] id, int epoch, @Nullable DocumentKey key) {
+      this(id, epoch, key, null);
+    }
 
     public PurgeAll(byte[] id, int epoch) {
       this(id, epoch, null);

@@ -15,9 +15,10 @@ package io.purgedb.model;
 public final class EditAssumptions {
   private EditAssumptions() {}
 
-  /** Returns whether {@code edit} must not run before a quorum has resolved its epoch. */
+  /** Returns whether {@code edit} takes its epoch from a quorum. */
   public static boolean needsEpoch(Edit edit) {
-    return edit instanceof Edit.PurgeAll purge && purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH;
+    return edit instanceof Edit.PurgeAll purge
+        && (purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH || purge.orderId() != null);
   }
 
   /** Returns the assumption of {@code edit} in the quorum's state {@code document}. */
@@ -38,7 +39,11 @@ public final class EditAssumptions {
       case Edit.Replicate replicate ->
           document.stemVersion() <= assumption
               || !mayBeStemmed(document, replicate.path().getFirst());
-      case Edit.Purge _, Edit.PurgeAll _ -> !needsEpoch(edit);
+      case Edit.PurgeAll purge ->
+          !needsEpoch(purge)
+              || purge.epoch() >= document.covers().getRootEpoch()
+              || PurgeRules.isOrderApplied(document, purge);
+      case Edit.Purge _ -> true;
     };
   }
 

@@ -44,7 +44,11 @@ public final class EditCodec {
         writeContent(buffer, replicate.content());
       }
       case Edit.Purge purge -> writeRevisions(buffer.writeByte(PURGE), purge.revisions());
-      case Edit.PurgeAll purge -> buffer.writeByte(PURGE_ALL).writeInt(purge.epoch());
+      case Edit.PurgeAll purge ->
+          Encoding.writeNullable(
+              buffer.writeByte(PURGE_ALL).writeInt(purge.epoch()),
+              purge.orderId(),
+              RuleId::writeId);
     }
   }
 
@@ -56,7 +60,9 @@ public final class EditCodec {
       case UPDATE -> new Edit.Update(id, readRevision(buffer), readContent(buffer));
       case REPLICATE -> new Edit.Replicate(id, readRevisions(buffer), readContent(buffer));
       case PURGE -> new Edit.Purge(id, readRevisions(buffer));
-      case PURGE_ALL -> new Edit.PurgeAll(id, buffer.readInt());
+      case PURGE_ALL ->
+          new Edit.PurgeAll(
+              id, buffer.readInt(), null, Encoding.readNullable(buffer, RuleId::readId));
       default -> throw new IllegalArgumentException("unknown edit tag " + tag);
     };
   }

@@ -67,6 +67,9 @@ public final class PurgeRules {
   }
 
   static Verdict evaluatePurgeAll(Document document, Edit.PurgeAll purge) {
+    if (isOrderApplied(document, purge)) {
+      return new Verdict.Unchanged(computeResult(document, Covers.NONE));
+    }
     int epoch =
         purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
             ? document.covers().getRootEpoch()
@@ -77,9 +80,17 @@ public final class PurgeRules {
         generation = Math.max(generation, leaf.revision().generation());
       }
     }
-    Covers covers = Covers.createClosed(epoch, generation);
-    boolean isComplete = covers.watermark() <= document.covers().watermark();
+    RuleId orderId = purge.orderId();
+    Covers covers =
+        orderId == null
+            ? Covers.createClosed(epoch, generation)
+            : Covers.createClosed(epoch, generation, orderId);
+    boolean isComplete = orderId == null && covers.watermark() <= document.covers().watermark();
     return createVerdict(purge, covers, computeResult(document, covers), isComplete);
+  }
+
+  static boolean isOrderApplied(Document document, Edit.PurgeAll purge) {
+    return purge.orderId() != null && document.covers().orderIds().contains(purge.orderId());
   }
 
   /**

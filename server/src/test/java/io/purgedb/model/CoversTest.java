@@ -22,6 +22,26 @@ class CoversTest {
   }
 
   @Test
+  void repeatedPurgeOfAnOrderRetainsALaterDocument() {
+    Edit purge = new Edit.PurgeAll(Documents.ID, Edit.PurgeAll.CURRENT_EPOCH, null, FIRST_ORDER);
+    Document recreated =
+        Documents.applyEdits(Documents.ABSENT, purge, Documents.createUpdate(null, 1));
+
+    assertThat(recreated.covers().orderIds()).containsExactly(FIRST_ORDER);
+    assertThat(EditRules.evaluate(recreated, purge, 1)).isInstanceOf(Verdict.Unchanged.class);
+    assertThat(EditAssumptions.isAssumptionValid(recreated, purge, 0)).isTrue();
+  }
+
+  @Test
+  void purgeOfAnOrderNeedsTheCurrentRootEpoch() {
+    Edit purge = new Edit.PurgeAll(Documents.ID, 0, null, FIRST_ORDER);
+    Document purged = Documents.applyEdits(Documents.ABSENT, new Edit.PurgeAll(Documents.ID));
+
+    assertThat(EditAssumptions.isAssumptionValid(Documents.ABSENT, purge, 0)).isTrue();
+    assertThat(EditAssumptions.isAssumptionValid(purged, purge, 0)).isFalse();
+  }
+
+  @Test
   void encodesAndSkipsOrderIdsWithEveryForm() {
     Covers closed = Covers.createClosed(63, 7, FIRST_ORDER);
     for (Covers covers :

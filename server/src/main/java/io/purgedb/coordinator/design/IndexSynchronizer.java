@@ -48,7 +48,7 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    if (edit instanceof Edit.PurgeAll(byte[] id, _, DocumentKey key)
+    if (edit instanceof Edit.PurgeAll(byte[] id, _, DocumentKey key, _)
         && id.length == 0
         && key != null) {
       return documents

@@ -3,7 +3,6 @@ package io.purgedb.coordinator.document;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
-import io.purgedb.model.EditAssumptions;
 import io.purgedb.model.EditResult;
 import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
@@ -128,9 +127,9 @@ final class EditForwarding implements HedgeTimer.Operation {
       case EditProtocol.Resend(long currentAssumption) -> {
         if (attempt == attemptNumber && !result.isDone()) {
           assumption = currentAssumption;
-          if (EditAssumptions.needsEpoch(edit)) {
+          if (edit instanceof Edit.PurgeAll purge) {
             // Every attempt that can have an effect names this epoch.
-            edit = new Edit.PurgeAll(edit.id(), Math.toIntExact(assumption));
+            edit = new Edit.PurgeAll(edit.id(), Math.toIntExact(assumption), key, purge.orderId());
           }
           sendTo(targetIndex);
         }
