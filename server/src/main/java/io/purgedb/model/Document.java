@@ -287,10 +287,13 @@ public record Document(
 
   /**
    * Returns the covers as a state without leaves, id or content, which any copy may {@link #merge}.
-   * The versions describe a set of leaves, so they are included only if that set is empty.
+   * The versions describe a set of leaves, so they are included only if that set is empty. A {@link
+   * RuleRecords rule} is its own entry.
    */
   public Document toRegistryEntry() {
-    return leaves.isEmpty() ? this : new Document(key, NO_ID, List.of(), covers, 0, 0);
+    return leaves.isEmpty() || RuleRecords.isRule(this)
+        ? this
+        : new Document(key, NO_ID, List.of(), covers, 0, 0);
   }
 
   /** Returns the least state that includes both. Commutative and idempotent. Needs full history. */

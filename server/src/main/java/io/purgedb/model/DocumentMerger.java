@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges two states of one document. */
@@ -37,6 +38,14 @@ final class DocumentMerger {
         if (leaf.contentStamp() != twin.contentStamp()) {
           preferred =
               preferred.withContentOf(leaf.contentStamp() > twin.contentStamp() ? leaf : twin);
+        }
+        if (!leaf.exemptions().equals(twin.exemptions())) {
+          preferred =
+              preferred.withExemptions(
+                  Stream.concat(leaf.exemptions().stream(), twin.exemptions().stream())
+                      .sorted()
+                      .distinct()
+                      .toList());
         }
         candidates.add(
             preferred

@@ -6,7 +6,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import java.util.List;
 
-/** A revision to test against the suppression entries. */
+/** A revision to test against erasure rules. */
 public record IncomingRevision(byte[] id, Revision revision, Content content) {
   public IncomingRevision(Document document, Leaf leaf) {
     this(document.id(), leaf.revision(), leaf.content());

@@ -108,7 +108,7 @@ public record JsonHasher(byte[] hashKey) {
     return new TreeMapping(this::hashName, this::hashScalar).mapTree(value);
   }
 
-  private JsonNode hashScalar(JsonNode value) {
+  JsonNode hashScalar(JsonNode value) {
     return switch (value.getNodeType()) {
       case STRING -> NODES.stringNode(hashText(NfcTrees.normalizeText(value.stringValue())));
       case NUMBER -> {
@@ -128,7 +128,7 @@ public record JsonHasher(byte[] hashKey) {
     return array;
   }
 
-  private String hashName(String name) {
+  String hashName(String name) {
     return isArrayIndex(name) ? name : hashText(name);
   }
 

@@ -3,15 +3,17 @@ package io.purgedb.rule;
 import io.purgedb.selector.Condition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A hashed scalar and its path without array indexes. Entries are indexed by terms such that every
- * revision that matches an entry has one of its terms.
+ * A hashed scalar and its path without array indexes. Selectors are indexed by terms such that
+ * every revision that matches a selector has one of its terms.
  */
 public record Term(long pathHash, String value) {
   /** Every revision has this term. It indexes the selectors that require no particular value. */
@@ -21,6 +23,23 @@ public record Term(long pathHash, String value) {
     return JsonHasher.isArrayIndex(hashedName)
         ? pathHash
         : 31 * pathHash + JsonHasher.decodePrefix(hashedName);
+  }
+
+  /** Returns a hash of this term. A collision only adds a selector to those that are evaluated. */
+  long computeKey() {
+    return pathHash + value.hashCode();
+  }
+
+  /** Returns every term that {@link #selectTerms} may return for the hashed {@code condition}. */
+  static Set<Term> collectTerms(Condition condition) {
+    Set<Term> terms = new HashSet<>();
+    ToIntFunction<Term> recordTerm =
+        term -> {
+          terms.add(term);
+          return 0;
+        };
+    terms.addAll(selectTerms(0, condition, recordTerm));
+    return terms;
   }
 
   /** Visits the terms of the hashed {@code value}, whose path is {@code pathHash}. */

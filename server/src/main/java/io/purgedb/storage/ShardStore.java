@@ -34,6 +34,12 @@ public interface ShardStore {
   /** Flag: the document has purge covers. */
   int HAS_COVERS = 8;
 
+  /** Flag: the document is an {@link io.purgedb.model.RuleRecords erasure rule}. */
+  int IS_RULE = 16;
+
+  /** Flag: see {@link Document#hasPendingLeaf}. */
+  int HAS_PENDING = 32;
+
   /** The result of {@link #getDigest(DocumentKey)} if only {@link #load} can find the state. */
   long UNKNOWN_DIGEST = -1;
 
@@ -123,6 +129,9 @@ public interface ShardStore {
    * @return false if the visitor stopped the scan
    */
   boolean scanChanges(long afterSequence, ChangeVisitor visitor);
+
+  /** As {@link #scanChanges}, including the keys whose state has become the absent one. */
+  boolean scanTable(long afterSequence, ChangeVisitor visitor);
 
   /** As {@link #scanChanges}, for the changes at or below {@code maxSequence}, latest first. */
   boolean scanChangesDescending(long maxSequence, ChangeVisitor visitor);

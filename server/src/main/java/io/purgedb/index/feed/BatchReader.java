@@ -113,7 +113,7 @@ final class BatchReader {
   private boolean scanGroup(int maxCount) {
     int startIndex = reindexedOrdinals.size();
     boolean isLast =
-        copy.scanChanges(
+        copy.scanTable(
             scannedSequence,
             (sequence, ordinal) ->
                 reindexedOrdinals.size() < startIndex + maxCount

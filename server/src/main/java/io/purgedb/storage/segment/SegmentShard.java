@@ -309,8 +309,8 @@ final class SegmentShard implements ShardStore {
     isDropped = true;
   }
 
-  /** Like {@link #scanChanges}, including the keys whose state is the absent one. */
-  boolean scanTable(long afterSequence, ChangeVisitor visitor) {
+  @Override
+  public boolean scanTable(long afterSequence, ChangeVisitor visitor) {
     return changes.scan(afterSequence, visitor);
   }
 

@@ -15,6 +15,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.RuleRecords;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
@@ -313,6 +314,8 @@ public final class DataRecords {
     return (winner == null ? 0 : ShardStore.HAS_LEAVES)
         | (winner != null && winner.isDeleted() ? ShardStore.IS_DELETED : 0)
         | (document.isLocal() ? ShardStore.IS_LOCAL : 0)
+        | (RuleRecords.isRule(document) ? ShardStore.IS_RULE : 0)
+        | (document.hasPendingLeaf() ? ShardStore.HAS_PENDING : 0)
         | (document.covers().isEmpty() ? 0 : ShardStore.HAS_COVERS);
   }
 

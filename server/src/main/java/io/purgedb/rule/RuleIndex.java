@@ -1,0 +1,206 @@
+package io.purgedb.rule;
+
+import io.purgedb.model.RuleId;
+import io.purgedb.selector.Collation;
+import io.purgedb.selector.Condition;
+import io.purgedb.selector.Selector;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The selectors of one database's rules, indexed by {@link Term}. All shards have the same rules,
+ * so the {@link RuleSet}s of a worker share one index, and each needs only a byte for each rule.
+ * Any threads may search it while none changes it.
+ */
+public final class RuleIndex {
+  /** Bounds the selectors that one value makes a copy evaluate. */
+  static final int MAX_RULE_COUNT_PER_TERM = 500;
+
+  private static final int MAX_REQUIRED_TERM_COUNT = 4;
+  private static final HashedEntry[] NO_ENTRIES = {};
+
+  /** A plain selector. The index holds it weakly, so it leaves the heap after its last rule set. */
+  record PlainEntry(RuleSelector.Plain source, Selector selector) {}
+
+  /** A hashed selector, which is parsed only for a revision that has its terms. */
+  private static final class HashedEntry {
+    final RuleId id;
+    final RuleSelector.Hashed source;
+
+    /** The keys of some terms that every match has. */
+    final long[] requiredKeys;
+
+    private volatile @Nullable SoftReference<Selector> parsed;
+
+    HashedEntry(RuleId id, RuleSelector.Hashed source, long[] requiredKeys) {
+      this.id = id;
+      this.source = source;
+      this.requiredKeys = requiredKeys;
+    }
+
+    Selector getSelector() {
+      SoftReference<Selector> reference = parsed;
+      Selector selector = reference == null ? null : reference.get();
+      if (selector == null) {
+        selector = Selector.parseLazily(source.json(), false);
+        parsed = new SoftReference<>(selector);
+      }
+      return selector;
+    }
+  }
+
+  private static final class Slot {
+    final RuleId id;
+    @Nullable HashedEntry hashed;
+    @Nullable WeakReference<PlainEntry> plain;
+
+    Slot(RuleId id) {
+      this.id = id;
+    }
+  }
+
+  private final JsonHasher hasher;
+  private final TermScanner scanner;
+  private final List<Slot> slots = new ArrayList<>();
+  private final Object2IntMap<RuleId> ordinalsById = new Object2IntOpenHashMap<>();
+
+  /** A required term that indexes no selector has an empty array. */
+  private final Long2ObjectMap<HashedEntry[]> entriesByTermKey = new Long2ObjectOpenHashMap<>();
+
+  public RuleIndex(byte[] hashKey) {
+    hasher = new JsonHasher(hashKey);
+    scanner = new TermScanner(hasher);
+  }
+
+  /** Returns the dense number of {@code id}, or -1 if no rule set has added it. */
+  int findOrdinal(RuleId id) {
+    return ordinalsById.getOrDefault(id, -1);
+  }
+
+  RuleId getId(int ordinal) {
+    return slots.get(ordinal).id;
+  }
+
+  RuleSelector.Hashed getHashedSelector(int ordinal) {
+    return Objects.requireNonNull(slots.get(ordinal).hashed).source;
+  }
+
+  /** Adds the id of {@code rule} and its selector, if that is hashed. Returns its ordinal. */
+  int addRule(Rule rule) {
+    if (!ordinalsById.containsKey(rule.id())) {
+      ordinalsById.put(rule.id(), slots.size());
+      slots.add(new Slot(rule.id()));
+    }
+    int ordinal = findOrdinal(rule.id());
+    Slot slot = slots.get(ordinal);
+    if (slot.hashed == null && rule.selector() instanceof RuleSelector.Hashed hashed) {
+      slot.hashed = indexSelector(slot.id, hashed);
+    }
+    return ordinal;
+  }
+
+  /** Returns the shared entry of {@code source}, the selector of the rule {@code ordinal}. */
+  PlainEntry internSelector(int ordinal, RuleSelector.Plain source) {
+    Slot slot = slots.get(ordinal);
+    PlainEntry entry = slot.plain == null ? null : slot.plain.get();
+    if (entry == null) {
+      entry = new PlainEntry(source, Selector.parseExact(source.json()));
+      slot.plain = new WeakReference<>(entry);
+    }
+    return entry;
+  }
+
+  private HashedEntry indexSelector(RuleId id, RuleSelector.Hashed source) {
+    JsonNode tree = source.selector();
+    Condition condition = Selector.parse(tree).getCondition();
+    List<Term> requiredTerms = listRequiredTerms(condition);
+    HashedEntry entry =
+        new HashedEntry(id, source, requiredTerms.stream().mapToLong(Term::computeKey).toArray());
+    List<Term> indexTerms = Term.selectTerms(0, condition, term -> getEntries(term).length);
+    for (Term term : indexTerms) {
+      HashedEntry[] entries = Arrays.copyOf(getEntries(term), getEntries(term).length + 1);
+      entries[entries.length - 1] = entry;
+      entriesByTermKey.put(term.computeKey(), entries);
+    }
+    requiredTerms.forEach(term -> entriesByTermKey.putIfAbsent(term.computeKey(), NO_ENTRIES));
+    Set<Term> terms = new HashSet<>(indexTerms);
+    terms.addAll(requiredTerms);
+    scanner.addPaths(tree, terms);
+    return entry;
+  }
+
+  /** The first selector with a common value is indexed by it, so its other values filter it. */
+  private static List<Term> listRequiredTerms(Condition condition) {
+    return condition instanceof Condition.And and
+        ? and.conditions().stream()
+            .map(operand -> Term.selectTerms(0, operand, _ -> 0))
+            .filter(terms -> terms.size() == 1 && !terms.contains(Term.UNIVERSAL))
+            .map(List::getFirst)
+            .limit(MAX_REQUIRED_TERM_COUNT)
+            .toList()
+        : List.of();
+  }
+
+  private HashedEntry[] getEntries(Term term) {
+    return entriesByTermKey.getOrDefault(term.computeKey(), NO_ENTRIES);
+  }
+
+  /** Returns the most selectors that {@code isCounted} accepts under a term of {@code selector}. */
+  int countSharingSelectors(RuleSelector.Hashed selector, Predicate<RuleId> isCounted) {
+    Condition condition = Selector.parse(selector.json()).getCondition();
+    return Term.selectTerms(0, condition, term -> getEntries(term).length).stream()
+        .mapToInt(
+            term ->
+                (int)
+                    Arrays.stream(getEntries(term)).filter(each -> isCounted.test(each.id)).count())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the rules that {@code isTested} accepts and whose hashed selector matches. */
+  List<RuleId> findMatches(IncomingRevision revision, Predicate<RuleId> isTested) {
+    LongSet termKeys = new LongLinkedOpenHashSet(2);
+    termKeys.add(Term.UNIVERSAL.computeKey());
+    scanner.visitTerms(
+        revision,
+        term -> {
+          if (entriesByTermKey.containsKey(term.computeKey())) {
+            termKeys.add(term.computeKey());
+          }
+        });
+    Map<RuleId, Selector> candidates = new LinkedHashMap<>();
+    for (long termKey : termKeys) {
+      for (HashedEntry entry : entriesByTermKey.getOrDefault(termKey, NO_ENTRIES)) {
+        if (Arrays.stream(entry.requiredKeys).allMatch(termKeys::contains)
+            && isTested.test(entry.id)) {
+          candidates.put(entry.id, entry.getSelector());
+        }
+      }
+    }
+    if (candidates.isEmpty()) {
+      return List.of();
+    }
+    Set<String> memberNames = new HashSet<>();
+    candidates.values().forEach(selector -> memberNames.addAll(selector.getMemberNames()));
+    JsonNode tree = hasher.hashRevision(revision, memberNames::contains);
+    candidates.values().removeIf(each -> !each.getCondition().matches(tree, Collation.CODE_POINT));
+    return List.copyOf(candidates.keySet());
+  }
+}

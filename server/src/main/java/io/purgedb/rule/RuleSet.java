@@ -1,0 +1,302 @@
+package io.purgedb.rule;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Exemption;
+import io.purgedb.model.FilteredMerge;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
+import io.purgedb.rule.RuleSelector.Kind;
+import io.purgedb.selector.RevisionTrees;
+import io.purgedb.selector.Selector;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The erasure rules of one shard copy. A leaf <em>violates</em> a rule whose selector it matches
+ * without an {@link Exemption}. Any threads may test leaves while none changes the set or its
+ * index.
+ */
+public final class RuleSet {
+  private static final RulePhase[] PHASES = RulePhase.values();
+  private static final Kind[] KINDS = Kind.values();
+  private static final byte ABSENT = 0;
+  private static final String CONFLICTS_MEMBER = "_conflicts";
+
+  private final RuleIndex index;
+  private final Map<RuleId, RuleIndex.PlainEntry> plainEntries = new LinkedHashMap<>(0);
+
+  /** The result of {@link #encodeState} for each ordinal of {@link #index}, or {@link #ABSENT}. */
+  private byte[] states = ByteArrays.EMPTY_ARRAY;
+
+  private int hashedCount;
+  private int blockedCount;
+  private int erasedCount;
+  private long ruleDigest;
+  private long idDigest;
+  private long stateDigest;
+
+  public RuleSet(RuleIndex index) {
+    this.index = index;
+  }
+
+  /** Creates a set of {@code rules} with an index of its own. */
+  public RuleSet(byte[] hashKey, List<Rule> rules) {
+    this(new RuleIndex(hashKey));
+    rules.forEach(this::mergeRule);
+  }
+
+  /** Merges {@code rule} into the set, and returns whether that changed the set. */
+  public boolean mergeRule(Rule rule) {
+    Rule previous = findRule(rule.id());
+    Rule merged = previous == null ? rule : previous.mergeRule(rule);
+    if (merged.equals(previous)) {
+      return false;
+    }
+    int ordinal = index.addRule(merged);
+    if (merged.selector() instanceof RuleSelector.Plain plain) {
+      plainEntries.put(rule.id(), index.internSelector(ordinal, plain));
+    } else {
+      plainEntries.remove(rule.id());
+    }
+    states = ByteArrays.grow(states, ordinal + 1);
+    states[ordinal] = encodeState(merged);
+    if (previous != null) {
+      updateTotals(previous, -1);
+    }
+    updateTotals(merged, 1);
+    return true;
+  }
+
+  private static byte encodeState(Rule rule) {
+    return (byte)
+        (1 + rule.selector().getKind().ordinal() * PHASES.length + rule.phase().ordinal());
+  }
+
+  private void updateTotals(Rule rule, int sign) {
+    Kind kind = rule.selector().getKind();
+    stateDigest += sign * rule.id().mixInto(encodeState(rule));
+    hashedCount += kind == Kind.HASHED ? sign : 0;
+    erasedCount += kind == Kind.ERASED ? sign : 0;
+    if (kind != Kind.NONE) {
+      long idHash = sign * rule.id().mixInto(-1);
+      idDigest += idHash;
+      if (rule.phase() == RulePhase.BLOCKED) {
+        blockedCount += sign;
+      } else {
+        ruleDigest += idHash;
+      }
+    }
+  }
+
+  public @Nullable RulePhase findPhase(RuleId id) {
+    int state = getState(index.findOrdinal(id));
+    return state == ABSENT ? null : PHASES[(state - 1) % PHASES.length];
+  }
+
+  public @Nullable Rule findRule(RuleId id) {
+    int ordinal = index.findOrdinal(id);
+    return getState(ordinal) == ABSENT ? null : getRule(ordinal);
+  }
+
+  /** Returns all rules, ordered by id. */
+  public List<Rule> listRules() {
+    return IntStream.range(0, states.length)
+        .filter(ordinal -> states[ordinal] != ABSENT)
+        .mapToObj(this::getRule)
+        .sorted(Comparator.comparing(Rule::id))
+        .toList();
+  }
+
+  private int getState(int ordinal) {
+    return ordinal >= 0 && ordinal < states.length ? states[ordinal] : ABSENT;
+  }
+
+  private Rule getRule(int ordinal) {
+    RuleId id = index.getId(ordinal);
+    RuleSelector selector =
+        switch (KINDS[(states[ordinal] - 1) / PHASES.length]) {
+          case NONE -> new RuleSelector.None();
+          case PLAIN -> Objects.requireNonNull(plainEntries.get(id)).source();
+          case ERASED -> new RuleSelector.Erased();
+          case HASHED -> index.getHashedSelector(ordinal);
+        };
+    return new Rule(id, Objects.requireNonNull(findPhase(id)), selector);
+  }
+
+  /** Returns a hash of the ids of the ENFORCED and RELEASED selector rules, or 0 for none. */
+  public long getRuleDigest() {
+    return ruleDigest;
+  }
+
+  /** As {@link #getRuleDigest}, including the BLOCKED rules. */
+  public long getIdDigest() {
+    return idDigest;
+  }
+
+  /** Returns a hash of the id, phase and selector kind of every rule, or 0 for none. */
+  public long getStateDigest() {
+    return stateDigest;
+  }
+
+  public boolean hasBlockedRule() {
+    return blockedCount > 0;
+  }
+
+  public boolean hasErasedSelector() {
+    return erasedCount > 0;
+  }
+
+  /** Returns whether any leaf can violate a rule. */
+  public boolean hasSelector() {
+    return hashedCount > 0 || !plainEntries.isEmpty();
+  }
+
+  /** Throws status 400 if adding {@code selector} would make the test of some leaves too slow. */
+  public void checkCapacity(RuleSelector selector) {
+    if (selector instanceof RuleSelector.Hashed hashed
+        && index.countSharingSelectors(hashed, this::hasHashedSelector)
+            >= RuleIndex.MAX_RULE_COUNT_PER_TERM) {
+      throw JsonHasher.createInexpressibleError(
+          "only values that " + RuleIndex.MAX_RULE_COUNT_PER_TERM + " earlier selectors share");
+    }
+  }
+
+  private boolean hasHashedSelector(RuleId id) {
+    int state = getState(index.findOrdinal(id));
+    return state != ABSENT && KINDS[(state - 1) / PHASES.length] == Kind.HASHED;
+  }
+
+  /**
+   * Returns the sorted ids of the rules that {@code leaf} of the document {@code id} violates. The
+   * result depends on no other leaf, so a plain selector that reads {@code _conflicts} matches
+   * nothing. Neither does one whose evaluation fails.
+   */
+  public List<RuleId> findViolatedRules(byte[] id, Leaf leaf) {
+    return findViolatedRules(
+        new IncomingRevision(id, leaf.revision(), leaf.content()), leaf.exemptions(), (_, _) -> {});
+  }
+
+  /**
+   * As the other overload, including the selectors that read {@code _conflicts}. An order takes its
+   * targets from this result.
+   *
+   * @param failureHandler receives each plain selector whose evaluation exceeds a cost limit
+   */
+  public List<RuleId> findViolatedRules(
+      Document document, Leaf leaf, BiConsumer<RuleId, DatabaseException> failureHandler) {
+    List<RuleId> ruleIds =
+        new ArrayList<>(
+            findViolatedRules(
+                new IncomingRevision(document, leaf), leaf.exemptions(), failureHandler));
+    if (IncomingRevision.isSelectable(document.id())) {
+      ruleIds.addAll(
+          findPlainMatches(
+              selector -> readsConflicts(selector) && selector.matches(document, leaf),
+              leaf.exemptions(),
+              failureHandler));
+    }
+    Collections.sort(ruleIds);
+    return ruleIds;
+  }
+
+  List<RuleId> findViolatedRules(
+      IncomingRevision revision,
+      List<Exemption> exemptions,
+      BiConsumer<RuleId, DatabaseException> failureHandler) {
+    if (!hasSelector() || !IncomingRevision.isSelectable(revision.id())) {
+      return List.of();
+    }
+    List<RuleId> ruleIds = new ArrayList<>(0);
+    if (hashedCount > 0) {
+      ruleIds.addAll(
+          index.findMatches(revision, id -> hasHashedSelector(id) && !isExempt(exemptions, id)));
+    }
+    if (!plainEntries.isEmpty()) {
+      JsonNode tree =
+          RevisionTrees.createTree(
+              revision.id(), revision.revision(), revision.content(), this::isReadByPlainSelector);
+      ruleIds.addAll(
+          findPlainMatches(
+              selector -> !readsConflicts(selector) && selector.matches(tree),
+              exemptions,
+              failureHandler));
+    }
+    Collections.sort(ruleIds);
+    return ruleIds;
+  }
+
+  private List<RuleId> findPlainMatches(
+      Predicate<Selector> isMatch,
+      List<Exemption> exemptions,
+      BiConsumer<RuleId, DatabaseException> failureHandler) {
+    List<RuleId> ruleIds = new ArrayList<>(0);
+    plainEntries.forEach(
+        (id, entry) -> {
+          try {
+            if (!isExempt(exemptions, id) && isMatch.test(entry.selector())) {
+              ruleIds.add(id);
+            }
+          } catch (DatabaseException failure) {
+            failureHandler.accept(id, failure);
+          }
+        });
+    return ruleIds;
+  }
+
+  private boolean isReadByPlainSelector(String memberName) {
+    return plainEntries.values().stream()
+        .anyMatch(entry -> entry.selector().getMemberNames().contains(memberName));
+  }
+
+  private static boolean readsConflicts(Selector selector) {
+    return selector.getMemberNames().contains(CONFLICTS_MEMBER);
+  }
+
+  private static boolean isExempt(List<Exemption> exemptions, RuleId id) {
+    return exemptions.stream().anyMatch(exemption -> exemption.ruleId().equals(id));
+  }
+
+  /**
+   * Merges {@code incoming} into {@code own}, both with their full history. Violations of ENFORCED
+   * and RELEASED rules are dropped, and those of BLOCKED rules become pending.
+   */
+  public FilteredMerge mergeDocuments(Document own, Document incoming) {
+    return hasSelector() || own.hasPendingLeaf() || incoming.hasPendingLeaf()
+        ? FilteredMerge.mergeStates(own, incoming, this::classifyLeaf)
+        : new FilteredMerge(own.merge(incoming), false, false);
+  }
+
+  /**
+   * Returns {@code document} without the leaves that violate an ENFORCED or RELEASED rule. The
+   * other leaves are unchanged. Needs full history.
+   */
+  public Document removeViolations(Document document) {
+    return hasSelector()
+        ? FilteredMerge.removeLeaves(
+            document, leaf -> classifyLeaf(document.id(), leaf) == FilteredMerge.Action.DROP)
+        : document;
+  }
+
+  private FilteredMerge.Action classifyLeaf(byte[] id, Leaf leaf) {
+    List<RuleId> ruleIds = findViolatedRules(id, leaf);
+    if (ruleIds.isEmpty()) {
+      return FilteredMerge.Action.KEEP;
+    }
+    return ruleIds.stream().allMatch(ruleId -> findPhase(ruleId) == RulePhase.BLOCKED)
+        ? FilteredMerge.Action.MAKE_PENDING
+        : FilteredMerge.Action.DROP;
+  }
+}
