@@ -3,7 +3,9 @@
 // An HTTP client and fixtures for the tests that are specific to PurgeDB.
 
 const assert = require('node:assert/strict');
+const { execFile } = require('node:child_process');
 const crypto = require('node:crypto');
+const { promisify } = require('node:util');
 
 /** One database on the server at `serverUrl`, which includes the credentials. */
 class Database {
@@ -61,4 +63,9 @@ function getSortedIds(rows) {
   return rows.map((row) => row.id).sort();
 }
 
-module.exports = { Database, createDatabase, createLeaf, createRevision, getSortedIds };
+/** Runs `purgedb` against the node of COUCH_URL. */
+function runCommand(...commandArguments) {
+  return promisify(execFile)(`${__dirname}/../bin/purgedb`, [...commandArguments, '--url', new URL(process.env.COUCH_URL).origin]);
+}
+
+module.exports = { Database, createDatabase, createLeaf, createRevision, getSortedIds, runCommand };

@@ -3,7 +3,6 @@
 // Compares PurgeDB with the real CouchDB at REFERENCE_COUCHDB_URL, and runs CouchDB's replicator.
 
 const assert = require('node:assert/strict');
-const { execFile } = require('node:child_process');
 const crypto = require('node:crypto');
 const { once } = require('node:events');
 const fs = require('node:fs/promises');
@@ -11,8 +10,7 @@ const http = require('node:http');
 const os = require('node:os');
 const { test } = require('node:test');
 const { setTimeout: sleep } = require('node:timers/promises');
-const { promisify } = require('node:util');
-const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
+const { Database, createDatabase, createLeaf, createRevision, getSortedIds, runCommand } = require('./client');
 
 const couchUrl = process.env.REFERENCE_COUCHDB_URL;
 
@@ -37,10 +35,6 @@ async function waitForDocument(database, id) {
     assert.ok(Date.now() < deadline, `timeout while waiting for document ${id} in ${database.url}`);
     await sleep(50);
   }
-}
-
-function runCommand(...commandArguments) {
-  return promisify(execFile)(`${__dirname}/../bin/purgedb`, [...commandArguments, '--url', new URL(process.env.COUCH_URL).origin]);
 }
 
 /** Returns every leaf with its history and attachments, and the winner of each document. */

@@ -9,10 +9,11 @@ const { once } = require('node:events');
 const fs = require('node:fs/promises');
 const os = require('node:os');
 const { test } = require('node:test');
+const { setTimeout: sleep } = require('node:timers/promises');
 const { promisify } = require('node:util');
 const nano = require('nano');
 const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
-const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
+const { Database, createDatabase, createLeaf, createRevision, getSortedIds, runCommand } = require('./client');
 
 function defineTest(name, runTest) {
   test(`replication: ${name}`, { timeout: 120000 }, async (context) => {
@@ -47,6 +48,36 @@ defineTest('an offline device cannot restore a purged revision, its ancestor or 
   assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['other']);
   assert.equal((await device.replicate.to(remote)).docs_read, 0);
 });
+
+for (const caller of ['an authenticated', 'an anonymous']) {
+  defineTest(`${caller} device resends what a restore removed during two live pushes`, async ({ context, database, device, remote }) => {
+    await database.fetchJson('PUT', '/_security', { members: { roles: ['_public'] } });
+    const target = caller === 'an anonymous' ? new PouchDB(`${new URL(process.env.COUCH_URL).origin}/${database.name}`) : remote;
+    const backupFile = `${os.tmpdir()}/${database.name}.backup`;
+    await runCommand('backup', database.name, backupFile);
+    context.after(() => fs.rm(backupFile));
+    const pushes = [0, 1].map(() => device.replicate.to(target, { live: true }));
+    context.after(() => pushes.forEach((push) => push.cancel()));
+    const pushDocument = async (id) => {
+      await device.put({ _id: id });
+      const { update_seq: expectedSequence } = await device.info();
+      const readCheckpoints = async () => (await database.fetchJson('GET', '/_local_docs?include_docs=true')).rows;
+      while (!(await readCheckpoints()).some((row) => row.doc.last_seq === expectedSequence)) await sleep(50);
+    };
+    // After several checkpoints, the device's history has a session in common with the server's.
+    const laterIds = Array.from({ length: 8 }, (_, index) => `after${index}`);
+    await pushDocument('before');
+
+    await runCommand('restore', backupFile, '--replace');
+    for (const id of laterIds) await pushDocument(id);
+    pushes.forEach((push) => push.cancel());
+    await Promise.all(pushes);
+    assert.equal((await database.sendRequest('GET', '/before')).status, 404);
+    await device.replicate.to(target);
+
+    assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_all_docs')).rows), [...laterIds, 'before']);
+  });
+}
 
 defineTest('documents that cannot be stored are named and do not block a push', async ({ database, device, remote }) => {
   await device.bulkDocs([{ _id: 'foreign', _rev: '1-abc' }], { new_edits: false });

@@ -16,3 +16,15 @@ The first write of a checkpoint never counts, because its history may come from 
 **Cost** (reasoned, not measured). A device with concurrent pushes may compare its documents once more. A device whose documents fit one batch compares them in four sessions after the first write.
 
 **Tests.** `LocalDocumentsTest`, with an expected failure.
+
+## Replaced in 0.5.0
+
+The three fixes guessed from a checkpoint's body whether its session began before the restore, and the last case has no such evidence.
+PouchDB 9 reads the `uuid` of `GET /` once for each session and derives the checkpoint id from it. A restore now changes that `uuid`
+(`ServerUuid`), so an older session writes a checkpoint that no later one reads. Checkpoints are stored unchanged again.
+
+- The `uuid` changes once, after no node serves the replaced database. A second change at the switch was planned, but the sessions that start between the two are those that the last change invalidates anyway.
+- The plan missed anonymous clients of a public database, which get 401 for `GET /`. PouchDB parses that body too, so it holds the `uuid`.
+- **Cost** (reasoned). The `uuid` is server-wide, so the devices of all databases compare their revisions once after any restore. A proxy that hides `GET /` defeats the fix.
+
+**Test.** `conformance/replication.test.js` runs two live pushes of a real PouchDB across `restore --replace`.

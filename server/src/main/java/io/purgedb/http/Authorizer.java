@@ -218,6 +218,9 @@ public final class Authorizer {
 
   private CompletableFuture<Route> resolveAndAuthorize(
       Caller caller, Route route, Request request) {
+    if (caller.account() == null && route.pattern().equals("/")) {
+      return completedFuture(ServerRoutes.createAnonymousRootRoute(route, metadata.getCurrent()));
+    }
     if (!route.needsDatabase()) {
       return completedFuture(authorizeRequest(route, request));
     }

@@ -1,11 +1,13 @@
 package io.purgedb.http;
 
+import static io.purgedb.http.auth.Authenticator.createUnauthorized;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
 import java.util.Comparator;
 import java.util.List;
@@ -60,10 +62,25 @@ public final class ServerRoutes {
     JsonWriter writer = new JsonWriter().beginObject();
     writer.writeName("couchdb").writeString("Welcome");
     writer.writeName("version").writeString(COUCHDB_VERSION);
-    writer.writeName("uuid").writeString(cluster.clusterId());
+    writer.writeName("uuid").writeString(ServerUuid.computeUuid(cluster));
     writer.writeName("vendor").beginObject().writeName("name").writeString("PurgeDB");
     writer.writeName("version").writeString(Objects.requireNonNullElse(version, "unpackaged"));
     return Response.createJson(200, writer.endObject().endObject());
+  }
+
+  /** The refusal holds the uuid, which an anonymous PouchDB client of a public database needs. */
+  static Route createAnonymousRootRoute(Route root, ClusterMetadata cluster) {
+    JsonWriter writer = new JsonWriter().beginObject();
+    writer.writeErrorMembers(createUnauthorized("Authentication required."));
+    writer.writeName("uuid").writeString(ServerUuid.computeUuid(cluster));
+    Response response = Response.createJson(401, writer.endObject());
+    return new Route(
+        root.method(),
+        root.pattern(),
+        Access.PUBLIC,
+        root.maxBodyBytes(),
+        false,
+        _ -> completedFuture(response));
   }
 
   private static Response describeHealth(Optional<String> reason) {

@@ -8,6 +8,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.ServerUuid;
 import io.purgedb.http.TestConnection.Reply;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.query.QueryRoutes;
@@ -162,6 +163,20 @@ final class ServerRoutesTest {
     Reply reply = client.sendRequest("GET", "/_up");
     assertThat(reply.status()).isEqualTo(503);
     assertThat(reply.getString("reason")).isEqualTo("recovering");
+  }
+
+  @Test
+  void anonymousAndAuthenticatedCallersReadTheChangedUuid() throws IOException {
+    String initialUuid = client.sendRequest("GET", "/").getString("uuid");
+    assertThat(initialUuid).isEqualTo(cluster.getCurrent().clusterId());
+
+    metadata.cachedState =
+        cluster.submit(ServerUuid.createChangeCommand(cluster.getCurrent())).join();
+
+    String changedUuid = client.sendRequest("GET", "/").getString("uuid");
+    assertThat(changedUuid).matches("[0-9a-f]{32}").isNotEqualTo(initialUuid);
+    client.writeText("GET / HTTP/1.1\r\n\r\n");
+    assertThat(client.readReply().getString("uuid")).isEqualTo(changedUuid);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.ServerUuid;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.suppression.BackupNumbers;
 import io.purgedb.coordinator.suppression.ErasedIds;
@@ -289,7 +290,14 @@ public final class BackupService {
   /** Fails with status 503 unless every member has applied the rename of {@code stagingId}. */
   public CompletableFuture<?> confirmRestore(long stagingId) {
     return callMembers(
-        metadata.getCurrent(), (protocol, nodeId) -> protocol.confirmPublished(nodeId, stagingId));
+            metadata.getCurrent(),
+            (protocol, nodeId) -> protocol.confirmPublished(nodeId, stagingId))
+        .thenCompose(_ -> metadata.readLatest())
+        .thenCompose(this::changeUuid);
+  }
+
+  private CompletableFuture<ClusterMetadata> changeUuid(ClusterMetadata state) {
+    return metadata.submit(ServerUuid.createChangeCommand(state));
   }
 
   /** Applies {@code call} to each member's node id on the loop of each worker. */
@@ -317,8 +325,9 @@ public final class BackupService {
             : RestoreRules.trackDatabase(metadata, survivor.id(), survivor.getShardCount())
                 .thenCompose(_ -> metadata.readLatest())
                 .thenCompose(state -> RestoreRules.copySecurity(metadata, state, survivor.id()));
-    return preparation.thenCompose(
-        _ -> metadata.submit(new MetadataCommand.FinishRestore(staging.id())));
+    return preparation
+        .thenCompose(_ -> metadata.submit(new MetadataCommand.FinishRestore(staging.id())))
+        .thenCompose(this::changeUuid);
   }
 
   public CompletableFuture<?> abortRestore(DatabaseInfo staging) {

@@ -111,10 +111,8 @@ public final class LocalDocuments extends DocumentServiceDecorator {
     return cleanup.thenCompose(
         _ -> {
           if (!update.content().isDeleted()) {
-            Content content =
-                PushCheckpoints.removeUnverifiedPosition(
-                    database, update.content(), lastWrite != null);
-            return documents.edit(database, new Edit.Update(update.id(), parent, content));
+
+            return documents.edit(database, new Edit.Update(update.id(), parent, update.content()));
           }
           if (lastWrite == null || lastWrite.isDeleted()) {
             throw DatabaseException.createNotFound("missing");
