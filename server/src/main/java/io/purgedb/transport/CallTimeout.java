@@ -6,14 +6,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The timeout of one remote call. It does not expire while a large request or response of the call
  * is in transit on a connection that makes progress: a retry would only queue behind that message.
+ *
+ * <p>The progress may be that of other messages. Each extension therefore sends a probe, which the
+ * peer echoes, and which queues behind the large message. An echo proves that the message is no
+ * longer in transit, and ends the extensions.
  */
 final class CallTimeout {
+  /**
+   * A large message in transit. For {@code getProgress} see {@link Network#getTransferProgress}.
+   */
+  record Transfer(boolean isResponse, LongSupplier getProgress, Runnable sendProbe) {}
+
   private final long timeoutNanos;
   private long deadlineNanos;
 
-  /** See {@link Network#getTransferProgress}. Null unless a large message is in transit. */
-  private @Nullable LongSupplier getProgress;
-
+  private @Nullable Transfer transfer;
   private long lastProgress;
 
   CallTimeout(long timeoutNanos, long nowNanos) {
@@ -21,23 +28,26 @@ final class CallTimeout {
     deadlineNanos = nowNanos + timeoutNanos;
   }
 
-  void startTransfer(LongSupplier getTransferProgress) {
-    getProgress = getTransferProgress;
-    lastProgress = getTransferProgress.getAsLong();
+  void startTransfer(Transfer started) {
+    transfer = started;
+    lastProgress = started.getProgress().getAsLong();
   }
 
-  /** Gives the handler the whole timeout, once it has received the request. */
-  void finishTransfer(long nowNanos) {
-    getProgress = null;
-    deadlineNanos = nowNanos + timeoutNanos;
+  /** Restarts the timeout, so that the handler of a large request has all of it. */
+  void finishTransfer(boolean isResponse, long nowNanos) {
+    if (transfer != null && transfer.isResponse() == isResponse) {
+      transfer = null;
+      deadlineNanos = nowNanos + timeoutNanos;
+    }
   }
 
   /** Returns whether the call has timed out, after extending the deadline for any progress. */
   boolean checkExpiry(long nowNanos) {
     if (nowNanos - deadlineNanos >= 0
-        && getProgress != null
-        && getProgress.getAsLong() != lastProgress) {
-      lastProgress = getProgress.getAsLong();
+        && transfer != null
+        && transfer.getProgress().getAsLong() != lastProgress) {
+      lastProgress = transfer.getProgress().getAsLong();
+      transfer.sendProbe().run();
       deadlineNanos = nowNanos + timeoutNanos;
     }
     return nowNanos - deadlineNanos >= 0;

@@ -11,7 +11,10 @@ import java.util.function.Consumer;
  * worker's event loop.
  */
 public interface Network {
-  /** Any number of smaller messages may overtake a message of at least this size. */
+  /**
+   * Any number of smaller messages may overtake a message of at least this size, but those of
+   * {@link WorkClass#CATCH_UP} only if its connection has failed or was replaced.
+   */
   int LARGE_MESSAGE_BYTES = 256 << 10;
 
   /** Receives the events of a {@link Network}. Callbacks never run inside {@link #send}. */

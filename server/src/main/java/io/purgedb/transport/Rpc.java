@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * <p>A message is a kind byte and a 64-bit call id, whose highest byte is the caller's worker
  * index. A request adds the method id, the work class, the timeout in milliseconds, the caller's
  * worker count and its body, a response its body, and a failure its status, error and reason. Two
- * notices without a body control the {@link CallTimeout} of a call with a large message.
+ * notices without a body, a probe and its echo control the {@link CallTimeout} of a call with a
+ * large message.
  */
 public final class Rpc implements Network.Listener {
   /** Serves one method. {@code sendInterim} sends a response ahead of the final one. */
@@ -68,6 +69,8 @@ public final class Rpc implements Network.Listener {
   private static final int PONG = 5;
   private static final int LARGE_REQUEST_RECEIVED = 6;
   private static final int LARGE_RESPONSE_SENT = 7;
+  private static final int TRANSFER_PROBE = 8;
+  private static final int TRANSFER_ECHO = 9;
   private static final int WORKER_INDEX_SHIFT = 56;
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -186,14 +189,28 @@ public final class Rpc implements Network.Listener {
             onInterim,
             new CallTimeout(timeoutNanos, nowNanos));
     if (wasLastMessageLarge) {
-      startTransfer(call);
+      startTransfer(call, callId, false);
     }
     pendingCalls.put(callId, call);
     return call.future();
   }
 
-  private void startTransfer(PendingCall<?> call) {
-    call.timeout().startTransfer(() -> network.getTransferProgress(call.nodeId()));
+  private void startTransfer(PendingCall<?> call, long callId, boolean isResponse) {
+    call.timeout()
+        .startTransfer(
+            new CallTimeout.Transfer(
+                isResponse,
+                () -> network.getTransferProgress(call.nodeId()),
+                () -> sendProbeMessage(call.nodeId(), TRANSFER_PROBE, callId, isResponse)));
+  }
+
+  /** Its work class queues it behind the large messages to {@code nodeId}. */
+  private void sendProbeMessage(int nodeId, int kind, long callId, boolean isResponse) {
+    sendMessage(
+        nodeId,
+        MessageCounters.PING_ID,
+        WorkClass.CATCH_UP,
+        buffer -> buffer.writeByte(kind).writeLong(callId).writeBoolean(isResponse));
   }
 
   /**
@@ -235,7 +252,8 @@ public final class Rpc implements Network.Listener {
     boolean isLarge = message.readableBytes() >= Network.LARGE_MESSAGE_BYTES;
     int kind = message.markReaderIndex().readByte();
     long callId = message.readLong();
-    if (kind != REQUEST && kind != PING && getCallerIndex(callId) != workerIndex) {
+    boolean isFromCaller = kind == REQUEST || kind == PING || kind == TRANSFER_PROBE;
+    if (!isFromCaller && getCallerIndex(callId) != workerIndex) {
       relay.relayResponse(getCallerIndex(callId), sourceNodeId, message.resetReaderIndex());
       return;
     }
@@ -255,6 +273,8 @@ public final class Rpc implements Network.Listener {
       }
       case PING -> sendEmpty(sourceNodeId, PONG, callId);
       case PONG -> {}
+      case TRANSFER_PROBE ->
+          sendProbeMessage(sourceNodeId, TRANSFER_ECHO, callId, message.readBoolean());
       default -> receiveResponse(kind, callId, message);
     }
   }
@@ -281,8 +301,9 @@ public final class Rpc implements Network.Listener {
               call,
               new DatabaseException(
                   message.readShort(), Encoding.readString(message), Encoding.readString(message)));
-      case LARGE_REQUEST_RECEIVED -> call.timeout().finishTransfer(loop.getNanos());
-      case LARGE_RESPONSE_SENT -> startTransfer(call);
+      case LARGE_REQUEST_RECEIVED -> call.timeout().finishTransfer(false, loop.getNanos());
+      case LARGE_RESPONSE_SENT -> startTransfer(call, callId, true);
+      case TRANSFER_ECHO -> call.timeout().finishTransfer(message.readBoolean(), loop.getNanos());
       // Until a proposer has applied its change, reads of that document need a repair.
       case INTERIM_RESPONSE -> loop.runAs(call.workClass(), call.decodeCompletion(message, false));
       default -> dispatchTask(call.workClass(), call.decodeCompletion(message, true));

@@ -30,6 +30,7 @@ class LargeTransferTest {
   private final Rpc server = createRpc(1);
   private boolean isProgressing = true;
   private boolean isQueueFull;
+  private boolean isSendingCatchUpMessage;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -46,6 +47,39 @@ class LargeTransferTest {
     isProgressing = false;
     scheduler.runFor(TIMEOUT.multipliedBy(3));
     assertThat(call).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostMessageTimesOutWhileOtherTransfersProgress(boolean isRequestLarge) {
+    server.register(METHOD, _ -> completedFuture(isRequestLarge ? SMALL_BODY : LARGE_BODY));
+    network.setFilter((_, _, message) -> message.length < LARGE_BODY.length);
+    CompletableFuture<byte[]> call =
+        client.call(1, METHOD, isRequestLarge ? LARGE_BODY : SMALL_BODY, TIMEOUT.toNanos());
+    scheduler.runFor(TIMEOUT.multipliedBy(3));
+    assertThat(call).isCompletedExceptionally();
+  }
+
+  @Test
+  void probeOfTheRequestDoesNotEndTheTransferOfTheResponse() {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    server.register(METHOD, _ -> response);
+    holdLargeMessageConnection();
+    CompletableFuture<byte[]> call = client.call(1, METHOD, LARGE_BODY, TIMEOUT.toNanos());
+    scheduler.runFor(TIMEOUT.multipliedBy(3));
+    network.releaseHeldMessages();
+    holdLargeMessageConnection();
+    scheduler.runFor(Duration.ofMillis(10));
+    network.holdMessagesUnless((_, _, _) -> true);
+    network.delayMessagesUnless(
+        (_, _, message) -> message.length < LARGE_BODY.length, TIMEOUT.multipliedBy(10));
+    response.complete(LARGE_BODY);
+    scheduler.runFor(Duration.ofMillis(10));
+    network.releaseHeldMessages();
+    holdLargeMessageConnection();
+    scheduler.runFor(TIMEOUT.multipliedBy(5));
+    assertThat(call).isNotDone();
+    assertThat(scheduler.await(call)).isEqualTo(LARGE_BODY);
   }
 
   @Test
@@ -71,12 +105,18 @@ class LargeTransferTest {
 
   private CompletableFuture<byte[]> startSlowCall(boolean isRequestLarge) {
     server.register(METHOD, _ -> completedFuture(isRequestLarge ? SMALL_BODY : LARGE_BODY));
-    network.holdMessagesUnless((_, _, message) -> message.length < LARGE_BODY.length);
+    holdLargeMessageConnection();
     CompletableFuture<byte[]> call =
         client.call(1, METHOD, isRequestLarge ? LARGE_BODY : SMALL_BODY, TIMEOUT.toNanos());
     scheduler.runFor(TIMEOUT.multipliedBy(10));
     assertThat(call).isNotDone();
     return call;
+  }
+
+  /** Holds the large messages, and those that {@link Network} queues behind them. */
+  private void holdLargeMessageConnection() {
+    network.holdMessagesUnless(
+        (_, _, message) -> message.length < LARGE_BODY.length && !isSendingCatchUpMessage);
   }
 
   private Rpc createRpc(int nodeId) {
@@ -99,6 +139,7 @@ class LargeTransferTest {
           public boolean send(int targetNodeId, WorkClass workClass, Consumer<ByteBuf> encoder) {
             boolean isRefused = isQueueFull;
             isQueueFull = false;
+            isSendingCatchUpMessage = workClass == WorkClass.CATCH_UP;
             return !isRefused && endpoint.send(targetNodeId, workClass, encoder);
           }
 

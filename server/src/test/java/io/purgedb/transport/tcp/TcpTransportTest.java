@@ -263,6 +263,16 @@ class TcpTransportTest {
   }
 
   @Test
+  void catchUpMessageDoesNotOvertakeALargeMessage() throws Exception {
+    TestNode server = startNode(0);
+    TestNode client = startClientOf(server);
+    assertThat(client.send(0, 0, new byte[32 << 20])).isTrue();
+    workClass = WorkClass.CATCH_UP;
+    assertThat(client.send(0, 0, new byte[1])).isTrue();
+    assertThat(server.messages.take().bytes().length).isEqualTo(32 << 20);
+  }
+
+  @Test
   void refusesADifferentSecret() throws Exception {
     assertRefused(new TestNode(1, SECRET + "x", 2, 0), 1);
   }
