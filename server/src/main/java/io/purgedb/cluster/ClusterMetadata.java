@@ -82,6 +82,11 @@ public record ClusterMetadata(
         newVersion, clusterId, voterEpoch, nodes, removedNodeIds, databases, properties);
   }
 
+  ClusterMetadata withDatabases(SortedMap<String, DatabaseInfo> newDatabases) {
+    return new ClusterMetadata(
+        version, clusterId, voterEpoch, nodes, removedNodeIds, newDatabases, properties);
+  }
+
   boolean hasVoterMajority(Predicate<Integer> isIncluded) {
     return Placement.isMajority(getVoterIds(), isIncluded);
   }

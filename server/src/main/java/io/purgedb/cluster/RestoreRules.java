@@ -197,16 +197,7 @@ public final class RestoreRules {
     SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     if (databases.values().removeAll(DeletionRules.listDeleting(state, command.hashKey()))
         || !DeletionRules.listRetained(state, command.hashKey()).isEmpty()) {
-      createStagingDatabase(
-          new ClusterMetadata(
-              state.version(),
-              state.clusterId(),
-              state.voterEpoch(),
-              state.nodes(),
-              state.removedNodeIds(),
-              databases,
-              state.properties()),
-          command);
+      createStagingDatabase(state.withDatabases(databases), command);
     }
   }
 

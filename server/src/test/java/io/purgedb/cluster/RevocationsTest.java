@@ -103,13 +103,6 @@ final class RevocationsTest {
   }
 
   private ClusterMetadata createState(DatabaseInfo database) {
-    return new ClusterMetadata(
-        created.version(),
-        created.clusterId(),
-        created.voterEpoch(),
-        created.nodes(),
-        created.removedNodeIds(),
-        new TreeMap<>(Map.of(database.name(), database)),
-        created.properties());
+    return created.withDatabases(new TreeMap<>(Map.of(database.name(), database)));
   }
 }
