@@ -5,13 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.JsonTrees;
-import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,33 +20,39 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
 
-/** Stores a JSON Lines file through {@code _bulk_docs}, one batch at a time and in file order. */
+/**
+ * Stores an {@link ImportFile} through {@code _bulk_docs}, one batch at a time and in file order.
+ */
 @Command(
     name = "import",
-    description = "Store each line of a JSON Lines file as a document.",
-    footer = "A line with _rev is stored under that revision, unless it was purged.")
+    description = "Store the documents of a JSON Lines file, or of a CouchDB or PouchDB dump.",
+    footer = "A document with _rev is stored under that revision, unless it was purged.")
 final class ImportCommand implements Callable<Integer> {
   private static final int MAX_BATCH_COUNT = 2000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
-  private static final int MAX_LINE_BYTES = 63 << 20;
-  private static final int MAX_RESPONSE_BYTES = 2 * MAX_LINE_BYTES;
+  private static final int MAX_RESPONSE_BYTES = 2 * ImportFile.MAX_DOCUMENT_BYTES;
   private static final int MAX_ERROR_COUNT = 100;
   private static final List<Integer> INVALID_DOCUMENT_STATUSES = List.of(400, 403, 413);
+
+  /** The refusal of purged data. Other {@code forbidden} rows can nest their own error name. */
+  private static final Pattern PURGED_ERROR =
+      Pattern.compile("forbidden: (?![a-z_]+: ).*(purged|[Ee]rasure order).*");
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Parameters(index = "0", paramLabel = "DATABASE", description = "An existing database.")
   String name = "";
 
-  @Parameters(index = "1", paramLabel = "FILE", description = "One JSON object per line, in UTF-8.")
+  @Parameters(index = "1", paramLabel = "FILE", description = "JSON in UTF-8, plain or gzip.")
   Path path = Path.of("");
 
   @Option(names = "--update", description = "Treat _rev as the revision that the line replaces.")
@@ -60,62 +63,50 @@ final class ImportCommand implements Callable<Integer> {
   private int batchBytes;
   private boolean batchKeepsRevisions;
   private long unchangedCount;
-  private int errorCount;
+  private long purgedCount;
+  private long errorCount;
+  private boolean isStopped;
+  private ImportFile.Format format = ImportFile.Format.JSON_LINES;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient();
-        FastBufferedInputStream input = new FastBufferedInputStream(Files.newInputStream(path))) {
+        ImportFile file = new ImportFile(path)) {
       Retries.callWithRetries(() -> client.getJson(getPath("_revs_limit")));
-      byte[] buffer = new byte[1 << 16];
-      for (long number = 1; ; number++) {
-        byte[] bytes = readLine(input, buffer, number);
-        if (bytes == null) {
-          break;
-        }
-        if (errorCount >= MAX_ERROR_COUNT) {
-          System.err.printf(
-              "%s:%d: Stopped before this line, after %d errors.%n", path, number, errorCount);
-          break;
-        }
-        addLine(client, number, bytes);
+      try {
+        format = file.detectFormat();
+      } catch (IOException error) {
+        throw new IOException("Nothing was imported: " + error.getMessage(), error);
       }
+      file.readDocuments(format, (number, bytes) -> addLine(client, number, bytes));
       flushBatch(client);
     }
-    System.out.printf(
-        "Imported %d documents; %d were already stored; %d lines failed.%n",
-        progress.getCount(), unchangedCount, errorCount);
+    if (format == ImportFile.Format.JSON_LINES) {
+      errorCount += purgedCount;
+      System.out.printf(
+          "Imported %d documents; %d were already stored; %d lines failed.%n",
+          progress.getCount(), unchangedCount, errorCount);
+    } else {
+      System.out.printf(
+          "Imported %d documents; %d were already stored; %d were omitted as purged; %d failed.%n",
+          progress.getCount(), unchangedCount, purgedCount, errorCount);
+    }
     return errorCount == 0 ? 0 : PurgeDbCommand.FAILURE_EXIT_CODE;
-  }
-
-  /** Returns null at the end of the file, and no bytes for a line that it reports as too long. */
-  private byte @Nullable [] readLine(FastBufferedInputStream input, byte[] buffer, long number)
-      throws IOException {
-    int length = input.readLine(buffer);
-    if (length < 0) {
-      return null;
-    }
-    ByteArrayOutputStream line = new ByteArrayOutputStream(length);
-    line.write(buffer, 0, length);
-    while (length == buffer.length) {
-      length = Math.max(input.readLine(buffer), 0);
-      if (line.size() <= MAX_LINE_BYTES) {
-        line.write(buffer, 0, length);
-      }
-    }
-    if (line.size() > MAX_LINE_BYTES) {
-      reportError(number, "The line exceeds " + MAX_LINE_BYTES + " bytes.");
-      return new byte[0];
-    }
-    // UTF-16 and UTF-32 have a zero byte beside the first brace.
-    if (number == 1 && line.toString(StandardCharsets.ISO_8859_1).indexOf(0) >= 0) {
-      throw new IOException(path + ":1: The file is not UTF-8 text. Save it as UTF-8.");
-    }
-    return line.toByteArray();
   }
 
   private void addLine(ApiClient client, long number, byte[] bytes)
       throws IOException, InterruptedException {
+    if (errorCount >= MAX_ERROR_COUNT) {
+      if (!isStopped) {
+        printMessage(number, "Stopped before this line, after " + errorCount + " errors.");
+      }
+      isStopped = true;
+      return;
+    }
+    if (bytes.length > ImportFile.MAX_DOCUMENT_BYTES) {
+      reportError(number, "The line exceeds " + ImportFile.MAX_DOCUMENT_BYTES + " bytes.");
+      return;
+    }
     ImportLine line;
     try {
       line = ImportLine.parseLine(number, bytes);
@@ -167,8 +158,8 @@ final class ImportCommand implements Callable<Integer> {
             failure);
       }
       if (lines.size() == 1) {
-        reportError(
-            lines.getFirst().number(), String.valueOf(error.getMessage()).replace("docs[0]: ", ""));
+        reportRefusal(
+            lines.getFirst(), String.valueOf(error.getMessage()).replace("docs[0]: ", ""));
         return;
       }
     }
@@ -210,7 +201,7 @@ final class ImportCommand implements Callable<Integer> {
     for (ImportLine line : lines) {
       String error = errorsById.get(line.id());
       if (error != null) {
-        reportError(line.number(), error);
+        reportRefusal(line, error);
       }
     }
   }
@@ -327,8 +318,24 @@ final class ImportCommand implements Callable<Integer> {
     return "/" + ApiClient.encodeComponent(name) + "/" + endpoint;
   }
 
+  private void reportRefusal(ImportLine line, String error) {
+    // One line of a dump can hold many documents.
+    String reason =
+        format == ImportFile.Format.DUMP ? StringNode.valueOf(line.id()) + ": " + error : error;
+    if (PURGED_ERROR.matcher(error).matches()) {
+      purgedCount++;
+      printMessage(line.number(), reason);
+    } else {
+      reportError(line.number(), reason);
+    }
+  }
+
   private void reportError(long lineNumber, String reason) {
     errorCount++;
+    printMessage(lineNumber, reason);
+  }
+
+  private void printMessage(long lineNumber, String reason) {
     System.err.println(path + ":" + lineNumber + ": " + reason);
   }
 }

@@ -14,13 +14,21 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One document of a JSON Lines file.
+ * One document of an {@link ImportFile}, and the number of the line on which it starts.
  *
  * @param json the line, with {@code _id} added if it had none, so that a retry stores no duplicate
  * @param revision its {@code _rev}, if it has one
  */
 record ImportLine(long number, byte[] json, String id, @Nullable String revision) {
-  private static final List<String> METADATA_MEMBERS = List.of("_id", "_rev", "_revisions");
+  private static final List<String> METADATA_MEMBERS =
+      List.of(
+          "_id",
+          "_rev",
+          "_revisions",
+          "_revs_info",
+          "_conflicts",
+          "_deleted_conflicts",
+          "_local_seq");
 
   /** Returns null for a blank line, and throws a {@link DatabaseException} for a malformed one. */
   static @Nullable ImportLine parseLine(long number, byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.purgedb.selector;
 
+import java.io.Reader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Predicate;
@@ -57,6 +58,15 @@ public final class JsonTrees {
   /** As {@link #parse}, with the numbers of {@link #parseMembersWithRawNumbers}. */
   public static JsonNode parseWithRawNumbers(byte[] json) {
     return parseValue(json, JsonTrees::readRawNumber);
+  }
+
+  public static JsonParser createParser(Reader input) {
+    return MAPPER.createParser(input);
+  }
+
+  /** As {@link #parseWithRawNumbers}, for the value at the current token of {@code parser}. */
+  public static JsonNode readWithRawNumbers(JsonParser parser) {
+    return readValue(parser, JsonTrees::readRawNumber);
   }
 
   private static JsonNode parseValue(byte[] json, NumberReader numberReader) {
