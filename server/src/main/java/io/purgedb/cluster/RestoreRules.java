@@ -42,6 +42,12 @@ public final class RestoreRules {
 
   private RestoreRules() {}
 
+  /** Returns whether {@code database} was filled from a backup. */
+  public static boolean isRestored(DatabaseInfo database) {
+    return database.properties().containsKey(INSTANCE_PROPERTY)
+        && !DeletionRules.isHiddenName(database.name());
+  }
+
   public static boolean isStagingName(String name) {
     return name.startsWith(STAGING_PREFIX);
   }
