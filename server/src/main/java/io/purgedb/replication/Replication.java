@@ -30,6 +30,7 @@ import io.purgedb.replication.quorum.ProposalLocks;
 import io.purgedb.replication.quorum.PurgeQueue;
 import io.purgedb.replication.quorum.QuorumReplica;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.replication.rule.RuleReplica;
 import io.purgedb.replication.sync.AntiEntropy;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.BarrierService;
@@ -131,6 +132,9 @@ public final class Replication implements ChangeCursors {
     new SyncSource(copies, writer, syncDelay).registerMethods(rpc);
     new ConfirmationReplica(context, copies, writer).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
+    loop.scheduleRepeatedly(
+        periodNanos,
+        new RuleReplica(context, copies, writer, barrier, editGate)::mergePendingLeaves);
     chunkMaintenance = new ChunkMaintenance(context, copies, writer.getChunkFetcher());
     loop.runAs(
         WorkClass.MAINTENANCE,

@@ -43,6 +43,7 @@ public final class RuleSet {
 
   private int hashedCount;
   private int blockedCount;
+  private int releasedCount;
   private int erasedCount;
   private long ruleDigest;
   private long idDigest;
@@ -93,6 +94,7 @@ public final class RuleSet {
     if (kind != Kind.NONE) {
       long idHash = sign * rule.id().mixInto(-1);
       idDigest += idHash;
+      releasedCount += rule.phase() == RulePhase.RELEASED && kind != Kind.ERASED ? sign : 0;
       if (rule.phase() == RulePhase.BLOCKED) {
         blockedCount += sign;
       } else {
@@ -104,6 +106,12 @@ public final class RuleSet {
   public @Nullable RulePhase findPhase(RuleId id) {
     int state = getState(index.findOrdinal(id));
     return state == ABSENT ? null : PHASES[(state - 1) % PHASES.length];
+  }
+
+  /** Returns whether the rule {@code id} is in a phase after BLOCKED. */
+  public boolean isDecided(RuleId id) {
+    RulePhase phase = findPhase(id);
+    return phase != null && phase != RulePhase.BLOCKED;
   }
 
   public @Nullable Rule findRule(RuleId id) {
@@ -153,6 +161,10 @@ public final class RuleSet {
 
   public boolean hasBlockedRule() {
     return blockedCount > 0;
+  }
+
+  boolean hasReleasedSelector() {
+    return releasedCount > 0;
   }
 
   public boolean hasErasedSelector() {

@@ -153,7 +153,9 @@ final class EditForwarding implements HedgeTimer.Operation {
 
   private void bypassTarget(DatabaseException cause) {
     long nowNanos = context.loop().getNanos();
-    replicaSet.avoidCopy(targetIndex, nowNanos);
+    if (!Refusals.isBlocked(cause)) {
+      replicaSet.avoidCopy(targetIndex, nowNanos);
+    }
     failedCopies |= 1 << targetIndex;
     targetIndex = -1;
     attemptNumber++;

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.rule;
 
+import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleTarget;
@@ -17,6 +18,13 @@ public interface RuleStore {
    */
   CompletableFuture<Void> applyRules(ShardId shard, List<RuleTarget> targets, List<Rule> rules);
 
-  /** Returns each rule in at least the phase that was saved before the call. */
-  CompletableFuture<List<Rule>> readRules(ShardId shard);
+  /** Returns those of {@code ruleIds} that exist, in at least the phase saved before the call. */
+  CompletableFuture<List<Rule>> readRules(ShardId shard, List<RuleId> ruleIds);
+
+  /**
+   * Completes once every copy has synced the saved rules {@code ruleIds} and has dropped its leaves
+   * that violate them. Only then may {@link io.purgedb.rule.RuleSelector.Erased} replace a
+   * selector.
+   */
+  CompletableFuture<Void> enforceOnAllCopies(ShardId shard, List<RuleId> ruleIds);
 }

@@ -103,7 +103,7 @@ public final class CopyRole {
     return assignment.generation();
   }
 
-  boolean hasMove() {
+  public boolean hasMove() {
     return assignment.move() != null;
   }
 

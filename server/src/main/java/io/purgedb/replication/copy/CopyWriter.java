@@ -3,13 +3,19 @@ package io.purgedb.replication.copy;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.FilteredMerge;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
+import io.purgedb.model.RuleRecords;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleCodec;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +29,9 @@ public final class CopyWriter {
 
   /** Order records up to this size do not wait for an allocation, which queues behind writes. */
   private static final int MAX_EXEMPT_BYTES = 64 << 10;
+
+  /** The id in the purge record of a dropped leaf. It is hidden, because no cover was added. */
+  private static final byte[] DROPPED_LEAF_ID = HiddenIds.createId("dropped");
 
   private final Store store;
   private final int localNodeId;
@@ -291,8 +300,8 @@ public final class CopyWriter {
 
   /**
    * Merges {@code incoming}, which has its full history, into {@code copy}. The registry check is
-   * part of the merge, so a purged revision is never stored. The chunks of new leaves are fetched
-   * first.
+   * part of the merge, and so are the copy's rules, which also test its own leaves. The chunks of
+   * new leaves are fetched first. {@code incoming} may also be one of the {@link RuleRecords}.
    *
    * @param id the document id, or no bytes if it is unknown
    * @return the state before the merge
@@ -303,7 +312,50 @@ public final class CopyWriter {
 
   public CompletableFuture<Document> merge(
       ShardCopy copy, Document incoming, byte[] id, MergePolicy policy) {
-    return merge(copy, incoming, id.length > 0 ? id : incoming.id(), policy, true);
+    if (RuleRecords.isRule(incoming)) {
+      return mergeRules(copy, List.of(RuleCodec.decodeRecord(incoming)))
+          .thenApply(_ -> Document.createAbsent(incoming.key()));
+    }
+    boolean isKnownId = id.length > 0 && !Arrays.equals(id, DROPPED_LEAF_ID);
+    return merge(copy, incoming, isKnownId ? id : incoming.id(), policy, true);
+  }
+
+  /**
+   * Merges {@code rules} into {@code copy}, which must hold their covers, and then merges its
+   * pending leaves again. The rules are stored in one task, which is this one unless they are
+   * large.
+   */
+  public CompletableFuture<Void> mergeRules(ShardCopy copy, List<Rule> rules) {
+    // The purge record holds a second instance of each selector.
+    long sizeBytes = rules.stream().mapToLong(rule -> 2L * rule.selector().json().length).sum();
+    CompletableFuture<Void> allocation =
+        sizeBytes <= MAX_EXEMPT_BYTES ? null : allocateMissingSpace(sizeBytes, true);
+    if (allocation != null) {
+      return allocation.thenCompose(_ -> mergeRules(copy, rules));
+    }
+    return CompletableFuture.completedFuture(copy)
+        .thenAccept(CopyWriter::checkActive)
+        .thenRun(() -> rules.forEach(copy.rules::mergeRule))
+        .thenCompose(_ -> mergePendingLeaves(copy));
+  }
+
+  /** Merges again the documents whose pending leaves may be older than a change of the rules. */
+  public CompletableFuture<Void> mergePendingLeaves(ShardCopy copy) {
+    if (!copy.rules.hasOutdatedPendingLeaf || !copy.isActive()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    copy.rules.hasOutdatedPendingLeaf = false;
+    return Futures.awaitAll(
+            List.copyOf(copy.rules.getPendingKeys()).stream()
+                .map(key -> merge(copy, Document.createAbsent(key), new byte[0]))
+                .toList())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                copy.rules.hasOutdatedPendingLeaf = true;
+                copy.markBusy();
+              }
+            });
   }
 
   /** A chunk that every copy has lost must not stop anti-entropy, so it is then not required. */
@@ -314,7 +366,8 @@ public final class CopyWriter {
         .thenCompose(
             previous -> {
               checkActive(copy);
-              Document merged = previous.merge(incoming);
+              FilteredMerge result = copy.rules.getRuleSet().mergeDocuments(previous, incoming);
+              Document merged = result.document();
               if (merged.computeDigest() != previous.computeDigest()) {
                 LongList missingIds = new LongArrayList();
                 for (Leaf leaf : merged.leaves()) {
@@ -341,18 +394,31 @@ public final class CopyWriter {
                   return allocation.thenCompose(
                       _ -> merge(copy, incoming, id, policy, requiresChunks));
                 }
-                // The merge may be a recovery's, before which the synced state was not current.
-                copy.syncedStates.remove(previous.key());
-                put(
-                    copy,
-                    previous,
-                    merged,
-                    id,
-                    merged.requiresErasureAfterMerge(previous),
-                    () -> {});
+                putMerged(copy, previous, result, id);
               }
               return CompletableFuture.completedFuture(previous);
             });
+  }
+
+  private void putMerged(ShardCopy copy, Document previous, FilteredMerge result, byte[] id) {
+    Document merged = result.document();
+    // The merge may be a recovery's, before which the synced state was not current.
+    copy.syncedStates.remove(previous.key());
+    if (result.needsRefetch()) {
+      copy.refetches.addKey(previous.key());
+    }
+    boolean isOnlyDrop = result.hasDroppedLeaf() && merged.covers().equals(previous.covers());
+    copy.rules.recordChange(merged, result.hasDroppedLeaf());
+    put(
+        copy,
+        previous,
+        merged,
+        isOnlyDrop ? DROPPED_LEAF_ID : id,
+        isOnlyDrop || merged.requiresErasureAfterMerge(previous),
+        () -> {});
+    if (result.needsRefetch() || result.hasDroppedLeaf()) {
+      forgetFormerStates();
+    }
   }
 
   /**

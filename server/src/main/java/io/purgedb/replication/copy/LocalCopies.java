@@ -9,6 +9,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
+import io.purgedb.rule.RuleIndex;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.AppliedMetadata;
 import io.purgedb.storage.ReplacedDirectory;
@@ -25,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,7 @@ public final class LocalCopies {
   private final int workerIndex;
   private final int workerCount;
   private final long appliedVersionAtOpen;
+  private final Map<Long, RuleIndex> ruleIndexesByDatabaseId = new HashMap<>();
   private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
   private List<Integer> lostNodeIds = List.of();
@@ -258,6 +261,9 @@ public final class LocalCopies {
       }
     }
     copies = nextCopies;
+    ruleIndexesByDatabaseId
+        .keySet()
+        .retainAll(copies.keySet().stream().map(ShardId::databaseId).collect(Collectors.toSet()));
     if (isRolledBack) {
       copies.values().forEach(ShardCopy::recordLoss);
     }
@@ -399,7 +405,9 @@ public final class LocalCopies {
               isFresh,
               lossProofId,
               () -> ReplacedDirectory.recordRollback(store),
-              loop::getNanos);
+              ruleIndexesByDatabaseId.computeIfAbsent(
+                  database.id(), _ -> new RuleIndex(database.hashKey())),
+              loop);
       // An outgoing copy served until its cut-over.
       if (existing == null
           && (database.id() <= otherStoreVersion || assignment.kind() == CopyRole.Kind.OUTGOING)) {

@@ -9,6 +9,7 @@ public final class Refusals {
   private static final String COPY_UNAVAILABLE = "copy_unavailable";
   private static final String OUTCOME_UNKNOWN = "outcome_unknown";
   private static final String OVERLOADED = "overloaded";
+  private static final String BLOCKED = "blocked";
   private static final int DISK_FULL_STATUS = 507;
 
   private Refusals() {}
@@ -24,6 +25,20 @@ public final class Refusals {
 
   public static DatabaseException createMismatch() {
     return createCopyUnavailable("The copies hold different states of the document.");
+  }
+
+  public static DatabaseException createRuleMismatch() {
+    return createCopyUnavailable("The copies hold different erasure rules.");
+  }
+
+  /** Returns the error for a read or edit that must wait for the next step of an erasure order. */
+  public static DatabaseException createBlocked() {
+    return new DatabaseException(503, BLOCKED, "An unfinished erasure order blocks the document.");
+  }
+
+  /** Returns whether {@code error} concerns only one document, and not the copy that sent it. */
+  public static boolean isBlocked(DatabaseException error) {
+    return error.getError().equals(BLOCKED);
   }
 
   static DatabaseException createDiskFull(int nodeId) {
@@ -65,7 +80,10 @@ public final class Refusals {
 
   /** Returns whether {@code error} proves that the request stored nothing. */
   public static boolean isDefinite(DatabaseException error) {
-    return isDiskFull(error) || Rpc.isShed(error) || error.getError().equals(COPY_UNAVAILABLE);
+    return isDiskFull(error)
+        || Rpc.isShed(error)
+        || isBlocked(error)
+        || error.getError().equals(COPY_UNAVAILABLE);
   }
 
   /** Returns the error for an edit that {@link io.purgedb.model.UnresolvedPurges} blocks. */

@@ -47,7 +47,9 @@ public final class RetryPolicy {
     if (remainingNanos <= 0 || isShardDropped.test(replicaSet.getShard())) {
       result.completeExceptionally(
           DatabaseException.createUnavailable(
-              "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
+              Refusals.isBlocked(cause)
+                  ? cause.getReason()
+                  : "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
     } else if (ageNanos > LATE_RETRY_NANOS
         && !replicaSet.retryBudget.tryAcquirePermit(loop.getNanos())) {
       result.completeExceptionally(Refusals.createOverloaded(replicaSet.getShard(), cause));

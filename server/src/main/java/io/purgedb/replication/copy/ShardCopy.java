@@ -7,6 +7,8 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
+import io.purgedb.rule.RuleIndex;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
@@ -15,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,8 @@ public final class ShardCopy {
   public final CopyRole role;
   public final CopyReseed reseed = new CopyReseed(this);
   public final ChunkTable chunks;
+  public final CopyRules rules;
+  public final Refetches refetches;
   public final LossGuard lossGuard;
   public final UnsyncedChanges unsyncedChanges;
 
@@ -110,8 +113,9 @@ public final class ShardCopy {
       boolean isFresh,
       long lossProofId,
       Runnable rollbackListener,
-      LongSupplier clock) {
-    long nowNanos = clock.getAsLong();
+      RuleIndex ruleIndex,
+      EventLoop loop) {
+    long nowNanos = loop.getNanos();
     this.rollbackListener = rollbackListener;
     this.store = store;
     this.activity = activity;
@@ -124,8 +128,10 @@ public final class ShardCopy {
     }
     reseed.registerUnreadableCheckpoints();
     role = new CopyRole(this, copyIndex, nowNanos);
+    refetches = new Refetches(this);
     unsyncedChanges = new UnsyncedChanges(store, this::recordChange);
     chunks = new ChunkTable(store, unsyncedChanges, nowNanos);
+    rules = new CopyRules(this, ruleIndex, loop);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     // No peer can show that a sole copy vanished with the records that its store lost.
     lossGuard =
@@ -173,7 +179,7 @@ public final class ShardCopy {
   }
 
   public boolean needsIncarnation() {
-    return !isClosed && !isActive();
+    return needsIncarnation && role.getKind() != CopyRole.Kind.OUTGOING && !isClosed;
   }
 
   /** See {@link LossGuard}. Such a copy takes no incarnation, so it stays inactive. */
@@ -196,7 +202,7 @@ public final class ShardCopy {
 
   /** Returns whether the copy may store changes and take part in anti-entropy. */
   public boolean isActive() {
-    return (!needsIncarnation || role.getKind() == CopyRole.Kind.OUTGOING) && !isClosed;
+    return !needsIncarnation() && !isClosed && rules.isLoaded();
   }
 
   /** Returns whether the copy may vote and answer. */
@@ -250,7 +256,10 @@ public final class ShardCopy {
     if (isServing()) {
       state = isCatchingUp() ? CopyStatus.State.CATCHING_UP : CopyStatus.State.SERVING;
     } else {
-      state = isRecovering ? CopyStatus.State.RECOVERING : CopyStatus.State.RESEEDING;
+      state =
+          isRecovering || !rules.isLoaded()
+              ? CopyStatus.State.RECOVERING
+              : CopyStatus.State.RESEEDING;
     }
     List<Integer> awaitedNodeIds = new ArrayList<>();
     long pendingCount = 0;
@@ -315,6 +324,9 @@ public final class ShardCopy {
     continuityId = store.getContinuityId();
     integrityId = store.getIntegrityId();
     isRecovering = true;
+    if (hasLostRecords) {
+      rules.scheduleRepair();
+    }
     activity.reportRecovery();
     needsIncarnation = true;
     for (PeerLink link : Stream.concat(links.stream(), Stream.of(role.sourceLink)).toList()) {
@@ -410,8 +422,13 @@ public final class ShardCopy {
     return isServing()
         && !isDirty
         && !role.hasMove()
+        && !rules.hasOutdatedPendingLeaf
         && links.stream().allMatch(link -> link.getState() == PeerLink.State.IDLE)
         && store.getPurgeLog().getRecordCount(0) == 0;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   void close() {

@@ -1,6 +1,7 @@
 package io.purgedb.replication.copy;
 
 import io.purgedb.model.Document;
+import io.purgedb.model.RuleRecords;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +42,8 @@ public final class UnsyncedChanges {
         new SyncedState.ReplacedState(
             next.key(),
             ordinal < 0 ? store.getColdSequence() : store.getUpdateSequence(ordinal),
-            previous.computeDigest());
+            // Peers never compare the digest of a rule, which is no document.
+            RuleRecords.isRule(previous) ? Document.ABSENT_DIGEST : previous.computeDigest());
     store.put(previous, next, id, requiresErasure);
     changes.add(new Change(updateSequence, purgeSequence, replaced));
     store

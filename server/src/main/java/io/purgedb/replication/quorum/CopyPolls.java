@@ -2,11 +2,17 @@ package io.purgedb.replication.quorum;
 
 import io.purgedb.model.Document;
 import io.purgedb.model.Revision;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.RuleRecords;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.Vote;
 import io.purgedb.replication.quorum.QuorumProtocol.AppliedQuery;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleCodec;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +39,26 @@ record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
             replicaSet.getShard(), document.key(), Detail.DIGEST, false, ReadRequest.ANY_DIGEST),
         response -> response.digest() == digest,
         replicaSet.getCopyCount());
+  }
+
+  /**
+   * Returns whether a quorum has the state of the rule {@code ruleId} that {@code copy} has now.
+   */
+  CompletableFuture<Boolean> isRuleCurrent(ShardCopy copy, RuleId ruleId) {
+    Rule rule = copy.rules.getRuleSet().findRule(ruleId);
+    long digest =
+        rule == null ? Document.ABSENT_DIGEST : RuleCodec.encodeRecord(rule).computeDigest();
+    Vote vote = copy.getVote();
+    return pollCopies(
+        QuorumProtocol.READ,
+        new ReadRequest(
+            replicaSet.getShard(),
+            RuleRecords.computeKey(ruleId),
+            Detail.DIGEST,
+            false,
+            ReadRequest.ANY_DIGEST),
+        response -> response.digest() == digest && vote.completesQuorum(List.of(response.vote())),
+        1);
   }
 
   private <Q, R> CompletableFuture<Boolean> pollCopies(

@@ -20,6 +20,8 @@ import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.rule.RuleAdmission;
+import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
@@ -49,6 +51,7 @@ public final class EditAdmission {
      * Sends the local synced state of {@code key} to the peer of {@code link}, as a best effort.
      */
     void pushState(PeerLink link, DocumentKey key, byte[] id) {
+      RuleSet rules = link.copy.rules.getRuleSet();
       writer
           .loadSynced(link.copy, key, true)
           .thenCompose(
@@ -59,7 +62,11 @@ public final class EditAdmission {
                           link.nodeId,
                           QuorumProtocol.MERGE,
                           new QuorumProtocol.MergeRequest(
-                              link.copy.getShard(), document, id, List.of(link.copy.getVote())),
+                              link.copy.getShard(),
+                              rules.removeViolations(document),
+                              id,
+                              List.of(link.copy.getVote()),
+                              rules.getRuleDigest()),
                           QuorumProtocol.TIMEOUT_NANOS));
     }
   }
@@ -143,6 +150,8 @@ public final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " left service."));
+    } else if (copy.rules.getAdmission().isBlocked(document)) {
+      fail(Refusals.createBlocked());
     } else if (!document.hasFullHistory()
         && (UnresolvedPurges.needsFullHistory(document) || isBlocked(document))) {
       restart();
@@ -158,8 +167,19 @@ public final class EditAdmission {
     } else if (!document.hasFullHistory() && admitted.mutation().needsFullHistory(document)) {
       restart();
     } else {
-      propose(document, admitted);
+      Mutation mutation = addExemptions(document, admitted.mutation());
+      switch (copy.rules.getAdmission().findRefusal(document, mutation)) {
+        case null -> propose(document, new Verdict.Admitted(mutation, admitted.result()));
+        case RuleAdmission.Blocked _ -> fail(Refusals.createBlocked());
+        case RuleAdmission.Forbidden _ -> readQuorum(null);
+      }
     }
+  }
+
+  private Mutation addExemptions(Document document, Mutation mutation) {
+    return mutation instanceof Mutation.AddLeaf write
+        ? copy.rules.getAdmission().addExemptions(document, write)
+        : mutation;
   }
 
   private boolean isBlocked(Document document) {
@@ -272,6 +292,7 @@ public final class EditAdmission {
                 purge.id(),
                 firstPhase.isUnanimous(),
                 UnresolvedPurges.computeExpectedCovers(confirmed),
+                0,
                 List.of())),
         _ -> succeed(result),
         error -> {
@@ -336,7 +357,9 @@ public final class EditAdmission {
 
   private void evaluateOnQuorum(Document document, @Nullable DatabaseException proposalFailure) {
     Verdict verdict = evaluate(document);
-    if (verdict instanceof Verdict.Refused(DatabaseException error)) {
+    if (findRuleRefusal(document, verdict) instanceof RuleAdmission.Forbidden forbidden) {
+      confirmRefusal(forbidden);
+    } else if (verdict instanceof Verdict.Refused(DatabaseException error)) {
       fail(mayBeStored ? Refusals.createUnknownOutcome(error.getReason()) : error);
     } else if (!isAssumptionValid(document)) {
       requestResend(document);
@@ -346,6 +369,38 @@ public final class EditAdmission {
       mergeAndRetry(
           document, proposalFailure != null ? proposalFailure : Refusals.createMismatch());
     }
+  }
+
+  /** A write to the target of a standing order is forbidden, whichever revision it names. */
+  private RuleAdmission.@Nullable Refusal findRuleRefusal(Document document, Verdict verdict) {
+    RuleAdmission admission = copy.rules.getAdmission();
+    if (verdict instanceof Verdict.Admitted admitted) {
+      return admission.findRefusal(document, addExemptions(document, admitted.mutation()));
+    }
+    boolean isWrite =
+        request.edit() instanceof Edit.Update || request.edit() instanceof Edit.Replicate;
+    return isWrite && verdict instanceof Verdict.Refused
+        ? admission.findStandingOrder(document)
+        : null;
+  }
+
+  /** This copy may have missed a saved release. The coordinator then tries another copy. */
+  private void confirmRefusal(RuleAdmission.Forbidden forbidden) {
+    context.handleOutcome(
+        copy.isServing()
+            ? new CopyPolls(context, replicaSet).isRuleCurrent(copy, forbidden.ruleId())
+            : CompletableFuture.completedFuture(false),
+        isCurrent -> {
+          if (!isCurrent) {
+            fail(Refusals.createRuleMismatch());
+          } else {
+            fail(
+                mayBeStored
+                    ? Refusals.createUnknownOutcome(forbidden.reason())
+                    : forbidden.createError());
+          }
+        },
+        this::fail);
   }
 
   private void mergeAndRetry(Document document, DatabaseException cause) {

@@ -40,6 +40,8 @@ final class Proposal implements HedgeTimer.Operation {
   private final DocumentKey key;
   private final Document previous;
   private final long previousDigest;
+  private final long testedRuleDigest;
+  private final long testedStateDigest;
   private final long requestId;
   private final Mutation mutation;
   private final Document nextState;
@@ -81,13 +83,15 @@ final class Proposal implements HedgeTimer.Operation {
     this.key = previous.key();
     this.previous = previous;
     this.previousDigest = previous.computeDigest();
+    this.testedRuleDigest = copy.rules.getRuleSet().getRuleDigest();
+    this.testedStateDigest = copy.rules.getRuleSet().getStateDigest();
     this.requestId = requestId;
     this.mutation = mutation;
     this.nextState = nextState;
     this.localVote = copy.getVote();
   }
 
-  /** The caller has locked the key. */
+  /** The caller has locked the key, and has tested the mutation against the rules in this task. */
   void start(Consumer<Outcome> outcomeConsumer) {
     onOutcome = outcomeConsumer;
     releaseSpace = services.writer().reserveSpace(nextState);
@@ -105,7 +109,8 @@ final class Proposal implements HedgeTimer.Operation {
     }
     services.stamps().reserveStamp(mutation);
     ProposeRequest request =
-        new ProposeRequest(copy.getShard(), key, previousDigest, requestId, mutation);
+        new ProposeRequest(
+            copy.getShard(), key, previousDigest, testedRuleDigest, requestId, mutation);
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
         sendTo(link, request);
@@ -203,7 +208,9 @@ final class Proposal implements HedgeTimer.Operation {
 
   private void applyLocally() {
     unlock();
-    if (!copy.isServing() || copy.getIncarnation().number() != localVote.getIncarnation()) {
+    if (!copy.isServing()
+        || copy.getIncarnation().number() != localVote.getIncarnation()
+        || !isStillPermitted()) {
       services.stamps().recordFailedProposal(mutation);
       return;
     }
@@ -212,7 +219,8 @@ final class Proposal implements HedgeTimer.Operation {
     if (currentDigest == previousDigest
         && copy.chunks.findMissingIds(previous, mutation).isEmpty()) {
       services.writer().putEdit(copy, previous, next, mutation.id());
-    } else if (currentDigest != next.computeDigest()) {
+    } else if (currentDigest != next.computeDigest() || copy.rules.getRuleSet().hasBlockedRule()) {
+      // While a rule is BLOCKED, a revision that arrived by a repair is no acknowledgement.
       services.stamps().recordFailedProposal(mutation);
       return;
     }
@@ -228,6 +236,11 @@ final class Proposal implements HedgeTimer.Operation {
           finishCall(localIndex);
         },
         _ -> finishCall(localIndex));
+  }
+
+  private boolean isStillPermitted() {
+    return copy.rules.getRuleSet().getStateDigest() == testedStateDigest
+        || copy.rules.permitsProposal(previous, mutation, testedRuleDigest);
   }
 
   private void acknowledge(Vote vote) {

@@ -31,7 +31,9 @@ public final class QuorumProtocol {
   enum Detail {
     DIGEST,
     LEAVES,
-    FULL_HISTORY
+    FULL_HISTORY,
+    /** The full history without the leaves that the copy's rules drop. The digest includes them. */
+    REPAIR
   }
 
   /**
@@ -46,12 +48,34 @@ public final class QuorumProtocol {
     static final long ANY_DIGEST = Document.ABSENT_DIGEST;
   }
 
-  /** A synced state. {@code document} is null for {@link Detail#DIGEST}. */
-  record ReadResponse(Vote vote, boolean isStale, long digest, @Nullable Document document) {}
+  /**
+   * A synced state without a pending leaf.
+   *
+   * @param ruleDigest see {@link io.purgedb.rule.RuleSet#getRuleDigest}
+   * @param document null for {@link Detail#DIGEST}
+   */
+  record ReadResponse(
+      Vote vote, boolean isStale, long digest, long ruleDigest, @Nullable Document document) {
+    /**
+     * A rule that drops a leaf can return a copy to an earlier state, so the rules must be equal.
+     */
+    boolean formsQuorumWith(ReadResponse other) {
+      return ruleDigest == other.ruleDigest && vote.formsQuorumWith(other.vote);
+    }
+  }
 
-  /** Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}. */
+  /**
+   * Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}.
+   *
+   * @param ruleDigest identifies the rules against which the proposer tested {@code mutation}
+   */
   record ProposeRequest(
-      ShardId shard, DocumentKey key, long expectedDigest, long requestId, Mutation mutation) {}
+      ShardId shard,
+      DocumentKey key,
+      long expectedDigest,
+      long ruleDigest,
+      long requestId,
+      Mutation mutation) {}
 
   /** Asks whether a copy applied the write with the {@link AppliedRequests#computeTag tag}. */
   record AppliedQuery(ShardId shard, long tag) {}
@@ -64,6 +88,7 @@ public final class QuorumProtocol {
    * @param expectedCovers for the second phase of a purge, see {@link
    *     io.purgedb.model.UnresolvedPurges#mayBeAbandoned}
    * @param sources the copies from which the leaves of {@code document} were read
+   * @param ruleDigest identifies the rules against which {@code sources} tested those leaves
    */
   record MergeRequest(
       ShardId shard,
@@ -71,10 +96,11 @@ public final class QuorumProtocol {
       byte[] id,
       boolean isUnanimousPurge,
       Covers expectedCovers,
+      long ruleDigest,
       List<Vote> sources) {
     /** Creates a request that repairs a copy. */
-    MergeRequest(ShardId shard, Document document, byte[] id, List<Vote> sources) {
-      this(shard, document, id, false, Covers.NONE, sources);
+    MergeRequest(ShardId shard, Document document, byte[] id, List<Vote> sources, long ruleDigest) {
+      this(shard, document, id, false, Covers.NONE, ruleDigest, sources);
     }
 
     /** Returns whether this is the second phase of a purge, which no copy may hold yet. */
@@ -132,6 +158,7 @@ public final class QuorumProtocol {
                     Vote.write(buffer, response.vote());
                     Document document = response.document();
                     buffer.writeBoolean(response.isStale()).writeLong(response.digest());
+                    Encoding.writeVarLong(buffer, response.ruleDigest());
                     buffer.writeBoolean(document != null);
                     if (document != null) {
                       writeKeyedDocument(buffer, document);
@@ -142,6 +169,7 @@ public final class QuorumProtocol {
                           Vote.read(buffer),
                           buffer.readBoolean(),
                           buffer.readLong(),
+                          Encoding.readVarLong(buffer),
                           buffer.readBoolean() ? readKeyedDocument(buffer) : null)))
           .withRouting(WorkerRouting.toOwner(ReadRequest::shard));
 
@@ -152,7 +180,9 @@ public final class QuorumProtocol {
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());
                     writeKey(buffer, request.key());
-                    buffer.writeLong(request.expectedDigest()).writeLong(request.requestId());
+                    Encoding.writeVarLong(
+                        buffer.writeLong(request.expectedDigest()), request.ruleDigest());
+                    buffer.writeLong(request.requestId());
                     EditCodec.writeMutation(buffer, request.mutation());
                   },
                   buffer ->
@@ -160,6 +190,7 @@ public final class QuorumProtocol {
                           readShard(buffer),
                           readKey(buffer),
                           buffer.readLong(),
+                          Encoding.readVarLong(buffer),
                           buffer.readLong(),
                           EditCodec.readMutation(buffer))),
               STORE_RESPONSE)
@@ -192,6 +223,7 @@ public final class QuorumProtocol {
                     Encoding.writeBytes(buffer, request.id());
                     buffer.writeBoolean(request.isUnanimousPurge());
                     DocumentCodec.writeCovers(buffer, request.expectedCovers());
+                    Encoding.writeVarLong(buffer, request.ruleDigest());
                     Encoding.writeList(buffer, request.sources(), Vote::write);
                   },
                   buffer ->
@@ -201,6 +233,7 @@ public final class QuorumProtocol {
                           Encoding.readBytes(buffer),
                           buffer.readBoolean(),
                           DocumentCodec.readCovers(buffer),
+                          Encoding.readVarLong(buffer),
                           Encoding.readList(buffer, Vote::read))),
               STORE_RESPONSE)
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));

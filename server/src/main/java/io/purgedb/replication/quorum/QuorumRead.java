@@ -5,6 +5,7 @@ import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.QuorumContext.Hop;
 import io.purgedb.replication.copy.QuorumContext.RepairKey;
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.quorum.ForwardedRead.Request;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
@@ -142,8 +143,10 @@ final class QuorumRead implements HedgeTimer.Operation {
           responses[responseIndex] = response;
           handleOutcome();
         },
-        _ -> {
-          replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
+        error -> {
+          if (!Refusals.isBlocked(error)) {
+            replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
+          }
           handleOutcome();
         });
   }
@@ -153,9 +156,7 @@ final class QuorumRead implements HedgeTimer.Operation {
       result.complete(response.document());
     }
     for (ReadResponse other : responses) {
-      if (other != null
-          && other.digest() == response.digest()
-          && other.vote().formsQuorumWith(response.vote())) {
+      if (other != null && other.digest() == response.digest() && other.formsQuorumWith(response)) {
         result.complete(other.document() != null ? other.document() : response.document());
       }
     }

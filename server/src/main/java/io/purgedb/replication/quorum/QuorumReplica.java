@@ -16,6 +16,7 @@ import io.purgedb.replication.quorum.QuorumProtocol.ProposeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
+import io.purgedb.rule.RuleSet;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
@@ -69,6 +70,7 @@ public final class QuorumReplica {
   private CompletableFuture<ReadResponse> serveReadRequest(ReadRequest request) {
     ShardCopy copy = getServingCopy(request.shard());
     DocumentKey key = request.key();
+    checkNotPending(copy, key);
     Document synced = request.acceptsPriorState() ? copy.syncedStates.get(key) : null;
     if (synced != null
         && (request.priorDigest() == ReadRequest.ANY_DIGEST
@@ -78,6 +80,7 @@ public final class QuorumReplica {
               copy.getVote(),
               copy.isStale(),
               synced.computeDigest(),
+              copy.rules.getRuleSet().getRuleDigest(),
               request.detail() == Detail.DIGEST ? null : synced));
     }
     boolean isDigestOnly = request.detail() == Detail.DIGEST;
@@ -86,11 +89,24 @@ public final class QuorumReplica {
       return respondWithState(copy, key, digest, null);
     }
     return copy.store
-        .load(key, request.detail() == Detail.FULL_HISTORY)
+        .load(key, request.detail() == Detail.FULL_HISTORY || request.detail() == Detail.REPAIR)
         .thenCompose(
             document ->
                 respondWithState(
-                    copy, key, document.computeDigest(), isDigestOnly ? null : document));
+                    copy,
+                    key,
+                    document.computeDigest(),
+                    switch (request.detail()) {
+                      case DIGEST -> null;
+                      case LEAVES, FULL_HISTORY -> document;
+                      case REPAIR -> copy.rules.getRuleSet().removeViolations(document);
+                    }));
+  }
+
+  private static void checkNotPending(ShardCopy copy, DocumentKey key) {
+    if (copy.rules.hasPendingLeaf(key)) {
+      throw Refusals.createBlocked();
+    }
   }
 
   /** The vote is taken with the state, so that it names every incarnation that missed the state. */
@@ -99,8 +115,10 @@ public final class QuorumReplica {
     if (!copy.isServing()) {
       throw copies.createRefusal(copy.getShard());
     }
+    checkNotPending(copy, key);
+    long ruleDigest = copy.rules.getRuleSet().getRuleDigest();
     return respondAfterSync(
-        copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, document));
+        copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, ruleDigest, document));
   }
 
   private CompletableFuture<StoreResponse> serveProposeRequest(
@@ -119,7 +137,8 @@ public final class QuorumReplica {
               if (!copy.isServing()
                   || locks.isLocked(request.key())
                   || stamps.refusesMutation(mutation)
-                  || document.computeDigest() != request.expectedDigest()) {
+                  || document.computeDigest() != request.expectedDigest()
+                  || !copy.rules.permitsProposal(document, mutation, request.ruleDigest())) {
                 return CompletableFuture.completedFuture(createResponse(copy, false));
               }
               if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
@@ -186,17 +205,25 @@ public final class QuorumReplica {
                       createResponse(copy, isStored && copy.isServing())));
     }
     Document incoming = request.document();
+    RuleSet rules = copy.rules.getRuleSet();
     if (!incoming.leaves().isEmpty()) {
       writer.checkBacklog();
+      if (request.ruleDigest() != rules.getRuleDigest()) {
+        throw Refusals.createRuleMismatch();
+      }
     }
     return writer
         .merge(copy, incoming, request.id(), MergePolicy.USING_RESERVE)
         .thenCompose(
-            previous ->
-                respondAfterSync(
-                    copy,
-                    incoming.key(),
-                    createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
+            previous -> {
+              checkNotPending(copy, incoming.key());
+              // A rule that arrived during the merge may have dropped a leaf.
+              boolean isStored =
+                  copy.isServing()
+                      && request.ruleDigest() == rules.getRuleDigest()
+                      && previous.canAcknowledge(incoming);
+              return respondAfterSync(copy, incoming.key(), createResponse(copy, isStored));
+            });
   }
 
   private CompletableFuture<Boolean> mergeSecondPhase(ShardCopy copy, MergeRequest request) {
@@ -212,6 +239,7 @@ public final class QuorumReplica {
   private CompletableFuture<Boolean> storeSecondPhase(
       ShardCopy copy, Document current, MergeRequest request) {
     Document entry = request.document();
+    checkNotPending(copy, entry.key());
     if (request.isUnanimousPurge() && entry.isSecondPhaseOf(current)) {
       return writer.mergeUnanimousPurge(copy, entry, request.id()).thenApply(_ -> true);
     }

@@ -92,8 +92,7 @@ final class ReadRepair implements HedgeTimer.Operation {
       storeMerged(givenRequest, List.of());
     } else {
       ReadRequest request =
-          new ReadRequest(
-              replicaSet.getShard(), key, Detail.FULL_HISTORY, false, ReadRequest.ANY_DIGEST);
+          new ReadRequest(replicaSet.getShard(), key, Detail.REPAIR, false, ReadRequest.ANY_DIGEST);
       callCopies(QuorumProtocol.READ, request, this::receiveState);
     }
     context.hedgeTimer().watch(this, context.loop().getNanos());
@@ -116,12 +115,19 @@ final class ReadRepair implements HedgeTimer.Operation {
       result.complete(state);
     }
     for (ReadResponse other : responses) {
-      if (!isMerged && other.vote().formsQuorumWith(response.vote())) {
+      if (other.ruleDigest() != response.ruleDigest()) {
+        lastError = Refusals.createRuleMismatch();
+      }
+      if (!isMerged && other.formsQuorumWith(response)) {
         isMerged = true;
         Document merged = state.merge(Objects.requireNonNull(other.document()));
         storeMerged(
             new MergeRequest(
-                replicaSet.getShard(), merged, id, List.of(response.vote(), other.vote())),
+                replicaSet.getShard(),
+                merged,
+                id,
+                List.of(response.vote(), other.vote()),
+                response.ruleDigest()),
             List.of(response, other));
         return;
       }

@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.RuleRecords;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.Sequences;
@@ -169,10 +170,11 @@ final class SegmentShard implements ShardStore {
       throw createDroppedFailure();
     }
     int ordinal = keys.findOrdinal(next.key());
-    // A chunk has no covers, so it is never cold, and is stored without a load.
-    boolean isNewChunk = ordinal < 0 && Chunks.isChunkDocumentId(next.id());
+    // A chunk or a rule has no covers, so it is never cold, and is stored without a load.
+    boolean isNew =
+        ordinal < 0 && (Chunks.isChunkDocumentId(next.id()) || RuleRecords.isRule(next));
     checkTransition(
-        isNewChunk ? Document.ABSENT_DIGEST : getDigest(next.key(), ordinal), previous, next);
+        isNew ? Document.ABSENT_DIGEST : getDigest(next.key(), ordinal), previous, next);
     if (ordinal < 0 && !previous.covers().isEmpty()) {
       state.coldKeyCount = Math.max(0, state.coldKeyCount - 1);
       store.stateRecords.appendColdKeyCount(state);

@@ -16,9 +16,9 @@ public enum RemovedRule {
   REGISTRY_CHECK(
       "LaggingCopyTest#delayedResponseDoesNotRestoreAPurgedRevision",
       new Patch(
-          "replication/copy/CopyWriter",
-          "previous.merge(incoming)",
-          "previous.leaves().isEmpty() && !incoming.leaves().isEmpty() ? incoming : previous.merge(incoming)")),
+          "rule/RuleSet",
+          "own.merge(incoming)",
+          "own.leaves().isEmpty() && !incoming.leaves().isEmpty() ? incoming : own.merge(incoming)")),
   COMMIT_BEFORE_CHECKPOINT(
       "IndexCrashTest#crashAtEveryFileOperationLeavesTheCheckpointAtOrBelowTheCommit",
       new Patch(

@@ -1,0 +1,151 @@
+package io.purgedb.replication.rule;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.CopyWriter;
+import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.sync.Barrier;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.rule.RuleSet;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Makes a copy drop the violating leaves that it stored before it knew their rules. A merge drops
+ * them too, but an order must know when the last one is gone.
+ */
+final class ViolationSweep {
+  private static final int BATCH_KEY_COUNT = 64;
+  private static final byte[] NO_ID = {};
+
+  private record Run(long continuityId, Set<RuleId> ruleIds, CompletableFuture<Void> result) {}
+
+  private final EventLoop loop;
+  private final CopyWriter writer;
+  private final Barrier barrier;
+
+  /** The last sweep of each whole copy, which may outlast the call that started it. */
+  private final Map<ShardId, Run> fullRunsByShard = new HashMap<>();
+
+  ViolationSweep(EventLoop loop, CopyWriter writer, Barrier barrier) {
+    this.loop = loop;
+    this.writer = writer;
+    this.barrier = barrier;
+  }
+
+  /**
+   * Completes once {@code copy} has synced the saved rules {@code ruleIds}, and a state in which no
+   * leaf violates them. Fails with status 503 if it cannot catch up.
+   */
+  CompletableFuture<Void> dropViolations(ShardCopy copy, List<RuleId> ruleIds) {
+    long startNanos = loop.getNanos();
+    return barrier
+        .await(List.of(copy.getShard()))
+        .thenCompose(
+            passedShards -> {
+              checkRules(copy, ruleIds);
+              if (!passedShards.isEmpty()) {
+                return dropUnreplicatedViolations(copy);
+              }
+              if (copy.links.stream().noneMatch(link -> link.fullDiskRoundNanos > startNanos)) {
+                throw Refusals.createCopyUnavailable(
+                    "The copy of shard " + copy.getShard() + " is not current.");
+              }
+              return dropAllViolations(copy, ruleIds);
+            });
+  }
+
+  private static void checkRules(ShardCopy copy, List<RuleId> ruleIds) {
+    RuleSet rules = copy.rules.getRuleSet();
+    if (!ruleIds.stream().allMatch(rules::isDecided)) {
+      throw Refusals.createRuleMismatch();
+    }
+    // The target of a move may have copied a violating leaf, and needs the selector to drop it.
+    if (copy.role.hasMove()
+        && ruleIds.stream()
+            .map(rules::findRule)
+            .anyMatch(rule -> rule != null && rule.selector() instanceof RuleSelector.Plain)) {
+      throw Refusals.createCopyUnavailable("Shard " + copy.getShard() + " is moving.");
+    }
+  }
+
+  /**
+   * A leaf that both peers have pulled was known to Prepare, or was dropped by their fetch. So a
+   * current copy has its cover or its descendant.
+   */
+  private CompletableFuture<Void> dropUnreplicatedViolations(ShardCopy copy) {
+    long endSequence = copy.store.getUpdateSequence();
+    return mergeChanges(
+        copy,
+        copy.links.stream()
+            .mapToLong(PeerLink::getAcknowledgedUpdateSequence)
+            .min()
+            .orElse(endSequence),
+        endSequence);
+  }
+
+  /**
+   * A copy with a full disk cannot store the descendant of a stale leaf, and refetches it later.
+   */
+  private CompletableFuture<Void> dropAllViolations(ShardCopy copy, List<RuleId> ruleIds) {
+    Run run = fullRunsByShard.get(copy.getShard());
+    if (run == null
+        || run.continuityId != copy.store.getContinuityId()
+        || !run.ruleIds.containsAll(ruleIds)
+        || run.result.isCompletedExceptionally()) {
+      if (run != null && !run.result.isDone()) {
+        throw Refusals.createCopyUnavailable(
+            "The copy of shard " + copy.getShard() + " is still applying earlier orders.");
+      }
+      RuleSet rules = copy.rules.getRuleSet();
+      run =
+          new Run(
+              copy.store.getContinuityId(),
+              rules.listRules().stream()
+                  .map(Rule::id)
+                  .filter(rules::isDecided)
+                  .collect(Collectors.toSet()),
+              mergeChanges(copy, 0, copy.store.getUpdateSequence()));
+      fullRunsByShard.put(copy.getShard(), run);
+    }
+    return run.result;
+  }
+
+  /** Merges the changed documents again. A change after {@code endSequence} passed the rules. */
+  private CompletableFuture<Void> mergeChanges(
+      ShardCopy copy, long afterSequence, long endSequence) {
+    List<DocumentKey> keys = new ArrayList<>();
+    long[] cursor = {afterSequence};
+    copy.store.scanChanges(
+        afterSequence,
+        (sequence, ordinal) -> {
+          cursor[0] = sequence;
+          if ((copy.store.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL))
+              == ShardStore.HAS_LEAVES) {
+            keys.add(copy.store.getKey(ordinal));
+          }
+          return sequence < endSequence && keys.size() < BATCH_KEY_COUNT;
+        });
+    boolean isLastBatch = keys.size() < BATCH_KEY_COUNT || cursor[0] >= endSequence;
+    return Futures.awaitAll(
+            keys.stream()
+                .map(key -> writer.merge(copy, Document.createAbsent(key), NO_ID).thenRun(() -> {}))
+                .toList())
+        .thenComposeAsync(
+            _ -> isLastBatch ? copy.store.awaitSync() : mergeChanges(copy, cursor[0], endSequence),
+            loop);
+  }
+}

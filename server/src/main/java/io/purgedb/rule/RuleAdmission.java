@@ -1,0 +1,145 @@
+package io.purgedb.rule;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Exemption;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Mutation;
+import io.purgedb.model.Revision;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which edits the {@code rules} of a copy permit, and the exemptions of new leaves. */
+public record RuleAdmission(RuleSet rules) {
+  /** The reason why a copy does not accept an edit. */
+  public sealed interface Refusal {}
+
+  /** The edit must wait until an order has finished a step. */
+  public record Blocked() implements Refusal {}
+
+  /** The rule {@code ruleId} forbids the write, unless other copies know a later state of it. */
+  public record Forbidden(RuleId ruleId, String reason) implements Refusal {
+    public DatabaseException createError() {
+      return DatabaseException.createForbidden(reason);
+    }
+  }
+
+  /** Returns why {@code mutation} of {@code document} may not be stored now, or null. */
+  public @Nullable Refusal findRefusal(Document document, Mutation mutation) {
+    if (isBlocked(document)) {
+      return new Blocked();
+    }
+    if (!(mutation instanceof Mutation.AddLeaf write)) {
+      return null;
+    }
+    Forbidden byTarget = findStandingOrder(document);
+    return byTarget != null || !rules.hasSelector() ? byTarget : findViolation(write);
+  }
+
+  /** Returns whether a leaf of {@code document} is pending, or violates a BLOCKED rule. */
+  public boolean isBlocked(Document document) {
+    return document.hasPendingLeaf()
+        || (rules.hasBlockedRule()
+            && document.leaves().stream()
+                .flatMap(leaf -> rules.findViolatedRules(document, leaf, (_, _) -> {}).stream())
+                .anyMatch(ruleId -> rules.findPhase(ruleId) == RulePhase.BLOCKED));
+  }
+
+  /** Returns the refusal of every write if an unreleased order names {@code document}, or null. */
+  public @Nullable Forbidden findStandingOrder(Document document) {
+    for (RuleId orderId : document.covers().orderIds()) {
+      RulePhase phase = rules.findPhase(orderId);
+      // An order by ids has no rule before its release.
+      if (phase != RulePhase.RELEASED && phase != RulePhase.CANCELLED) {
+        return new Forbidden(
+            orderId, "The document is a target of the standing erasure order " + orderId + ".");
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Refusal findViolation(Mutation.AddLeaf write) {
+    List<RuleId> failedIds = new ArrayList<>(0);
+    List<RuleId> violatedIds =
+        rules.findViolatedRules(
+            toRevision(write), write.exemptions(), (ruleId, _) -> failedIds.add(ruleId));
+    for (RuleId ruleId : violatedIds) {
+      if (rules.findPhase(ruleId) == RulePhase.ENFORCED) {
+        return new Forbidden(
+            ruleId, "The revision matches the standing erasure order " + ruleId + ".");
+      }
+      if (rules.findPhase(ruleId) == RulePhase.RELEASED) {
+        return new Forbidden(
+            ruleId,
+            "The revision matches the released erasure order "
+                + ruleId
+                + ", and extends no current revision.");
+      }
+    }
+    // A plain selector that cannot be evaluated blocks the write until it is erased.
+    return violatedIds.isEmpty() && failedIds.isEmpty() ? null : new Blocked();
+  }
+
+  /**
+   * Returns {@code write} with the exemptions that it inherits from its newest stored ancestor. The
+   * first leaf of a document, and a descendant of a leaf, also get one for each RELEASED rule that
+   * they would violate. Needs full history if {@link Mutation#needsFullHistory} says so.
+   */
+  public Mutation.AddLeaf addExemptions(Document document, Mutation.AddLeaf write) {
+    if (!rules.hasSelector() && !hasExemption(document)) {
+      return write;
+    }
+    Revision junction = findJunction(document, write);
+    Leaf parent = junction == null ? null : document.findLeaf(junction);
+    SortedSet<Exemption> exemptions = new TreeSet<>();
+    if (parent != null) {
+      exemptions.addAll(parent.exemptions());
+    } else if (junction != null) {
+      document.leaves().stream()
+          .filter(leaf -> leaf.contains(junction))
+          .flatMap(leaf -> leaf.exemptions().stream())
+          .filter(exemption -> exemption.generation() <= junction.generation())
+          .forEach(exemptions::add);
+    }
+    boolean isNewRevision = !write.path().getFirst().equals(junction);
+    if (rules.hasReleasedSelector()
+        && isNewRevision
+        && (parent != null || document.leaves().isEmpty())) {
+      int firstNewGeneration =
+          junction == null ? write.path().getLast().generation() : junction.generation() + 1;
+      rules.findViolatedRules(toRevision(write), List.copyOf(exemptions), (_, _) -> {}).stream()
+          .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)
+          .forEach(ruleId -> exemptions.add(new Exemption(ruleId, firstNewGeneration)));
+    }
+    return exemptions.isEmpty() ? write : write.withExemptions(List.copyOf(exemptions));
+  }
+
+  private static boolean hasExemption(Document document) {
+    for (Leaf leaf : document.leaves()) {
+      if (!leaf.exemptions().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the newest revision of the path of {@code write} that {@code document} holds. */
+  private static @Nullable Revision findJunction(Document document, Mutation.AddLeaf write) {
+    if (document.hasFullHistory()) {
+      return document.findBranchPoint(write.path());
+    }
+    return write.path().stream()
+        .filter(revision -> document.findLeaf(revision) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static IncomingRevision toRevision(Mutation.AddLeaf write) {
+    return new IncomingRevision(write.id(), write.path().getFirst(), write.content());
+  }
+}

@@ -1,0 +1,103 @@
+package io.purgedb.rule;
+
+import static io.purgedb.model.RulePhase.BLOCKED;
+import static io.purgedb.model.RulePhase.CANCELLED;
+import static io.purgedb.model.RulePhase.ENFORCED;
+import static io.purgedb.model.RulePhase.RELEASED;
+import static io.purgedb.rule.Rules.ABSENT;
+import static io.purgedb.rule.Rules.HASH_KEY;
+import static io.purgedb.rule.Rules.ID;
+import static io.purgedb.rule.Rules.MATCH;
+import static io.purgedb.rule.Rules.OTHER;
+import static io.purgedb.rule.Rules.RULE_ID;
+import static io.purgedb.rule.Rules.createBranch;
+import static io.purgedb.rule.Rules.createRuleSet;
+import static io.purgedb.rule.Rules.createUpdate;
+import static io.purgedb.rule.Rules.getWinnerPath;
+import static io.purgedb.rule.Rules.updateWinner;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
+import io.purgedb.model.Exemption;
+import io.purgedb.model.Mutation;
+import io.purgedb.model.RulePhase;
+import io.purgedb.rule.RuleAdmission.Blocked;
+import io.purgedb.rule.RuleAdmission.Forbidden;
+import io.purgedb.rule.RuleAdmission.Refusal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RuleAdmissionTest {
+  private static final Document PARENT = updateWinner(ABSENT, OTHER);
+  private static final RuleAdmission AFTER_RELEASE = new RuleAdmission(createRuleSet(RELEASED));
+
+  @Test
+  void matchingWriteDependsOnThePhase() {
+    Mutation.AddLeaf write = createUpdate(PARENT, MATCH, 1000);
+
+    assertThat(findRefusal(BLOCKED, PARENT, write)).isInstanceOf(Blocked.class);
+    assertThat(((Forbidden) findRefusal(ENFORCED, PARENT, write)).reason())
+        .contains("erasure order " + RULE_ID);
+    assertThat(findRefusal(RELEASED, PARENT, write)).isNull();
+    assertThat(findRefusal(CANCELLED, PARENT, write)).isNull();
+  }
+
+  @Test
+  void blockedRuleRefusesEveryEditOfAMatchAndNoOther() {
+    Document match = updateWinner(ABSENT, MATCH);
+    Mutation purge = new Mutation.AddCovers(ID, Covers.createClosed(0, 1, RULE_ID));
+
+    assertThat(findRefusal(BLOCKED, match, createUpdate(match, OTHER, 1000)))
+        .isInstanceOf(Blocked.class);
+    assertThat(new RuleAdmission(createRuleSet(BLOCKED)).findRefusal(match, purge))
+        .isInstanceOf(Blocked.class);
+    assertThat(findRefusal(BLOCKED, PARENT, createUpdate(PARENT, OTHER, 1000))).isNull();
+  }
+
+  @Test
+  void targetAcceptsNoWriteUntilItsOrderIsReleased() {
+    Document target = ABSENT.applyCovers(Covers.createClosed(0, 1, RULE_ID));
+    Mutation.AddLeaf write = createUpdate(target, OTHER, 1000);
+
+    assertThat(new RuleAdmission(new RuleSet(HASH_KEY, List.of())).findRefusal(target, write))
+        .isInstanceOf(Forbidden.class);
+    assertThat(findRefusal(ENFORCED, target, write)).isInstanceOf(Forbidden.class);
+    assertThat(findRefusal(RELEASED, target, write)).isNull();
+  }
+
+  @Test
+  void copyWithoutTheRulePassesAnExemptionOn() {
+    Document exempt = applyAfterRelease(PARENT, createUpdate(PARENT, MATCH, 1000));
+
+    Mutation.AddLeaf write =
+        new RuleAdmission(new RuleSet(HASH_KEY, List.of()))
+            .addExemptions(exempt, createUpdate(exempt, OTHER, 1000));
+
+    assertThat(write.exemptions()).containsExactly(new Exemption(RULE_ID, 2));
+  }
+
+  @Test
+  void branchInheritsTheExemptionsOfTheRevisionsThatItShares() {
+    Mutation.AddLeaf push = createBranch(PARENT, getWinnerPath(PARENT), 2, MATCH);
+    Document exempt = applyAfterRelease(PARENT, push);
+
+    assertThat(
+            findRefusal(
+                RELEASED, exempt, createBranch(exempt, push.path().subList(1, 3), 1, MATCH)))
+        .isNull();
+    assertThat(findRefusal(RELEASED, exempt, createBranch(exempt, getWinnerPath(PARENT), 1, MATCH)))
+        .isInstanceOf(Forbidden.class);
+    assertThat(findRefusal(RELEASED, exempt, createBranch(exempt, List.of(), 1, MATCH)))
+        .isInstanceOf(Forbidden.class);
+  }
+
+  private static Document applyAfterRelease(Document document, Mutation.AddLeaf write) {
+    return AFTER_RELEASE.addExemptions(document, write).applyTo(document);
+  }
+
+  private static Refusal findRefusal(RulePhase phase, Document document, Mutation.AddLeaf write) {
+    RuleAdmission admission = new RuleAdmission(createRuleSet(phase));
+    return admission.findRefusal(document, admission.addExemptions(document, write));
+  }
+}
