@@ -41,7 +41,7 @@ public final class Revocations {
     List<DatabaseInfo> databases = listAffectedDatabases(previous, command);
     List<Integer> missingIds =
         state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
-    if (databases.isEmpty()) {
+    if (databases.isEmpty() && !isAdminLogout(command)) {
       return CompletableFuture.completedFuture(null);
     }
     if (missingIds.isEmpty()) {
@@ -78,10 +78,14 @@ public final class Revocations {
             : latest.hasMajorityOfEachPlacement(confirmedIds::contains));
   }
 
+  private static boolean isAdminLogout(MetadataCommand command) {
+    return command instanceof MetadataCommand.SetClusterProperty set
+        && set.name().startsWith(ADMIN_LOGOUT_PREFIX);
+  }
+
   private static List<DatabaseInfo> listAffectedDatabases(
       ClusterMetadata state, MetadataCommand command) {
-    return command instanceof MetadataCommand.SetClusterProperty set
-            && set.name().startsWith(ADMIN_LOGOUT_PREFIX)
+    return isAdminLogout(command)
         ? List.copyOf(state.databases().values())
         : Stream.ofNullable(findAffectedDatabase(state, command)).toList();
   }

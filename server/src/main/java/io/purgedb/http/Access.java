@@ -4,6 +4,8 @@ package io.purgedb.http;
 public enum Access {
   /** No credentials. */
   PUBLIC,
+  /** No credentials, but those that the request has are checked. */
+  OPTIONAL_CREDENTIALS,
   /** Any authenticated user. A route of a database also needs membership. */
   USER,
   /** A member of the route's database. */
@@ -13,5 +15,9 @@ public enum Access {
   /** A user with the role {@code _metrics}, which grants nothing else. */
   METRICS,
   /** An administrator of the cluster. */
-  SERVER_ADMIN
+  SERVER_ADMIN;
+
+  boolean admitsEveryCaller() {
+    return this == PUBLIC || this == OPTIONAL_CREDENTIALS;
+  }
 }

@@ -43,6 +43,9 @@ final class AccessRules {
       return true;
     }
     Access access = route.access();
+    if (access.admitsEveryCaller()) {
+      return false;
+    }
     SecurityObject security = database == null ? null : getSecurityObject(database);
     boolean isMember = security != null && security.isMember(caller);
     if (caller.account() == null && !(isMember && access == Access.MEMBER)) {

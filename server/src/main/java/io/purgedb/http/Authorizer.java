@@ -3,7 +3,6 @@ package io.purgedb.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
@@ -54,8 +53,7 @@ public final class Authorizer {
   }
 
   /** Returns the caller that the {@code Authorization} header, or else the cookie, identifies. */
-  public static CompletableFuture<Caller> authenticate(
-      Authenticator authenticator, Request request) {
+  private CompletableFuture<Caller> authenticateRequest(Request request) {
     String header = request.findHeader(HttpHeaderNames.AUTHORIZATION);
     return header != null
         ? authenticator.authenticateBasic(request.getClient(), request.getForwardedFor(), header)
@@ -74,8 +72,7 @@ public final class Authorizer {
     Route route = routes.find(request.getMethod(), request.getSegments());
     return route.access() == Access.PUBLIC
         ? completedFuture(route)
-        : authenticate(authenticator, request)
-            .thenCompose(caller -> admitCaller(caller, route, request));
+        : authenticateRequest(request).thenCompose(caller -> admitCaller(caller, route, request));
   }
 
   RequestObserver getObserver() {
@@ -112,7 +109,7 @@ public final class Authorizer {
         source.isFeed() && request.caller.usesCookie()
             ? authenticator.getCookies().computeExpiry()
             : null;
-    if (!isRevocable(route, request)) {
+    if (route.access() == Access.PUBLIC) {
       return source;
     }
     return new BodySource() {
@@ -138,30 +135,20 @@ public final class Authorizer {
 
   /** Fails with the status of a refusal if the caller of a running request has lost access. */
   CompletableFuture<Void> recheckAccess(Route route, Request request) {
-    if (!isRevocable(route, request)) {
+    if (route.access() == Access.PUBLIC) {
       return completedFuture(null);
     }
-    if (request.caller.isServerAdmin()) {
-      return confirmAdminSession(request)
-          .thenAccept(caller -> request.isAdmin = rules.checkAccess(caller, route, request, null));
-    }
     DatabaseInfo admitted = request.database;
-    return authenticator
-        .refreshCaller(request.caller)
-        .thenAcceptBoth(
-            admitted != null ? leases.awaitLease(admitted) : completedFuture(null),
-            (caller, _) ->
+    return (admitted != null ? leases.awaitLease(admitted) : awaitSessionLease(request.caller))
+        .thenCompose(_ -> authenticator.refreshCaller(request.caller))
+        .thenAccept(
+            caller ->
                 request.isAdmin =
                     rules.checkAccess(
                         caller,
                         route,
                         request,
                         admitted != null ? refreshDatabase(admitted) : null));
-  }
-
-  private static boolean isRevocable(Route route, Request request) {
-    return route.access() != Access.PUBLIC
-        && (!request.caller.isServerAdmin() || request.caller.usesCookie());
   }
 
   private DatabaseInfo refreshDatabase(DatabaseInfo admitted) {
@@ -195,25 +182,36 @@ public final class Authorizer {
   private CompletableFuture<Route> admitCaller(Caller caller, Route route, Request request) {
     request.caller = caller;
     CompletableFuture<Route> admission = resolveAndAuthorize(caller, route, request);
-    return caller.isServerAdmin() && caller.usesCookie()
+    return isAdminSession(caller)
         ? admission
-            .thenCompose(_ -> confirmAdminSession(request))
+            .thenCompose(
+                _ -> request.database == null ? awaitSessionLease(caller) : completedFuture(null))
+            .thenCompose(_ -> authenticator.refreshCaller(caller))
             .thenCompose(
                 current ->
                     current.isServerAdmin() ? admission : admitCaller(current, route, request))
         : admission;
   }
 
-  /**
-   * Returns the caller once the metadata has the administrator's acknowledged logouts. A read
-   * without a database needs no lease, so that the status page works on a node that is cut off.
-   */
-  private CompletableFuture<Caller> confirmAdminSession(Request request) {
-    HttpMethod method = request.getMethod();
-    boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
-    boolean needsLease = request.database != null || !isRead;
-    return (needsLease ? leases.awaitLease(request.database) : completedFuture(null))
-        .thenCompose(_ -> authenticator.refreshCaller(request.caller));
+  /** The administrator's logouts are in the metadata, so its cookie is valid only under a lease. */
+  private static boolean isAdminSession(Caller caller) {
+    return caller.isServerAdmin() && caller.usesCookie();
+  }
+
+  /** Takes the lease that the session of {@code caller} needs outside any database. */
+  private CompletableFuture<Void> awaitSessionLease(Caller caller) {
+    return isAdminSession(caller)
+        ? leases
+            .awaitLease(null)
+            .thenRun(() -> {})
+            .exceptionally(
+                _ -> {
+                  throw new DatabaseException(
+                      503,
+                      "session_unconfirmed",
+                      "This node reaches no metadata leader, and cannot confirm the administrator's session. Use Basic credentials.");
+                })
+        : completedFuture(null);
   }
 
   private CompletableFuture<Route> resolveAndAuthorize(
@@ -230,8 +228,6 @@ public final class Authorizer {
     CompletableFuture<ClusterMetadata> confirmedState;
     if (cached == null && caller.account() != null) {
       confirmedState = metadata.readLatest();
-    } else if (caller.isServerAdmin() && !RouteClasses.returnsCachedMetadata(route)) {
-      confirmedState = completedFuture(metadata.getCurrent());
     } else {
       confirmedState = leases.awaitLease(cached).thenApply(_ -> metadata.getCurrent());
     }

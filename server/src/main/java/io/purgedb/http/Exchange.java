@@ -422,7 +422,7 @@ final class Exchange {
     int maxStreamedBytes =
         route.streamsBody() ? route.maxBodyBytes() : route.handler().getMaxStreamedBytes(request);
     BodyReceiver.checkSize(contentLength, Math.max(route.maxBodyBytes(), maxStreamedBytes));
-    if (route.access() != Access.PUBLIC) {
+    if (!route.access().admitsEveryCaller()) {
       connection.pinInputMemory();
     } else if (maxStreamedBytes == 0 && route.maxBodyBytes() <= RouteTable.MAX_PUBLIC_BODY_BYTES) {
       // A client without credentials holds no slot and no reservation while it sends its body.

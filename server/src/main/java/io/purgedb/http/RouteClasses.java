@@ -3,11 +3,10 @@ package io.purgedb.http;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Derives the work class, and the memory and lease needs, of a route from its method and path. */
+/** Derives the work class and the memory needs of a route from its method and path. */
 final class RouteClasses {
   /** A document or an attachment. */
   private static final Pattern DOCUMENT_PATTERN =
@@ -18,15 +17,6 @@ final class RouteClasses {
 
   private static final Set<String> BULK_PATTERNS =
       Set.of("/{db}/_bulk_docs", "/{db}/_bulk_get", "/{db}/_revs_diff", "/{db}/_changes");
-
-  /** Excludes {@code _routing}, whose versioned table may be stale. */
-  private static final Map<String, HttpMethod> METADATA_READ_METHODS_BY_PATTERN =
-      Map.of(
-          "/{db}", HttpMethod.HEAD,
-          "/{db}/_security", HttpMethod.GET,
-          "/{db}/_ensure_full_commit", HttpMethod.POST,
-          "/{db}/_explain", HttpMethod.POST,
-          "/{db}/_partition/{partition}/_explain", HttpMethod.POST);
 
   private static final int DOCUMENT_EXPANSION_FACTOR = 2;
 
@@ -58,14 +48,6 @@ final class RouteClasses {
     return (route.workClass() == WorkClass.QUERY || route.workClass() == WorkClass.BULK)
         && !route.pattern().endsWith("/_bulk_docs")
         && !route.pattern().endsWith("/_verify");
-  }
-
-  /**
-   * Returns whether the handler answers from the cached metadata without contacting a quorum, so
-   * that the request needs a lease even if the caller's rights do not.
-   */
-  static boolean returnsCachedMetadata(Route route) {
-    return route.method().equals(METADATA_READ_METHODS_BY_PATTERN.get(route.pattern()));
   }
 
   static WorkClass classifyRoute(HttpMethod method, String pattern) {

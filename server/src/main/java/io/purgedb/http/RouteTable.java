@@ -50,7 +50,7 @@ public final class RouteTable {
 
   /** Adds a route whose body is buffered, up to 8 MiB, or 16 KiB if it needs no credentials. */
   public void add(HttpMethod method, String pattern, Access access, Handler handler) {
-    int maxBodyBytes = access == Access.PUBLIC ? MAX_PUBLIC_BODY_BYTES : 8 << 20;
+    int maxBodyBytes = access.admitsEveryCaller() ? MAX_PUBLIC_BODY_BYTES : 8 << 20;
     add(new Route(method, pattern, access, maxBodyBytes, false, handler));
   }
 

@@ -28,7 +28,6 @@ import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
-import io.purgedb.testing.KnownBugs;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -160,36 +159,32 @@ final class AuthorizerTest {
   }
 
   @Test
-  void administratorNeedsNoLeaseForARouteThatReadsTheCopies() {
+  void isolatedNodeGivesTheAdministratorOnlyItsStatus() {
     isIsolated = true;
 
-    Route route = authorizer.admit(createBasicRequest(HttpMethod.GET, "/db")).join();
-
-    assertThat(route.pattern()).isEqualTo("/{db}");
+    assertThatThrownBy(authorizer.admit(createBasicRequest(HttpMethod.GET, "/db"))::join)
+        .matches(failure -> DatabaseException.hasStatus(failure, 503));
+    assertThat(
+            authorizer
+                .admit(createBasicRequest(HttpMethod.GET, "/_cluster/status"))
+                .join()
+                .pattern())
+        .isEqualTo("/_cluster/status");
   }
 
   @Test
-  void isolatedNodeAdmitsHeadLikeGet() {
+  void isolatedNodeHidesItsStatusFromEverySession() {
+    String endedCookie = createEndedSession();
     isIsolated = true;
-    String cookie = authenticator.getCookies().formatLoginHeader(admin);
 
-    assertThat(authorizer.admit(createRequest(HttpMethod.HEAD, "/_cluster/status", cookie)))
-        .isCompleted();
-    assertThat(authorizer.admit(createRequest(HttpMethod.HEAD, "/db", cookie)))
-        .isCompletedExceptionally();
-  }
-
-  @Test
-  void expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession() {
-    String cookie = createEndedSession();
-    isIsolated = true;
-    String newCookie = authenticator.getCookies().formatLoginHeader(admin);
-    assertThat(authorizer.admit(createRequest("/_cluster/status", newCookie))).isCompleted();
-
-    CompletableFuture<Route> admission =
-        authorizer.admit(createRequest("/_cluster/status", cookie));
-
-    KnownBugs.expectFailure("K23", () -> assertThat(admission).isCompletedExceptionally());
+    for (String cookie :
+        List.of(endedCookie, authenticator.getCookies().formatLoginHeader(admin))) {
+      for (String path : List.of("/_cluster/status", "/_session")) {
+        assertThatThrownBy(authorizer.admit(createRequest(path, cookie))::join)
+            .matches(failure -> DatabaseException.hasStatus(failure, 503))
+            .hasMessageContaining("Basic credentials");
+      }
+    }
   }
 
   /** Returns a cookie of the administrator that was logged out through another node. */
@@ -228,6 +223,11 @@ final class AuthorizerTest {
           Access.SERVER_ADMIN,
           _ -> completedFuture(Response.createOk(200)));
     }
+    routes.add(
+        HttpMethod.GET,
+        "/_session",
+        Access.OPTIONAL_CREDENTIALS,
+        _ -> completedFuture(Response.createOk(200)));
     return routes;
   }
 

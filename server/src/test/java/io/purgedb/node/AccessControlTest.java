@@ -82,7 +82,7 @@ final class AccessControlTest {
     List<String> publicRoutes = new ArrayList<>();
     List<String> userRoutes = new ArrayList<>();
     for (Route route : cluster.getNode(0).getRoutes()) {
-      if (route.access() == Access.PUBLIC) {
+      if (route.access() == Access.PUBLIC || route.access() == Access.OPTIONAL_CREDENTIALS) {
         publicRoutes.add(describeRoute(route));
         continue;
       }

@@ -1,8 +1,5 @@
 package io.purgedb.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestDocument;
@@ -31,7 +28,7 @@ class QuorumTest extends ThreeNodeTestBase {
   }
 
   @Test
-  void expectedFailureEmptyQueryGets503WithoutAQuorum() {
+  void requestsThatReadNoCopyGet503WithoutALease() {
     cluster.getNode(1).killProcess();
     cluster.getNode(2).killProcess();
     TestNode node = cluster.getNode(0);
@@ -41,11 +38,9 @@ class QuorumTest extends ThreeNodeTestBase {
         reply -> reply.status() == 503);
 
     Map<String, Object> query = Map.of("selector", Map.of(), "limit", 0);
-    int status = node.sendRequest("POST", database.getPath("_find"), query).status();
-    cluster.restoreNodes();
-
-    assertThatThrownBy(() -> assertThat(status).isNotEqualTo(200), "known issue N334")
-        .isInstanceOf(AssertionError.class);
+    node.sendRequest("POST", database.getPath("_find"), query).expectStatus(503);
+    node.sendRequest("GET", database.getPath("_routing"), null).expectStatus(503);
+    node.sendRequest("POST", database.getPath("_compact"), Map.of()).expectStatus(503);
   }
 
   private void assertUnavailableDuringFault(Consumer<TestNode> fault) {
@@ -81,7 +76,7 @@ class QuorumTest extends ThreeNodeTestBase {
         "/_up to answer 503",
         () -> node.sendRequest("GET", "/_up", null),
         reply -> reply.status() == 503);
-    node.sendRequest("GET", database.getPath("_routing"), null).expectStatus(200);
+    node.sendRequest("GET", "/_cluster/status", null).expectStatus(200);
 
     cluster.restoreNodes();
     node.sendUntilDefinite("GET", database.getPath(document.id()), null).expectStatus(200);

@@ -91,6 +91,20 @@ class StatusPageTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void asksForThePasswordOnANodeThatCannotConfirmTheSession() {
+    cluster.getNode(1).killProcess();
+    cluster.getNode(2).killProcess();
+    waitForText("#session-error", "cannot confirm the session");
+    browser.navigate().refresh();
+    waitForText("#session-error", "cannot confirm the session");
+
+    submitPassword(Launcher.PASSWORD);
+
+    waitForText("#summary", "cannot be reached");
+    assertThat(browser.findElement(By.id("shards")).isDisplayed()).isTrue();
+  }
+
+  @Test
   void listsOlderOrdersAndEachConsumerOfADatabaseWithALongName() {
     String name = "clinic-" + "x".repeat(52);
     node.sendUntilDefinite("PUT", "/" + name, null);

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.purgedb.http.Access;
-import io.purgedb.http.Authorizer;
 import io.purgedb.http.Failures;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
@@ -45,20 +44,15 @@ final class SessionRoutes {
   void addTo(RouteTable routes) {
     routes.add(HttpMethod.POST, PATTERN, Access.PUBLIC, this::startSession);
     routes.add(HttpMethod.DELETE, PATTERN, Access.PUBLIC, this::endSession);
-    routes.add(HttpMethod.GET, PATTERN, Access.PUBLIC, this::getSession);
+    routes.add(HttpMethod.GET, PATTERN, Access.OPTIONAL_CREDENTIALS, this::getSession);
   }
 
   private CompletableFuture<Response> getSession(Request request) {
-    boolean requiresCredentials = request.getParameters().getBoolean("basic", false);
-    return Authorizer.authenticate(authenticator, request)
-        .thenApply(
-            caller -> {
-              if (requiresCredentials && caller.account() == null) {
-                throw new DatabaseException(
-                    401, "unauthorized", "`basic=true` requires credentials.");
-              }
-              return describeSession(caller);
-            });
+    Caller caller = request.getCaller();
+    if (request.getParameters().getBoolean("basic", false) && caller.account() == null) {
+      throw new DatabaseException(401, "unauthorized", "`basic=true` requires credentials.");
+    }
+    return CompletableFuture.completedFuture(describeSession(caller));
   }
 
   private CompletableFuture<Response> startSession(Request request) {

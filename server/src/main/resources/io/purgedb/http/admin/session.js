@@ -1,7 +1,12 @@
 // @ts-check
-// Sends the page's requests with a session cookie, and starts and ends that session.
+// Sends the page's requests with a session cookie, and starts and ends that session. A node without
+// a metadata leader cannot confirm a session, so the page then asks for the password and sends that.
 
 const REQUEST_TIMEOUT_MILLIS = 15_000;
+
+/** The Basic credentials that replace the cookie until the page is reloaded. @type {{Authorization?: string}} */
+let passwordHeaders = {};
+let isSessionUnconfirmed = false;
 
 /** A response with an error status. */
 export class ResponseError extends Error {
@@ -20,14 +25,39 @@ export async function fetchResponse(path, options = {}) {
   // The origin omits the credentials of the page's URL, which fetch refuses.
   const response = await fetch(location.origin + path, {
     cache: 'no-store',
-    headers: {'X-Requested-With': 'fetch'},
+    headers: {'X-Requested-With': 'fetch', ...passwordHeaders},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
     ...options,
   });
   if (!response.ok) {
-    throw new ResponseError(response.status, (await response.json()).reason);
+    const {error, reason} = await response.json();
+    if (error === 'session_unconfirmed' && !passwordHeaders.Authorization) {
+      setSessionUnconfirmed(true);
+    }
+    throw new ResponseError(response.status, reason);
+  }
+  if (isSessionUnconfirmed && path === '/_cluster/status') {
+    setSessionUnconfirmed(false);
   }
   return response;
+}
+
+/** @type {(isUnconfirmed: boolean) => void} */
+function setSessionUnconfirmed(isUnconfirmed) {
+  isSessionUnconfirmed = isUnconfirmed;
+  document.body.dataset.session = isUnconfirmed ? 'none' : 'active';
+  showSessionError(isUnconfirmed ? 'This node reaches no metadata leader, and cannot confirm the session. Enter the password to see its status.' : '');
+}
+
+/** @type {(fields: FormData) => void} */
+function submitCredentials(fields) {
+  if (isSessionUnconfirmed) {
+    const bytes = new TextEncoder().encode(`${fields.get('name')}:${fields.get('password')}`);
+    passwordHeaders = {Authorization: `Basic ${btoa(String.fromCodePoint(...bytes))}`};
+    setSessionUnconfirmed(false);
+  } else {
+    changeSession({method: 'POST', body: new URLSearchParams([...fields].map((field) => field.map(String)))});
+  }
 }
 
 /** @type {(error: unknown) => string} */
@@ -35,17 +65,20 @@ export function describeError(error) {
   return error instanceof ResponseError ? error.message : `${location.host} does not answer.`;
 }
 
-/** Shows the sign-in form, or else the status, and returns whether it is the status. @type {() => Promise<boolean>} */
+/** Shows the sign-in form or the status, and returns whether to poll the status. @type {() => Promise<boolean>} */
 export async function restoreSession() {
   const form = /** @type {HTMLFormElement} */ (document.getElementById('sign-in'));
   form.addEventListener('submit', (event) => {
     event.preventDefault();
-    changeSession({method: 'POST', body: new URLSearchParams([...new FormData(form)].map((field) => field.map(String)))});
+    submitCredentials(new FormData(form));
   });
   document.getElementById('sign-out')?.addEventListener('click', () => changeSession({method: 'DELETE'}));
   /** @type {{userCtx: {name: string | null, roles: string[]}}} */
   const {userCtx: user} = await fetchResponse('/_session')
     .then((response) => response.json(), () => ({userCtx: {name: null, roles: []}}));
+  if (isSessionUnconfirmed) {
+    return true;
+  }
   const isAdministrator = user.roles.includes('_admin');
   if (user.name !== null && !isAdministrator) {
     showSessionError(`${user.name} is not the server administrator.`);
