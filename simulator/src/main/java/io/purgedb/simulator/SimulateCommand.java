@@ -2,7 +2,7 @@ package io.purgedb.simulator;
 
 import io.purgedb.simulator.cluster.Coverage;
 import io.purgedb.simulator.mutation.Mutant;
-import io.purgedb.simulator.mutation.RemovedRule;
+import io.purgedb.simulator.mutation.SourceMutation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +69,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private int runMutations() throws InterruptedException, ExecutionException {
     List<Callable<Boolean>> tasks = new ArrayList<>();
-    for (RemovedRule rule : RemovedRule.values()) {
+    for (SourceMutation rule : SourceMutation.listMutations()) {
       tasks.add(() -> reportMutation(rule));
     }
     boolean areAllDetected = true;
@@ -81,7 +81,7 @@ public final class SimulateCommand implements Callable<Integer> {
     return areAllDetected ? 0 : 1;
   }
 
-  private boolean reportMutation(RemovedRule rule)
+  private boolean reportMutation(SourceMutation rule)
       throws IOException, ReflectiveOperationException {
     Mutant mutant = new Mutant(rule);
     Optional<String> scripted = mutant.runScriptedTest().map(Mutant.Detection::toString);

@@ -20,17 +20,17 @@ public final class Mutant {
     void run(long seed) throws ReflectiveOperationException;
   }
 
-  private final RemovedRule rule;
+  private final SourceMutation rule;
   private final ClassLoader loader;
 
-  public Mutant(RemovedRule rule) throws IOException {
+  public Mutant(SourceMutation rule) throws IOException {
     this.rule = rule;
     loader = new MutantClassLoader(rule);
   }
 
   /** Returns the first failure of the rule's scripted test. */
   public Optional<Detection> runScriptedTest() throws ReflectiveOperationException {
-    String testName = rule.testName;
+    String testName = rule.testName();
     int separatorIndex = testName.indexOf('#');
     Class<?> testClass =
         loader.loadClass(

@@ -25,7 +25,7 @@ import javax.tools.ToolProvider;
 final class MutantClassLoader extends ClassLoader {
   private final Map<String, ByteArrayOutputStream> patchedClasses = new HashMap<>();
 
-  MutantClassLoader(RemovedRule rule) throws IOException {
+  MutantClassLoader(SourceMutation rule) throws IOException {
     super(MutantClassLoader.class.getClassLoader());
     JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
     StringWriter diagnostics = new StringWriter();
@@ -69,16 +69,16 @@ final class MutantClassLoader extends ClassLoader {
     }
   }
 
-  private static List<JavaFileObject> patchSources(RemovedRule rule) throws IOException {
+  private static List<JavaFileObject> patchSources(SourceMutation rule) throws IOException {
     Path root = Path.of(System.getProperty("purgedb.home"), "server/src/main/java/io/purgedb");
     Map<Path, String> sources = new HashMap<>();
-    for (RemovedRule.Patch patch : rule.patches) {
+    for (RemovedRule.Patch patch : rule.patches()) {
       Path path = root.resolve(patch.sourceName() + ".java");
       String source = sources.containsKey(path) ? sources.get(path) : Files.readString(path);
       int index = source.indexOf(patch.text());
       if (index < 0 || index != source.lastIndexOf(patch.text())) {
         throw new IllegalStateException(
-            "update RemovedRule.%s: %s must contain \"%s\" exactly once"
+            "update the mutation %s: %s must contain \"%s\" exactly once"
                 .formatted(rule, path, patch.text()));
       }
       sources.put(path, source.replace(patch.text(), patch.replacement()));

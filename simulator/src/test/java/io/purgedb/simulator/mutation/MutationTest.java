@@ -3,12 +3,12 @@ package io.purgedb.simulator.mutation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class MutationTest {
   @ParameterizedTest
-  @EnumSource
-  void scriptedTestFailsWithoutTheRule(RemovedRule rule) throws Exception {
-    assertThat(new Mutant(rule).runScriptedTest()).as("failure of %s", rule.testName).isPresent();
+  @MethodSource("io.purgedb.simulator.mutation.SourceMutation#listMutations")
+  void scriptedTestFailsWithoutTheRule(SourceMutation rule) throws Exception {
+    assertThat(new Mutant(rule).runScriptedTest()).as("failure of %s", rule.testName()).isPresent();
   }
 }
