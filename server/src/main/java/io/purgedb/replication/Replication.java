@@ -11,6 +11,7 @@ import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.chunk.ChunkMaintenance;
 import io.purgedb.replication.chunk.ChunkReplica;
 import io.purgedb.replication.copy.CopyRole;
+import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
@@ -40,6 +41,7 @@ import io.purgedb.replication.sync.CheckpointExpiry;
 import io.purgedb.replication.sync.ConfirmationReplica;
 import io.purgedb.replication.sync.CopyRecovery;
 import io.purgedb.replication.sync.MoveDriver;
+import io.purgedb.replication.sync.PrepareReplica;
 import io.purgedb.replication.sync.SyncDelayMonitor;
 import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.replication.sync.SyncSource;
@@ -85,7 +87,7 @@ public final class Replication implements ChangeCursors {
   private final int maxCatchUpRate;
   private final AntiEntropy antiEntropy;
   private final CopyRecovery recovery;
-  private final Barrier barrier;
+  private final BarrierService barrier;
   private final ChangeConfirmation changeConfirmation;
   private final SyncProbe syncProbe;
   private final CheckpointExpiry expiry;
@@ -129,7 +131,8 @@ public final class Replication implements ChangeCursors {
     ContentStamps stamps = new ContentStamps(loop, store);
     admissionServices = new EditAdmission.Services(context, writer, locks, stamps);
     new QuorumReplica(copies, writer, locks, stamps, editGate).registerMethods(rpc);
-    new SyncSource(copies, writer, syncDelay).registerMethods(rpc);
+    new SyncSource(copies, writer, syncDelay, antiEntropy).registerMethods(rpc);
+    new PrepareReplica(copies, writer, barrier).registerMethods(rpc);
     new ConfirmationReplica(context, copies, writer).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
     loop.scheduleRepeatedly(
@@ -253,6 +256,11 @@ public final class Replication implements ChangeCursors {
     return copies.activity.listBusyCopies().stream().map(ShardCopy::getShard).toList();
   }
 
+  public @Nullable CopyRules findRules(ShardId shard) {
+    ShardCopy copy = copies.findCopy(shard);
+    return copy == null ? null : copy.rules;
+  }
+
   public @Nullable CopyStatus findCopyStatus(ShardId shard) {
     ShardCopy copy = copies.findCopy(shard);
     return copy == null ? null : copy.getStatus();
@@ -325,7 +333,9 @@ public final class Replication implements ChangeCursors {
     ShardCopy copy = getCopy(shard);
     long[] cursors = new long[copy.links.size() + 1];
     cursors[copy.getCopyIndex()] = copy.store.getUpdateSequence();
-    copy.links.forEach(link -> cursors[link.peerIndex] = link.updateCursor);
+    copy.links.forEach(
+        link ->
+            cursors[link.peerIndex] = copy.refetches.isOutstanding(link) ? 0 : link.updateCursor);
     return cursors;
   }
 

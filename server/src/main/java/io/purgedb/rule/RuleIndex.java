@@ -175,7 +175,8 @@ public final class RuleIndex {
   }
 
   /** Returns the rules that {@code isTested} accepts and whose hashed selector matches. */
-  List<RuleId> findMatches(IncomingRevision revision, Predicate<RuleId> isTested) {
+  List<RuleId> findMatches(
+      IncomingRevision revision, Predicate<RuleId> isTested, RuleSet.EvaluationListener listener) {
     LongSet termKeys = new LongLinkedOpenHashSet(2);
     termKeys.add(Term.UNIVERSAL.computeKey());
     scanner.visitTerms(
@@ -200,6 +201,7 @@ public final class RuleIndex {
     Set<String> memberNames = new HashSet<>();
     candidates.values().forEach(selector -> memberNames.addAll(selector.getMemberNames()));
     JsonNode tree = hasher.hashRevision(revision, memberNames::contains);
+    candidates.forEach((id, selector) -> listener.onEvaluation(id, selector, tree));
     candidates.values().removeIf(each -> !each.getCondition().matches(tree, Collation.CODE_POINT));
     return List.copyOf(candidates.keySet());
   }

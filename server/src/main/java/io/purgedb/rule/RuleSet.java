@@ -30,6 +30,14 @@ import tools.jackson.databind.JsonNode;
  * index.
  */
 public final class RuleSet {
+  /** Receives a selector and the tree of a leaf. Both are hashed, or neither. */
+  @FunctionalInterface
+  public interface EvaluationListener {
+    EvaluationListener NONE = (_, _, _) -> {};
+
+    void onEvaluation(RuleId ruleId, Selector selector, JsonNode tree);
+  }
+
   private static final RulePhase[] PHASES = RulePhase.values();
   private static final Kind[] KINDS = Kind.values();
   private static final byte ABSENT = 0;
@@ -209,10 +217,19 @@ public final class RuleSet {
    */
   public List<RuleId> findViolatedRules(
       Document document, Leaf leaf, BiConsumer<RuleId, DatabaseException> failureHandler) {
+    return findViolatedRules(document, leaf, failureHandler, EvaluationListener.NONE);
+  }
+
+  /** Also calls {@code listener} for each selector whose {@link Term terms} the leaf has. */
+  public List<RuleId> findViolatedRules(
+      Document document,
+      Leaf leaf,
+      BiConsumer<RuleId, DatabaseException> failureHandler,
+      EvaluationListener listener) {
     List<RuleId> ruleIds =
         new ArrayList<>(
             findViolatedRules(
-                new IncomingRevision(document, leaf), leaf.exemptions(), failureHandler));
+                new IncomingRevision(document, leaf), leaf.exemptions(), failureHandler, listener));
     if (IncomingRevision.isSelectable(document.id())) {
       ruleIds.addAll(
           findPlainMatches(
@@ -228,18 +245,28 @@ public final class RuleSet {
       IncomingRevision revision,
       List<Exemption> exemptions,
       BiConsumer<RuleId, DatabaseException> failureHandler) {
+    return findViolatedRules(revision, exemptions, failureHandler, EvaluationListener.NONE);
+  }
+
+  private List<RuleId> findViolatedRules(
+      IncomingRevision revision,
+      List<Exemption> exemptions,
+      BiConsumer<RuleId, DatabaseException> failureHandler,
+      EvaluationListener listener) {
     if (!hasSelector() || !IncomingRevision.isSelectable(revision.id())) {
       return List.of();
     }
     List<RuleId> ruleIds = new ArrayList<>(0);
     if (hashedCount > 0) {
       ruleIds.addAll(
-          index.findMatches(revision, id -> hasHashedSelector(id) && !isExempt(exemptions, id)));
+          index.findMatches(
+              revision, id -> hasHashedSelector(id) && !isExempt(exemptions, id), listener));
     }
     if (!plainEntries.isEmpty()) {
       JsonNode tree =
           RevisionTrees.createTree(
               revision.id(), revision.revision(), revision.content(), this::isReadByPlainSelector);
+      plainEntries.forEach((id, entry) -> listener.onEvaluation(id, entry.selector(), tree));
       ruleIds.addAll(
           findPlainMatches(
               selector -> !readsConflicts(selector) && selector.matches(tree),

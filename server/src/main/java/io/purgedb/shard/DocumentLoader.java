@@ -69,7 +69,9 @@ public final class DocumentLoader {
    */
   CompletableFuture<Void> visitDocuments(
       List<Target> targets, @Nullable Selector selector, Predicate<Document> visitor) {
-    Scan scan = new Scan(targets, selector, visitor, false);
+    int maxInlineBytes =
+        selector == null ? Integer.MAX_VALUE : selector.isExpensive() ? -1 : MAX_INLINE_BYTES;
+    Scan scan = new Scan(targets, maxInlineBytes, visitor, false);
     return selector != null && selector.isExpensive() && !targets.isEmpty()
         ? expensiveScans.submitTask(scan::startScan)
         : scan.startScan();
@@ -77,7 +79,12 @@ public final class DocumentLoader {
 
   /** As {@link #visitDocuments}, with the full history of each document. */
   CompletableFuture<Void> visitHistories(List<Target> targets, Predicate<Document> visitor) {
-    return new Scan(targets, null, visitor, true).startScan();
+    return new Scan(targets, Integer.MAX_VALUE, visitor, true).startScan();
+  }
+
+  /** As {@link #visitDocuments}, always on another thread. */
+  CompletableFuture<Void> visitOffLoop(List<Target> targets, Predicate<Document> visitor) {
+    return new Scan(targets, -1, visitor, false).startScan();
   }
 
   /** Maps the prefix of {@code targets} that fits in a response, at least the first. */
@@ -122,7 +129,7 @@ public final class DocumentLoader {
   /** One pass over a list of targets. */
   private final class Scan {
     private final List<Target> targets;
-    private final @Nullable Selector selector;
+    private final int maxInlineBytes;
     private final Predicate<Document> visitor;
     private final boolean needsFullHistory;
     private final ArrayDeque<Document> loadedDocuments = new ArrayDeque<>();
@@ -133,11 +140,11 @@ public final class DocumentLoader {
 
     Scan(
         List<Target> targets,
-        @Nullable Selector selector,
+        int maxInlineBytes,
         Predicate<Document> visitor,
         boolean needsFullHistory) {
       this.targets = targets;
-      this.selector = selector;
+      this.maxInlineBytes = maxInlineBytes;
       this.visitor = visitor;
       this.needsFullHistory = needsFullHistory;
     }
@@ -189,7 +196,7 @@ public final class DocumentLoader {
       long recordBytes = 0;
       for (Target target :
           targets.subList(loadedCount, Math.min(targets.size(), loadedCount + groupSize))) {
-        loads.add(target.copy().load(target.key(), needsFullHistory));
+        loads.add(loadDocument(target));
         recordBytes += target.copy().getRecordSizeBytes(target.key());
         if (recordBytes >= MAX_GROUP_BYTES) {
           break;
@@ -204,6 +211,18 @@ public final class DocumentLoader {
               });
     }
 
+    /** Only the full history tells whether a pending leaf is related to another leaf. */
+    private CompletableFuture<Document> loadDocument(Target target) {
+      return target
+          .copy()
+          .load(target.key(), needsFullHistory)
+          .thenCompose(
+              document ->
+                  document.hasPendingLeaf() && !document.hasFullHistory()
+                      ? target.copy().load(target.key(), true)
+                      : CompletableFuture.completedFuture(document));
+    }
+
     private long getSizeBytes(Document document) {
       return needsFullHistory
           ? DocumentSizes.estimateEncodedBytes(document)
@@ -211,9 +230,7 @@ public final class DocumentLoader {
     }
 
     private CompletableFuture<?> visitGroup() {
-      if (selector != null
-          && (selector.isExpensive()
-              || loadedDocuments.element().getContentSizeBytes() > MAX_INLINE_BYTES)) {
+      if (loadedDocuments.element().getContentSizeBytes() > maxInlineBytes) {
         return loop.offload(
             () -> {
               while (!isStopped && !loadedDocuments.isEmpty()) {

@@ -37,6 +37,11 @@ public final class FetchEvaluator
   }
 
   @Override
+  public boolean readsKey(Parameters parameters, DocumentKey key) {
+    return parameters.keys().contains(key);
+  }
+
+  @Override
   public CompletableFuture<List<Document>> evaluate(Evaluation evaluation, Parameters parameters) {
     List<ShardStore> copies = evaluation.getCopies();
     Int2ObjectMap<ShardStore> copiesByShard = new Int2ObjectOpenHashMap<>(copies.size());

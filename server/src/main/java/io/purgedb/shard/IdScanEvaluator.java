@@ -34,6 +34,11 @@ public final class IdScanEvaluator
   }
 
   @Override
+  public boolean readsSelectableLeaves(Parameters parameters) {
+    return !parameters.range().isLocal();
+  }
+
+  @Override
   public CompletableFuture<MergedIdPage> evaluate(Evaluation evaluation, Parameters parameters) {
     return evaluation
         .<MergedIdPage>mapCopies(

@@ -1,5 +1,6 @@
 package io.purgedb.shard;
 
+import io.purgedb.model.DocumentKey;
 import java.util.concurrent.CompletableFuture;
 
 /** The answering side of one {@link ShardMethod}, on the copies of one worker. */
@@ -16,6 +17,19 @@ public interface ShardEvaluator<Q, R> {
    */
   default boolean requiresSavedState(Q parameters) {
     return false;
+  }
+
+  /**
+   * Returns whether the result depends on leaves that an erasure rule can match. A copy then
+   * declines while a key that {@link #readsKey} accepts has a pending leaf.
+   */
+  default boolean readsSelectableLeaves(Q parameters) {
+    return requiresSavedState(parameters);
+  }
+
+  /** Returns false if the result does not depend on {@code key}. */
+  default boolean readsKey(Q parameters, DocumentKey key) {
+    return true;
   }
 
   /** Returns whether {@link #evaluate} itself waits until everything that it read is synced. */

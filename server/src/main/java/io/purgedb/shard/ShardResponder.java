@@ -2,7 +2,10 @@ package io.purgedb.shard;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.Replication;
+import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeConfirmation;
 import io.purgedb.runtime.EventLoop;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * answer alone. The barrier gives it every saved write and purge, the evaluator catches up its
  * indexes and reads, and the final sync keeps state that a crash could undo from leaving the node.
  * A scan also waits for a {@link ChangeConfirmation}, so that the loss of a disk cannot undo it.
+ * See also {@link PendingLeafCheck}.
  */
 public final class ShardResponder {
   private record Registration<Q, R>(ShardEvaluator<Q, R> evaluator, Barrier barrier) {}
@@ -44,6 +50,7 @@ public final class ShardResponder {
   private final Store store;
   private final Barrier barrier;
   private final ChangeConfirmation confirmation;
+  private final Function<ShardId, @Nullable CopyRules> findRules;
   private final MetadataService metadata;
   private final Map<Integer, Registration<?, ?>> registrationsByMethodId = new HashMap<>();
 
@@ -54,17 +61,13 @@ public final class ShardResponder {
   private volatile List<ShardResponder> responders = List.of();
 
   public ShardResponder(
-      EventLoop loop,
-      Rpc rpc,
-      Store store,
-      Barrier barrier,
-      ChangeConfirmation confirmation,
-      MetadataService metadata) {
+      EventLoop loop, Rpc rpc, Store store, Replication replication, MetadataService metadata) {
     this.loop = loop;
     this.rpc = rpc;
     this.store = store;
-    this.barrier = barrier;
-    this.confirmation = confirmation;
+    this.barrier = replication.getBarrier();
+    this.confirmation = replication.getChangeConfirmation();
+    this.findRules = replication::findRules;
     this.metadata = metadata;
   }
 
@@ -138,23 +141,28 @@ public final class ShardResponder {
     Registration<Q, R> registration =
         (Registration<Q, R>)
             Objects.requireNonNull(registrationsByMethodId.get(method.method().id()));
+    boolean isChecked = registration.evaluator.readsSelectableLeaves(request.parameters());
+    PendingLeafCheck check = new PendingLeafCheck(findRules, isChecked ? shards : List.of());
     return registration
         .barrier
         .await(shards)
         .thenCompose(
             currentShards ->
-                evaluateShards(database, currentShards, registration.evaluator, request));
+                evaluateShards(database, currentShards, registration.evaluator, request, check))
+        .thenApply(result -> check.hasFilteredChange() ? new WorkerResult<R>(null, 0) : result);
   }
 
   private <Q, R> CompletableFuture<WorkerResult<R>> evaluateShards(
       DatabaseInfo database,
       List<ShardId> shards,
       ShardEvaluator<Q, R> evaluator,
-      Request<Q> request) {
+      Request<Q> request,
+      PendingLeafCheck check) {
     List<ShardStore> copies = new ArrayList<>(shards.size());
+    Predicate<DocumentKey> isRead = key -> evaluator.readsKey(request.parameters(), key);
     for (ShardId shard : shards) {
       ShardStore copy = store.findShard(shard);
-      if (copy != null) {
+      if (copy != null && !check.hasPendingLeaf(shard, isRead)) {
         copies.add(copy);
       }
     }

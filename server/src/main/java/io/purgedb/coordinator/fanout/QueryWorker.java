@@ -16,6 +16,8 @@ import io.purgedb.shard.IdScanEvaluator;
 import io.purgedb.shard.IndexInfoEvaluator;
 import io.purgedb.shard.PeerPositions;
 import io.purgedb.shard.PurgeLogEvaluator;
+import io.purgedb.shard.RuleScan;
+import io.purgedb.shard.RuleScanProtocol;
 import io.purgedb.shard.SearchCancellations;
 import io.purgedb.shard.SearchEvaluator;
 import io.purgedb.shard.ShardQuery;
@@ -64,18 +66,18 @@ public final class QueryWorker {
             database -> refreshDatabase(metadata, database));
     this.compactions = new CompactionService(loop, rpc, store, barrier, indexes);
     this.indexArbiter = new IndexArbiter(loop, rpc, metadata);
-    this.responder =
-        new ShardResponder(
-            loop, rpc, store, barrier, replication.getChangeConfirmation(), metadata);
+    this.responder = new ShardResponder(loop, rpc, store, replication, metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
+    Barrier servingCheck =
+        shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards));
+    RuleScan ruleScan = new RuleScan(replication::findRules);
+    responder.register(RuleScanProtocol.SCAN_AFTER_BARRIER, ruleScan);
+    responder.register(RuleScanProtocol.SCAN, ruleScan, servingCheck);
     PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);
     // A listing needs no barrier: a change that the copy still lacks gets a later sequence.
-    responder.register(
-        PeerPositions.METHOD,
-        peerPositions,
-        shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards)));
+    responder.register(PeerPositions.METHOD, peerPositions, servingCheck);
     responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors, peerPositions));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));

@@ -179,7 +179,7 @@ public final class ShardRouter {
       return DatabaseException.createUnavailable(
           isShed
               ? "The copies of at least one shard are overloaded."
-              : "At least one shard has no copy that can answer: it lacks a quorum, or its index is building.");
+              : "At least one shard has no copy that can answer: it lacks a quorum, its index is building, or an erasure order is undecided.");
     }
   }
 

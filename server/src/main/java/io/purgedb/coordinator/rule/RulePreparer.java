@@ -5,6 +5,7 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleTarget;
+import io.purgedb.shard.RuleScan;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * starts again with {@link #scanShard}.
  */
 public interface RulePreparer {
+  /** The error name of a failure of a selector that does not test the elements of an array. */
+  String ARRAY_PATH_ERROR = RuleScan.ARRAY_PATH_ERROR;
+
   /** A rule in the phase BLOCKED. Its result has at most {@code maxMatchCount + 1} matches. */
   record Candidate(Rule rule, int maxMatchCount) {}
 

@@ -2,27 +2,64 @@ package io.purgedb.replication.copy;
 
 import io.purgedb.storage.PurgeLog;
 
-/** The rules by which a {@link ShardCopy} refuses service and reseeds after a checkpoint expiry. */
+/**
+ * The rules by which a {@link ShardCopy} reseeds. After a notice of expiry it refuses service until
+ * it completes a later round with one peer that is not recovering. Every saved change is on two
+ * copies, so it then holds them all. A round with a peer that expired it follows the registry
+ * merge.
+ *
+ * <p>The notice is an attribute of the store, of one byte.
+ */
 public final class CopyReseed {
+  private static final String ATTRIBUTE = "expiry";
+
   private final ShardCopy copy;
+  private boolean hasExpiryNotice;
+  private long noticeLogicalTime;
 
   CopyReseed(ShardCopy copy) {
     this.copy = copy;
   }
 
-  /** Starts the registry merge that a peer demands, and applies the rules of refusal. */
-  public void startReseed(PeerLink source, long nowNanos) {
+  /** Starts the registry merge that a peer demands at {@code logicalTime}. */
+  public void startReseed(PeerLink source, long logicalTime) {
     source.registryCursor = 0;
-    // The merge that the first peer demanded may be complete before the second peer answers.
-    if (source.isExpiryUnconfirmed || copy.links.stream().allMatch(PeerLink::isReseeding)) {
-      for (PeerLink link : copy.links) {
-        link.isSyncRequired = true;
-        link.isExpiryUnconfirmed = false;
-      }
-    } else {
-      awaitConfirmations(nowNanos);
-    }
+    noticeLogicalTime = logicalTime;
+    setExpiryNotice(true);
+    copy.links.forEach(PeerLink::resumeRounds);
     copy.save();
+  }
+
+  /** Records a round that started at {@code logicalTime}, and applied all that the disk permits. */
+  public void recordRound(PeerLink link, SyncProtocol.Page page, long logicalTime) {
+    if (hasExpiryNotice
+        && logicalTime > noticeLogicalTime
+        && !page.isRecovering()
+        && copy.links.contains(link)) {
+      setExpiryNotice(false);
+    }
+  }
+
+  /** Stops waiting for a round, because the operator declared both peers lost. */
+  public void discardExpiryNotice() {
+    setExpiryNotice(false);
+  }
+
+  boolean hasExpiryNotice() {
+    return hasExpiryNotice;
+  }
+
+  void readExpiryNotice() {
+    byte[] saved = copy.store.getAttribute(ATTRIBUTE);
+    hasExpiryNotice = saved != null && saved[0] != 0;
+  }
+
+  private void setExpiryNotice(boolean hasNotice) {
+    if (hasExpiryNotice != hasNotice) {
+      hasExpiryNotice = hasNotice;
+      copy.store.setAttribute(ATTRIBUTE, new byte[] {(byte) (hasNotice ? 1 : 0)});
+      copy.recordChange();
+    }
   }
 
   /** Returns whether the copy cannot know of an expiry, because no peer has answered it yet. */
@@ -61,14 +98,6 @@ public final class CopyReseed {
     for (PeerLink link : copy.links) {
       if (expiredCount > 1 || log.findCheckpoint(link.consumer) == null) {
         log.registerCheckpoint(link.consumer, 0);
-      }
-    }
-  }
-
-  void awaitConfirmations(long nowNanos) {
-    for (PeerLink link : copy.links) {
-      if (!link.isReseeding()) {
-        link.awaitConfirmation(nowNanos);
       }
     }
   }

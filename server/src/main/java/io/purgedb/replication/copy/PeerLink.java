@@ -79,6 +79,8 @@ public final class PeerLink {
   private int acknowledgedIncarnation;
 
   // Volatile fields.
+  /** As {@link #acknowledgedUpdateSequence}, including the cursor of a recovering peer. */
+  private long pulledUpdateSequence;
 
   /** The synced value of {@link #purgeCursor}, which becomes the checkpoint on the peer. */
   long durablePurgeCursor;
@@ -103,20 +105,14 @@ public final class PeerLink {
 
   public boolean isRoundInFlight;
 
+  /** The copy's rule digest when the latest round started. */
+  public long roundRuleDigest;
+
   private State state = State.NEW;
   private PeerService peerService = PeerService.SERVING;
 
   /** Whether the latest page left out purge records. */
   private boolean hasPendingPurges;
-
-  /** Whether the copy applied the purges of the latest page, but had no space for its changes. */
-  private boolean isBlockedByFullDisk;
-
-  /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
-  boolean isExpiryUnconfirmed;
-
-  /** The earliest time at which the copy stops waiting for that answer. */
-  private long confirmationDeadlineNanos;
 
   /** The peer's estimate of the changes and purge records after the cursors. */
   public long pendingCount;
@@ -215,6 +211,7 @@ public final class PeerLink {
         && page.cursor() == position.durableUpdateCursor()
         && position.checkpoint() == purgeCursor
         && copy.isServing()
+        && !copy.refetches.isOutstanding(this)
         && !copy.role.hasMove()) {
       state = State.IDLE;
     }
@@ -226,7 +223,6 @@ public final class PeerLink {
 
   /** Records an answer that tells whether the peer has expired the checkpoint. */
   public void confirmCheckpoint() {
-    isExpiryUnconfirmed = false;
     if (state == State.UNCONFIRMED) {
       state = State.INTERRUPTED;
     }
@@ -236,7 +232,6 @@ public final class PeerLink {
   public void recordPage(SyncProtocol.Page page, boolean lacksManyChanges) {
     copy.markBusy();
     pendingCount = page.pendingCount();
-    isBlockedByFullDisk = false;
     hasPendingPurges = pendingCount > 0 && page.changes().length == 0 && !page.purges().isEmpty();
     if (isReseeding()) {
       enterBacklogState(false);
@@ -254,43 +249,20 @@ public final class PeerLink {
   }
 
   /** Leaves {@code changeCount} changes, many of which the copy lacks, to catch-up. */
-  public void recordBacklog(long changeCount, boolean isDiskFull) {
+  public void recordBacklog(long changeCount) {
     copy.markBusy();
-    isBlockedByFullDisk = isDiskFull;
     pendingCount = changeCount;
     hasPendingPurges = false;
     enterBacklogState(true);
   }
 
-  public void markUnreachable(long nowNanos) {
+  public void markUnreachable() {
     state = State.UNCONFIRMED;
-    recordFailure(nowNanos);
+    recordFailure();
   }
 
-  /** Takes the copy out of service until the peer answers a pull; see {@link #recordFailure}. */
-  void awaitConfirmation(long nowNanos) {
-    resumeRounds();
-    isExpiryUnconfirmed = true;
-    confirmationDeadlineNanos = nowNanos + SyncProtocol.TIMEOUT_NANOS;
-  }
-
-  /**
-   * Stops waiting for the peer, so that the copy can still serve with its other peer. A pending
-   * confirmation lasts until its deadline, because the failure may predate the end of a partition,
-   * and until the copy has reseeded and caught up from its other peer, as far as its disk space
-   * permits.
-   */
-  public void recordFailure(long nowNanos) {
+  public void recordFailure() {
     copy.markBusy();
-    isExpiryUnconfirmed &=
-        nowNanos - confirmationDeadlineNanos < 0
-            || copy.links.stream()
-                .noneMatch(
-                    link ->
-                        !link.equals(this)
-                            && (link.state == State.CURRENT || link.isBlockedByFullDisk)
-                            && !link.isReseeding());
-    isBlockedByFullDisk = false;
     peerService = PeerService.UNAVAILABLE;
     state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
     hasPendingPurges = false;
@@ -332,7 +304,11 @@ public final class PeerLink {
   public void recordAcknowledgement(SyncProtocol.Position position) {
     acknowledgedPurgeSequence = position.checkpoint();
     long previousSequence = getAcknowledgedUpdateSequence();
-    acknowledgedUpdateSequence = position.durableUpdateCursor();
+    pulledUpdateSequence = position.durableUpdateCursor();
+    acknowledgedUpdateSequence =
+        position.isRecovering()
+            ? Math.min(previousSequence, pulledUpdateSequence)
+            : pulledUpdateSequence;
     acknowledgedIncarnation = position.sourceIncarnation();
     if (getAcknowledgedUpdateSequence() != previousSequence) {
       copy.markDirty();
@@ -344,6 +320,11 @@ public final class PeerLink {
     return acknowledgedIncarnation == copy.getIncarnation().number()
         ? acknowledgedUpdateSequence
         : 0;
+  }
+
+  /** As {@link #getAcknowledgedUpdateSequence}, but no proof that the changes are saved. */
+  public long getPulledUpdateSequence() {
+    return acknowledgedIncarnation == copy.getIncarnation().number() ? pulledUpdateSequence : 0;
   }
 
   public SyncProtocol.Position getPosition() {
@@ -362,7 +343,8 @@ public final class PeerLink {
         durableUpdateCursor,
         purgeSequence,
         durablePurgeCursor,
-        registryCursor);
+        registryCursor,
+        copy.isRecovering() || !copy.role.isMember());
   }
 
   /** Returns how far the peer is known to have come. All of that was durable on the peer. */
@@ -415,13 +397,13 @@ public final class PeerLink {
 
   void readAcknowledgement(ByteBuf buffer) {
     acknowledgedUpdateSequence = readVarLong(buffer);
+    pulledUpdateSequence = acknowledgedUpdateSequence;
     acknowledgedIncarnation = copy.getIncarnation().number();
   }
 
   void voidRound() {
     durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
     durableUpdateCursor = Math.min(durableUpdateCursor, updateCursor);
-    isBlockedByFullDisk = false;
     lookAheadPurgeCursor = 0;
     resetCount++;
     resumeRounds();

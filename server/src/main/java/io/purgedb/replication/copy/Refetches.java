@@ -35,10 +35,12 @@ public final class Refetches {
   private final ShardCopy copy;
   private final List<Backlog> backlogs;
   private long version;
+  private long latestSequence;
 
   /** Requires the store and the links of {@code copy}. */
   Refetches(ShardCopy copy) {
     this.copy = copy;
+    latestSequence = copy.store.getUpdateSequence();
     backlogs = Stream.generate(Backlog::new).limit(copy.links.size() + 1L).toList();
     byte[] saved = copy.store.getAttribute(ATTRIBUTE);
     if (saved != null) {
@@ -54,6 +56,7 @@ public final class Refetches {
   /** Call it before the changed document is stored, so that no crash retains only that change. */
   void addKey(DocumentKey key) {
     version++;
+    latestSequence = copy.store.getUpdateSequence() + 1;
     boolean isChanged = false;
     for (PeerLink link : copy.role.getPulledLinks()) {
       Backlog backlog = backlogs.get(link.peerIndex);
@@ -75,6 +78,11 @@ public final class Refetches {
   public boolean isOutstanding(PeerLink link) {
     Backlog backlog = backlogs.get(link.peerIndex);
     return backlog.hasOverflowed || !backlog.versionsByKey.isEmpty();
+  }
+
+  /** Returns a number above each update sequence that the copy had when a key was added. */
+  public long getLatestSequence() {
+    return latestSequence;
   }
 
   public Snapshot createSnapshot(PeerLink link) {

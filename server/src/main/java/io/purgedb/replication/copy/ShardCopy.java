@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code RECOVERING}: the disk is not provably current. The copy takes a new incarnation and
  *       completes a round with both peers. Until then it is only a source for other copies. See
  *       also {@link LossGuard}.
- *   <li>{@code RESEEDING}: both peers expired its checkpoint, or one did and the other has yet to
- *       answer. It refuses service until it has merged their registries and completed both rounds.
+ *   <li>{@code RESEEDING}: a peer expired its checkpoint; see {@link CopyReseed}.
  *   <li>{@code CATCHING_UP}: it lacks many changes. It votes, but coordinators prefer its peers.
  *   <li>{@code SERVING}: otherwise.
  * </ul>
@@ -144,9 +143,7 @@ public final class ShardCopy {
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));
 
-      if (links.stream().anyMatch(PeerLink::isReseeding)) {
-        reseed.awaitConfirmations(nowNanos);
-      }
+      reseed.readExpiryNotice();
     } else if (isFresh) {
       continuityId = store.getContinuityId();
       integrityId = store.getIntegrityId();
@@ -208,11 +205,11 @@ public final class ShardCopy {
   /** Returns whether the copy may vote and answer. */
   public boolean isServing() {
     for (PeerLink link : links) {
-      if (link.isSyncRequired || link.isExpiryUnconfirmed) {
+      if (link.isSyncRequired) {
         return false;
       }
     }
-    return isActive() && role.isMember();
+    return isActive() && role.isMember() && !reseed.hasExpiryNotice();
   }
 
   /**
@@ -265,7 +262,7 @@ public final class ShardCopy {
     long pendingCount = 0;
     for (PeerLink link : role.getPulledLinks()) {
       pendingCount += link.pendingCount;
-      if (link.isSyncRequired || link.isExpiryUnconfirmed) {
+      if (link.isSyncRequired || (!isRecovering && reseed.hasExpiryNotice())) {
         awaitedNodeIds.add(link.nodeId);
       }
     }
@@ -313,7 +310,7 @@ public final class ShardCopy {
     }
   }
 
-  boolean isRecovering() {
+  public boolean isRecovering() {
     return isRecovering;
   }
 

@@ -40,6 +40,7 @@ public final class SyncProtocol {
    * @param durableUpdateCursor the value of {@code updateCursor} that the target has synced
    * @param checkpoint the purge sequence through which the target has durably applied the log
    * @param registryCursor see {@link PeerLink#registryCursor}
+   * @param isRecovering whether the target's cursors may have passed leaves that violate a rule
    */
   public record Position(
       ShardId shard,
@@ -51,7 +52,33 @@ public final class SyncProtocol {
       long durableUpdateCursor,
       long purgeCursor,
       long checkpoint,
-      long registryCursor) {}
+      long registryCursor,
+      boolean isRecovering) {
+    public Position(
+        ShardId shard,
+        int copyIndex,
+        int generation,
+        Incarnation incarnation,
+        int sourceIncarnation,
+        long updateCursor,
+        long durableUpdateCursor,
+        long purgeCursor,
+        long checkpoint,
+        long registryCursor) {
+      this(
+          shard,
+          copyIndex,
+          generation,
+          incarnation,
+          sourceIncarnation,
+          updateCursor,
+          durableUpdateCursor,
+          purgeCursor,
+          checkpoint,
+          registryCursor,
+          false);
+    }
+  }
 
   /**
    * Asks for at most {@code maxPurgeCount} purges and {@code maxChangeCount} changes after each
@@ -100,6 +127,8 @@ public final class SyncProtocol {
       Incarnation incarnation,
       boolean isServing,
       boolean isCatchingUp,
+      boolean isRecovering,
+      boolean hasRules,
       boolean hasLostState,
       boolean isFullySynced,
       List<PurgeRecord> purges,
@@ -111,9 +140,16 @@ public final class SyncProtocol {
 
   /**
    * Asks for documents. Each is named by the target's registry entry, which the source applies
-   * first, so that it never sends a body that the target has purged.
+   * first, so that it never sends a body that the target has purged. It also tests its leaves
+   * against its rules, so that the target's cursor passes no leaf that only the target has dropped.
+   *
+   * @param ruleIdDigest that of the target's rules; a source with another one returns no document
    */
-  public record FetchRequest(ShardId shard, List<Document> registryEntries) {}
+  public record FetchRequest(ShardId shard, long ruleIdDigest, List<Document> registryEntries) {
+    public FetchRequest(ShardId shard, List<Document> registryEntries) {
+      this(shard, 0, registryEntries);
+    }
+  }
 
   public record IncarnationRequest(ShardId shard, int copyIndex, int generation) {}
 
@@ -153,16 +189,19 @@ public final class SyncProtocol {
               new Codec<>(SyncProtocol::writeResponse, SyncProtocol::readResponse))
           .withRouting(SyncProtocol::routePull);
 
-  /** Returns the documents of a non-empty prefix of the request, limited by their size. */
+  /** Returns the documents of a prefix of the request, which is empty only if the rules differ. */
   public static final Method<FetchRequest, List<Document>> FETCH =
       new Method<FetchRequest, List<Document>>(
               5,
               new Codec<>(
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());
-                    writeDocuments(buffer, request.registryEntries());
+                    writeDocuments(
+                        buffer.writeLong(request.ruleIdDigest()), request.registryEntries());
                   },
-                  buffer -> new FetchRequest(readShard(buffer), readDocuments(buffer))),
+                  buffer ->
+                      new FetchRequest(
+                          readShard(buffer), buffer.readLong(), readDocuments(buffer))),
               new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments))
           .withRouting(WorkerRouting.toOwner(FetchRequest::shard));
 
@@ -202,6 +241,7 @@ public final class SyncProtocol {
     buffer.writeLong(position.updateCursor()).writeLong(position.durableUpdateCursor());
     buffer.writeLong(position.purgeCursor());
     buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
+    buffer.writeBoolean(position.isRecovering());
   }
 
   private static Position readPosition(ByteBuf buffer) {
@@ -215,7 +255,8 @@ public final class SyncProtocol {
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
-        buffer.readLong());
+        buffer.readLong(),
+        buffer.readBoolean());
   }
 
   private static void writeResponse(ByteBuf buffer, PullResponse response) {
@@ -247,6 +288,8 @@ public final class SyncProtocol {
             buffer
                 .writeBoolean(page.isServing())
                 .writeBoolean(page.isCatchingUp())
+                .writeBoolean(page.isRecovering())
+                .writeBoolean(page.hasRules())
                 .writeBoolean(page.hasLostState())
                 .writeBoolean(page.isFullySynced()),
             page.purges(),
@@ -266,6 +309,8 @@ public final class SyncProtocol {
       case PAGE_TAG ->
           new Page(
               Incarnation.read(buffer),
+              buffer.readBoolean(),
+              buffer.readBoolean(),
               buffer.readBoolean(),
               buffer.readBoolean(),
               buffer.readBoolean(),

@@ -1,21 +1,16 @@
 package io.purgedb.replication.rule;
 
-import io.purgedb.model.Document;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
-import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.sync.Barrier;
+import io.purgedb.replication.sync.LeafRecheck;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.Futures;
-import io.purgedb.storage.ShardStore;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +23,6 @@ import java.util.stream.Collectors;
  * them too, but an order must know when the last one is gone.
  */
 final class ViolationSweep {
-  private static final int BATCH_KEY_COUNT = 64;
-  private static final byte[] NO_ID = {};
-
   private record Run(long continuityId, Set<RuleId> ruleIds, CompletableFuture<Void> result) {}
 
   private final EventLoop loop;
@@ -58,14 +50,15 @@ final class ViolationSweep {
             passedShards -> {
               checkRules(copy, ruleIds);
               if (!passedShards.isEmpty()) {
-                return dropUnreplicatedViolations(copy);
+                return LeafRecheck.testUnpulledChanges(loop, writer, copy);
               }
               if (copy.links.stream().noneMatch(link -> link.fullDiskRoundNanos > startNanos)) {
                 throw Refusals.createCopyUnavailable(
                     "The copy of shard " + copy.getShard() + " is not current.");
               }
               return dropAllViolations(copy, ruleIds);
-            });
+            })
+        .thenCompose(_ -> copy.store.awaitSync());
   }
 
   private static void checkRules(ShardCopy copy, List<RuleId> ruleIds) {
@@ -80,21 +73,6 @@ final class ViolationSweep {
             .anyMatch(rule -> rule != null && rule.selector() instanceof RuleSelector.Plain)) {
       throw Refusals.createCopyUnavailable("Shard " + copy.getShard() + " is moving.");
     }
-  }
-
-  /**
-   * A leaf that both peers have pulled was known to Prepare, or was dropped by their fetch. So a
-   * current copy has its cover or its descendant.
-   */
-  private CompletableFuture<Void> dropUnreplicatedViolations(ShardCopy copy) {
-    long endSequence = copy.store.getUpdateSequence();
-    return mergeChanges(
-        copy,
-        copy.links.stream()
-            .mapToLong(PeerLink::getAcknowledgedUpdateSequence)
-            .min()
-            .orElse(endSequence),
-        endSequence);
   }
 
   /**
@@ -118,34 +96,9 @@ final class ViolationSweep {
                   .map(Rule::id)
                   .filter(rules::isDecided)
                   .collect(Collectors.toSet()),
-              mergeChanges(copy, 0, copy.store.getUpdateSequence()));
+              LeafRecheck.testAllLeaves(loop, writer, copy));
       fullRunsByShard.put(copy.getShard(), run);
     }
     return run.result;
-  }
-
-  /** Merges the changed documents again. A change after {@code endSequence} passed the rules. */
-  private CompletableFuture<Void> mergeChanges(
-      ShardCopy copy, long afterSequence, long endSequence) {
-    List<DocumentKey> keys = new ArrayList<>();
-    long[] cursor = {afterSequence};
-    copy.store.scanChanges(
-        afterSequence,
-        (sequence, ordinal) -> {
-          cursor[0] = sequence;
-          if ((copy.store.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL))
-              == ShardStore.HAS_LEAVES) {
-            keys.add(copy.store.getKey(ordinal));
-          }
-          return sequence < endSequence && keys.size() < BATCH_KEY_COUNT;
-        });
-    boolean isLastBatch = keys.size() < BATCH_KEY_COUNT || cursor[0] >= endSequence;
-    return Futures.awaitAll(
-            keys.stream()
-                .map(key -> writer.merge(copy, Document.createAbsent(key), NO_ID).thenRun(() -> {}))
-                .toList())
-        .thenComposeAsync(
-            _ -> isLastBatch ? copy.store.awaitSync() : mergeChanges(copy, cursor[0], endSequence),
-            loop);
   }
 }

@@ -57,6 +57,7 @@ public final class AntiEntropy {
     this.copies = copies;
     this.target = target;
     this.syncDelay = syncDelay;
+    target.setRoundScheduler(this::requestRound);
     loop.runAs(WorkClass.QUERY, () -> loop.scheduleRepeatedly(periodNanos, this::startPeriod));
     loop.runAs(
         WorkClass.MAINTENANCE, () -> loop.scheduleRepeatedly(SAVE_PERIOD_NANOS, this::saveCursors));
@@ -88,13 +89,22 @@ public final class AntiEntropy {
     for (ShardCopy copy : copies.activity.listBusyCopies()) {
       for (PeerLink link : copy.role.getPulledLinks()) {
         if (!context.rpc().isReachable(link.nodeId)) {
-          link.markUnreachable(loop.getNanos());
+          link.markUnreachable();
         } else if (link.getState() != PeerLink.State.IDLE) {
           getSession(link).addDueLink(link);
         }
       }
     }
     listReachableSessions().forEach(PeerSession::requestRound);
+  }
+
+  /** Starts a regular round for {@code link} before the next period. */
+  void requestRound(PeerLink link) {
+    link.resumeRounds();
+    if (!link.needsCatchUp() && context.rpc().isReachable(link.nodeId)) {
+      getSession(link).addDueLink(link);
+      getSession(link).requestRound();
+    }
   }
 
   void requestRoundsForAllLinks() {

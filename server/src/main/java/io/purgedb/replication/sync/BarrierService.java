@@ -60,6 +60,39 @@ public final class BarrierService implements Barrier {
     return lastWaiter.start();
   }
 
+  /**
+   * Returns whether a round with the serving peer of {@code link}, begun after this call, completed
+   * within the timeout of a barrier. Never fails.
+   */
+  public CompletableFuture<Boolean> awaitRound(PeerLink link) {
+    return awaitRound(
+        link, target.incrementLogicalClock(), context.loop().getNanos() + TIMEOUT_NANOS);
+  }
+
+  private CompletableFuture<Boolean> awaitRound(
+      PeerLink link, long logicalTime, long deadlineNanos) {
+    boolean hasPassed = link.barrierLogicalTime > logicalTime;
+    if (hasPassed
+        || !link.copy.isServing()
+        || !context.rpc().isReachable(link.nodeId)
+        || context.loop().getNanos() - deadlineNanos >= 0) {
+      return CompletableFuture.completedFuture(hasPassed);
+    }
+    WorkClass workClass = context.loop().getWorkClass();
+    CompletableFuture<Void> round = new CompletableFuture<>();
+    PeerSession session = antiEntropy.getSession(link);
+    session.addAwaitedLink(link);
+    session.awaitRound(() -> context.loop().runAs(workClass, () -> round.complete(null)));
+    return round.thenCompose(
+        _ ->
+            link.barrierLogicalTime > logicalTime
+                ? CompletableFuture.completedFuture(true)
+                : context
+                    .loop()
+                    .delay(MIN_HEDGE_DELAY_NANOS)
+                    .thenCompose(_ -> awaitRound(link, logicalTime, deadlineNanos)));
+  }
+
   /** One call of {@link #await}, and the equal ones that follow before the next round starts. */
   private final class Waiter implements HedgeTimer.Operation {
     private final long logicalTime = target.incrementLogicalClock();

@@ -58,12 +58,14 @@ final class ChangeMerger {
   }
 
   /**
-   * Appends up to {@code maxCount} changes to {@code words}. Chunks follow their owners instead.
+   * Appends up to {@code maxCount} changes to {@code words}. Chunks follow their owners instead,
+   * and rules travel in the purge log.
    */
   ScanResult listDigests(LongArrayList words, int maxCount) {
     return scanChanges(
         ordinal ->
             ChunkTable.isChunk(store, ordinal)
+                || (store.getFlags(ordinal) & ShardStore.IS_RULE) != 0
                 || addChange(words, store.getKey(ordinal), store.getDigest(ordinal)) < maxCount,
         state -> addChange(words, state.key(), state.computeDigest()) < maxCount);
   }

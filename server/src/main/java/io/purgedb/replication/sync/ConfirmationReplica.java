@@ -79,7 +79,7 @@ public final class ConfirmationReplica {
             link,
             DigestComparison.listKeys(request.changes(), missingIndexes),
             request.isSolePeer() ? MergePolicy.USING_RESERVE : MergePolicy.DEFAULT)
-        .thenApply(_ -> allIndexes)
+        .thenApply(isComplete -> isComplete ? allIndexes : storedIndexes)
         .exceptionally(failure -> replaceRefusal(failure, storedIndexes));
   }
 

@@ -105,6 +105,9 @@ public final class CopyRecovery {
             .anyMatch(link -> link.isSyncRequired && nodeIds.contains(link.nodeId))) {
       copy.requireIncarnation();
     }
+    if (copy.links.stream().allMatch(link -> nodeIds.contains(link.nodeId))) {
+      copy.reseed.discardExpiryNotice();
+    }
     int releasedCount = 0;
     for (PeerLink link : copy.role.getPulledLinks()) {
       if (nodeIds.contains(link.nodeId) && link.isSyncRequired) {

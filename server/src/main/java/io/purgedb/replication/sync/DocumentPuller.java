@@ -18,6 +18,7 @@ import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -34,25 +35,41 @@ final class DocumentPuller {
     this.writer = writer;
   }
 
-  CompletableFuture<Void> pullDocuments(PeerLink link, List<DocumentKey> keys, MergePolicy policy) {
+  /**
+   * Returns whether it merged all of {@code keys}. It stops if the copies have different rule ids,
+   * or if those of the local copy change before a fetched document is merged.
+   */
+  CompletableFuture<Boolean> pullDocuments(
+      PeerLink link, List<DocumentKey> keys, MergePolicy policy) {
     if (keys.isEmpty()) {
-      return completedFuture(null);
+      return completedFuture(true);
     }
-    ShardCopy copy = link.copy;
-    List<DocumentKey> batch = selectBatch(copy.store, keys);
-    int sourceIncarnation = link.incarnation;
+    List<DocumentKey> batch = selectBatch(link.copy.store, keys);
     return policy
-        .acquirePermits(copy, batch.size())
-        .thenCompose(_ -> loadRegistryEntries(copy.store, batch))
+        .acquirePermits(link.copy, batch.size())
+        .thenCompose(_ -> loadRegistryEntries(link.copy.store, batch))
+        .thenCompose(entries -> pullBatch(link, entries, policy))
         .thenCompose(
-            entries ->
-                context
-                    .rpc()
-                    .call(
-                        link.nodeId,
-                        SyncProtocol.FETCH,
-                        new SyncProtocol.FetchRequest(copy.getShard(), entries),
-                        SyncProtocol.TIMEOUT_NANOS))
+            count ->
+                count == 0
+                    ? completedFuture(false)
+                    : pullDocuments(link, keys.subList(count, keys.size()), policy));
+  }
+
+  /** Returns the number of {@code entries} whose documents were merged under the source's rules. */
+  private CompletableFuture<Integer> pullBatch(
+      PeerLink link, List<Document> entries, MergePolicy policy) {
+    ShardCopy copy = link.copy;
+    int sourceIncarnation = link.incarnation;
+    long ruleIdDigest = copy.rules.getRuleSet().getIdDigest();
+    BooleanSupplier hasSameRuleIds = () -> copy.rules.getRuleSet().getIdDigest() == ruleIdDigest;
+    return context
+        .rpc()
+        .call(
+            link.nodeId,
+            SyncProtocol.FETCH,
+            new SyncProtocol.FetchRequest(copy.getShard(), ruleIdDigest, entries),
+            SyncProtocol.TIMEOUT_NANOS)
         .thenCompose(
             documents -> {
               // A lost disk may have held an unsaved write that no erasure order can find.
@@ -60,14 +77,13 @@ final class DocumentPuller {
                 throw Refusals.createCopyUnavailable(
                     "The source took a new incarnation during a fetch.");
               }
-              int documentCount = documents.size();
+              int documentCount = hasSameRuleIds.getAsBoolean() ? documents.size() : 0;
               return mergeInSlices(
-                      documents,
+                      documents.subList(0, documentCount),
                       document -> writer.merge(copy, document, NO_ID, policy),
                       context.loop().getWorkClass())
-                  .thenApply(_ -> documentCount);
-            })
-        .thenCompose(count -> pullDocuments(link, keys.subList(count, keys.size()), policy));
+                  .thenApply(_ -> hasSameRuleIds.getAsBoolean() ? documentCount : 0);
+            });
   }
 
   /** Applies {@code merge} to {@code items}, in as many tasks as its duration requires. */

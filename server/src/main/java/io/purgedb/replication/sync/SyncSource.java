@@ -55,8 +55,11 @@ public final class SyncSource {
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final SyncDelayMonitor syncDelay;
+  private final AntiEntropy antiEntropy;
 
-  public SyncSource(LocalCopies copies, CopyWriter writer, SyncDelayMonitor syncDelay) {
+  public SyncSource(
+      LocalCopies copies, CopyWriter writer, SyncDelayMonitor syncDelay, AntiEntropy antiEntropy) {
+    this.antiEntropy = antiEntropy;
     this.copies = copies;
     this.writer = writer;
     this.syncDelay = syncDelay;
@@ -64,7 +67,8 @@ public final class SyncSource {
 
   public void registerMethods(Rpc rpc) {
     rpc.register(SyncProtocol.PULL, (nodeId, request, _) -> pull(nodeId, request));
-    rpc.register(SyncProtocol.FETCH, this::fetch);
+    rpc.register(SyncProtocol.FETCH, (nodeId, request, _) -> fetch(nodeId, request));
+    RuleTransfer.registerMethods(rpc, copies);
     rpc.register(SyncProtocol.GET_INCARNATION, this::getIncarnation);
   }
 
@@ -238,6 +242,8 @@ public final class SyncSource {
         copy.getIncarnation(),
         copy.isServing() && copy.awaitStateSync().isDone(),
         copy.isCatchingUp(),
+        copy.isRecovering(),
+        hasRules(copy),
         copy.lossGuard.hasLostState(),
         synced.updateSequence() == store.getUpdateSequence(),
         purges,
@@ -245,6 +251,10 @@ public final class SyncSource {
         scan.cursor(),
         purgeCursor,
         pendingPurgeCount + scan.pendingCount());
+  }
+
+  private static boolean hasRules(ShardCopy copy) {
+    return copy.rules.getRuleSet().getStateDigest() != 0;
   }
 
   /** Reads a page of a reseed. The first one revives the checkpoint, before anything is read. */
@@ -269,6 +279,8 @@ public final class SyncSource {
                               incarnation,
                               false,
                               false,
+                              link.copy.isRecovering(),
+                              hasRules(link.copy),
                               link.copy.lossGuard.hasLostState(),
                               false,
                               loaded.stream()
@@ -319,12 +331,19 @@ public final class SyncSource {
     return scan;
   }
 
-  private CompletableFuture<List<Document>> fetch(FetchRequest request) {
+  private CompletableFuture<List<Document>> fetch(int targetNodeId, FetchRequest request) {
     ShardCopy copy = copies.findCopy(request.shard());
     if (copy == null || !copy.isActive()) {
       throw copies.createRefusal(request.shard());
     }
+    if (!hasEqualRuleIds(copy, request)) {
+      copy.links.stream()
+          .filter(link -> link.nodeId == targetNodeId)
+          .forEach(antiEntropy::requestRound);
+      return completedFuture(List.of());
+    }
     return loadDocuments(copy, request, new ArrayList<>(), 0)
+        .thenApply(documents -> hasEqualRuleIds(copy, request) ? documents : List.<Document>of())
         .thenCompose(
             documents ->
                 Futures.collectAll(
@@ -332,6 +351,12 @@ public final class SyncSource {
                             .map(document -> copy.store.awaitSync(document.key()))
                             .toList())
                     .thenApply(_ -> documents));
+  }
+
+  /** An outgoing copy learns no rule, and answers no query for which a cursor could be proof. */
+  private static boolean hasEqualRuleIds(ShardCopy copy, FetchRequest request) {
+    return copy.rules.getRuleSet().getIdDigest() == request.ruleIdDigest()
+        || copy.role.getKind() == CopyRole.Kind.OUTGOING;
   }
 
   /** Loads the requested documents after those in {@code documents}, up to the size limit. */
@@ -343,7 +368,9 @@ public final class SyncSource {
     }
     Document entry = request.registryEntries().get(documents.size());
     CompletableFuture<?> pulledPurges =
-        entry.covers().isEmpty() ? completedFuture(null) : writer.merge(copy, entry, NO_ID);
+        entry.covers().isEmpty() && !copy.rules.getRuleSet().hasSelector()
+            ? completedFuture(null)
+            : writer.merge(copy, entry, NO_ID);
     return pulledPurges
         .thenCompose(_ -> copy.store.load(entry.key(), true))
         .thenCompose(

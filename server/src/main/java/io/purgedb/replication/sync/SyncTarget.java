@@ -6,6 +6,7 @@ import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refetches;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ShardCopy;
@@ -15,18 +16,22 @@ import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
 import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.storage.PurgeRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs anti-entropy rounds: it pulls a peer's purges and applies them, compares the digests of the
  * peer's changes, and fetches the documents that differ. The cursors advance after the data.
  *
  * <p>Each round increments a <em>logical clock</em> when it starts, and so does each barrier. A
- * complete round with a later logical time satisfies the barrier.
+ * complete round with a later logical time satisfies the barrier. A round is incomplete while the
+ * copy has {@link Refetches} from the peer. It satisfies no barrier if the copy's rule digest
+ * changed meanwhile: the peer may have answered before Prepare gave it the parent of a dropped
+ * leaf.
  */
 public final class SyncTarget {
   /** A regular round covers this many batches, divided among its shards. */
@@ -61,8 +66,11 @@ public final class SyncTarget {
   private final QuorumContext context;
   private final CopyWriter writer;
   private final DocumentPuller puller;
+  private final PurgeMerger purgeMerger;
+  private final RecoveryPhases recoveryPhases;
   private final long nanosPerDocument;
   private final int batchCount;
+  private Consumer<PeerLink> roundScheduler = PeerLink::resumeRounds;
   private long logicalClock;
   private long nextFetchNanos;
 
@@ -70,9 +78,17 @@ public final class SyncTarget {
     this.context = context;
     this.writer = writer;
     puller = new DocumentPuller(context, writer);
+    purgeMerger = new PurgeMerger(writer, puller);
+    recoveryPhases =
+        new RecoveryPhases(context.loop(), writer, link -> roundScheduler.accept(link));
     nanosPerDocument = TimeUnit.SECONDS.toNanos(1) / config.maxCatchUpRate();
     batchCount = config.syncBatchCount();
     nextFetchNanos = context.loop().getNanos();
+  }
+
+  /** {@code scheduler} starts another round for a link that should not wait for the next period. */
+  void setRoundScheduler(Consumer<PeerLink> scheduler) {
+    roundScheduler = scheduler;
   }
 
   long getLogicalTime() {
@@ -150,6 +166,7 @@ public final class SyncTarget {
       List<Position> positions = new ArrayList<>(links.size());
       for (PeerLink link : links) {
         link.isRoundInFlight = true;
+        link.roundRuleDigest = link.copy.rules.getRuleSet().getRuleDigest();
         resetCounts[positions.size()] = link.resetCount;
         positions.add(link.getPosition());
       }
@@ -205,7 +222,7 @@ public final class SyncTarget {
         case SyncProtocol.Unavailable _ -> failLink(link);
         case SyncProtocol.ReseedRequired(Incarnation incarnation) -> {
           if (isCurrent(link, resetCount, incarnation)) {
-            link.copy.reseed.startReseed(link, context.loop().getNanos());
+            link.copy.reseed.startReseed(link, logicalClock);
             link.confirmCheckpoint();
           }
           finishLink(link);
@@ -244,20 +261,21 @@ public final class SyncTarget {
     }
 
     private void applyPage(PeerLink link, int resetCount, Page page) {
-      if (page.purges().isEmpty() && page.changes().length == 0) {
-        advanceCursors(link, page, 0);
-        finishLink(link);
+      boolean endsReseed = link.isReseeding() && page.pendingCount() == 0;
+      if (page.purges().isEmpty() && !endsReseed) {
+        compareChanges(link, resetCount, page, 0);
         return;
       }
-
       context.handleOutcome(
-          applyPurges(link.copy, page.purges()),
-          appliedPurgeCount ->
-              context.handleOutcome(
-                  findMissingKeys(link.copy, page.changes()),
-                  missingKeys ->
-                      applyChanges(link, resetCount, page, appliedPurgeCount, missingKeys),
-                  _ -> failLink(link)),
+          purgeMerger
+              .applyPurges(link.copy, page.purges(), workClass)
+              .thenCompose(
+                  count ->
+                      endsReseed && page.hasRules() && link.resetCount == resetCount
+                          ? RuleTransfer.pullRules(context.rpc(), writer, link, page.cursor())
+                              .thenApply(_ -> count)
+                          : CompletableFuture.completedFuture(count)),
+          appliedPurgeCount -> compareChanges(link, resetCount, page, appliedPurgeCount),
           _ -> {
             if (writer.isDiskFull() && link.resetCount == resetCount && !link.isReseeding()) {
               context.handleOutcome(
@@ -287,7 +305,8 @@ public final class SyncTarget {
                     || !isCurrent(link, resetCount, page.incarnation())) {
                   return CompletableFuture.completedFuture(false);
                 }
-                return applyPurges(link.copy, page.purges())
+                return purgeMerger
+                    .applyCovers(link.copy, page.purges(), workClass)
                     .handle(
                         (_, failure) -> {
                           if (link.resetCount == resetCount) {
@@ -298,21 +317,25 @@ public final class SyncTarget {
               });
     }
 
-    /** Merges the {@code records} that {@code copy} may lack, and completes with their number. */
-    private CompletableFuture<Integer> applyPurges(ShardCopy copy, List<PurgeRecord> records) {
-      DigestComparison comparison = new DigestComparison(writer, copy);
-      records.forEach(
-          record -> comparison.addState(record.state().key(), record.state().computeDigest()));
-      return comparison
-          .findMissingIndexes()
-          .thenCompose(
-              indexes ->
-                  puller
-                      .mergeInSlices(
-                          indexes.stream().mapToObj(records::get).toList(),
-                          record -> writer.merge(copy, record.state(), record.id()),
-                          workClass)
-                      .thenApply(_ -> indexes.cardinality()));
+    /** Continues with the changes of {@code page}, whose purges are applied. */
+    private void compareChanges(PeerLink link, int resetCount, Page page, int appliedPurgeCount) {
+      // A page has changes only if it has all pending purges.
+      boolean endsPurgeLog =
+          !link.isReseeding() && (page.pendingCount() == 0 || page.changes().length > 0);
+      if (link.resetCount != resetCount || !link.copy.isActive()) {
+        finishLink(link);
+      } else if (endsPurgeLog && !recoveryPhases.finishPurgeLog(link)) {
+        postponeChanges(link, resetCount, page);
+      } else if (page.changes().length > 0
+          || (endsPurgeLog && link.copy.refetches.isOutstanding(link))) {
+        context.handleOutcome(
+            findMissingKeys(link.copy, page.changes()),
+            missingKeys -> applyChanges(link, resetCount, page, appliedPurgeCount, missingKeys),
+            _ -> failLink(link));
+      } else {
+        advanceCursors(link, page, appliedPurgeCount);
+        finishLink(link);
+      }
     }
 
     private CompletableFuture<List<DocumentKey>> findMissingKeys(ShardCopy copy, long[] changes) {
@@ -335,16 +358,24 @@ public final class SyncTarget {
         deferToCatchUp(link, resetCount, page, false);
         return;
       }
+      Refetches.Snapshot refetches = link.copy.refetches.createSnapshot(link);
       context.handleOutcome(
           puller.pullDocuments(
               link,
-              missingKeys,
+              refetches.keys().isEmpty()
+                  ? missingKeys
+                  : Stream.concat(missingKeys.stream(), refetches.keys().stream())
+                      .distinct()
+                      .toList(),
               isCatchUp ? new MergePolicy(false, this::acquirePermits) : MergePolicy.DEFAULT),
-          _ -> {
-            if (link.resetCount == resetCount && link.copy.isActive()) {
+          isComplete -> {
+            if (isComplete && link.resetCount == resetCount && link.copy.isActive()) {
+              link.copy.refetches.removeKeys(link, refetches);
               advanceCursors(link, page, appliedPurgeCount + missingKeys.size());
+              finishLink(link);
+            } else {
+              postponeChanges(link, resetCount, page);
             }
-            finishLink(link);
           },
           error -> {
             if (Refusals.isDiskFull(error)) {
@@ -356,17 +387,29 @@ public final class SyncTarget {
           });
     }
 
-    /** Ends the round with the purges of {@code page}, but without its changes. */
+    /** Ends the round with the purges of {@code page}. The next one lists its changes again. */
+    private void postponeChanges(PeerLink link, int resetCount, Page page) {
+      if (link.resetCount == resetCount && link.copy.isActive()) {
+        link.advancePurgeCursor(page);
+        link.resumeRounds();
+        link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
+      }
+      finishLink(link);
+    }
+
+    /** As {@link #postponeChanges}, and leaves the changes to catch-up. */
     private void deferToCatchUp(PeerLink link, int resetCount, Page page, boolean isDiskFull) {
       if (link.resetCount == resetCount && link.copy.isActive() && !link.isReseeding()) {
         link.advancePurgeCursor(page);
-        // A page has changes only if it has all pending purges.
-        if (isDiskFull && page.isServing() && page.changes().length > 0) {
+        if (isDiskFull) {
+          link.copy.reseed.recordRound(link, page, logicalTime);
+        }
+        if (isDiskFull && page.isServing()) {
           link.fullDiskRoundNanos = startNanos;
         }
       }
       link.recordBacklog(
-          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE, isDiskFull);
+          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
       finishLink(link);
     }
 
@@ -402,18 +445,27 @@ public final class SyncTarget {
       }
       link.advanceCursors(page);
 
-      if (isComplete) {
-        link.copy.lastCompleteRoundNanos = nowNanos;
-        link.copy.releaseLink(link);
-        if (page.isServing()) {
+      if (!isComplete) {
+        return;
+      }
+      if (link.copy.refetches.resetCursorIfOverflowed(link)
+          || link.copy.refetches.isOutstanding(link)) {
+        roundScheduler.accept(link);
+        return;
+      }
+      link.copy.lastCompleteRoundNanos = nowNanos;
+      link.copy.releaseLink(link);
+      link.copy.reseed.recordRound(link, page, logicalTime);
+      if (page.isServing()) {
+        link.completionLogicalTime = logicalClock;
+        if (link.roundRuleDigest == link.copy.rules.getRuleSet().getRuleDigest()) {
           link.barrierLogicalTime = logicalTime;
-          link.completionLogicalTime = logicalClock;
         }
       }
     }
 
     private void failLink(PeerLink link) {
-      link.recordFailure(context.loop().getNanos());
+      link.recordFailure();
       delayRetry(link);
       finishLink(link);
     }

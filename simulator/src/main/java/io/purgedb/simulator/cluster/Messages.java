@@ -15,7 +15,7 @@ public final class Messages {
 
   /** Returns the id of the method that {@code message} calls, or -1 if it is no request. */
   public static int getMethodId(byte[] message) {
-    return isRequest(message) ? message[1 + Long.BYTES] : -1;
+    return isRequest(message) ? Byte.toUnsignedInt(message[1 + Long.BYTES]) : -1;
   }
 
   /** Returns whether {@code message} is a proposal, a merge or a forwarded edit. */
@@ -24,7 +24,7 @@ public final class Messages {
     return methodId >= PROPOSE_METHOD_ID && methodId <= EDIT_METHOD_ID;
   }
 
-  static boolean isProposal(byte[] message) {
+  public static boolean isProposal(byte[] message) {
     return getMethodId(message) == PROPOSE_METHOD_ID;
   }
 

@@ -2,16 +2,19 @@ package io.purgedb.simulator.cluster;
 
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.feed.IndexStatus;
+import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.segment.RegistryFiles;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,10 @@ public record SimulatedCopy(
     return worker.getIndexManager().findStatus(store, indexId);
   }
 
+  public CopyRules getRules() {
+    return Objects.requireNonNull(worker.getReplication().findRules(getShard()));
+  }
+
   public Map<DocumentKey, Long> getDigests() {
     Map<DocumentKey, Long> digests = new TreeMap<>();
     try {
@@ -57,6 +64,7 @@ public record SimulatedCopy(
           }
           return true;
         });
+    digests.values().removeIf(digest -> digest == Document.ABSENT_DIGEST);
     return digests;
   }
 

@@ -128,9 +128,9 @@ public enum RemovedRule {
           "shard/ShardResponder",
           "!Arrays.equals(integrityIds, getIntegrityIds(copies))",
           "false")),
-  EXPIRY_CONFIRMATION(
-      "CheckpointTest#copyToldOfOneExpiryWaitsForItsOtherPeer",
-      new Patch("replication/copy/PeerLink", "nowNanos - confirmationDeadlineNanos < 0", "false")),
+  EXPIRY_NOTICE(
+      "CheckpointTest#copyToldOfOneExpiryIsUnavailableUntilItHasReseededFromThatPeer",
+      new Patch("replication/copy/ShardCopy", "!reseed.hasExpiryNotice()", "true")),
   SUPPRESSION_OF_BRANCHES(
       "SuppressionTest#editOfARevisionThatWasSupersededBeforeTheOrderIsRefused",
       new Patch(

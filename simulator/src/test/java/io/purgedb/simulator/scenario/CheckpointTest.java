@@ -79,23 +79,64 @@ class CheckpointTest {
   }
 
   @SeededTest
-  void copyToldOfOneExpiryWaitsForItsOtherPeer(long seed) {
+  void copyThatBothPeersExpiredServesEverySavedChangeAfterARoundWithOne(long seed) {
     Scenario scenario = new Scenario(seed);
+    KnownRevision purged = scenario.saveUpdate(scenario.third, null);
+    scenario.network.isolate(scenario.third.id);
+    scenario.saveEdit(scenario.second, createPurge(purged));
+    KnownRevision recreated = scenario.saveUpdate(scenario.second, null);
     reconnectExpiredThirdToFirst(scenario);
-    assertThirdIsUnavailableFor(scenario, Duration.ofSeconds(2));
-    scenario.network.heal();
+
     scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
-    assertThat(getPurgeLog(scenario.second).findCheckpoint(THIRD_CONSUMER).isExpired()).isFalse();
-    scenario.assertConvergesTo();
+
+    assertThat(Scenario.getCopy(scenario.third).getDigests())
+        .isEqualTo(Scenario.getCopy(scenario.first).getDigests());
+    assertThat(getPurgeLog(scenario.first).findCheckpoint(THIRD_CONSUMER).isExpired()).isFalse();
+    assertThat(getPurgeLog(scenario.second).findCheckpoint(THIRD_CONSUMER).isExpired()).isTrue();
+    assertThat(scenario.readLeaves(scenario.third)).containsExactly(recreated);
+    scenario.assertConvergesTo(recreated);
   }
 
   @SeededTest
-  void copyToldOfOneExpiryServesOnceItsOtherPeerTimesOut(long seed) {
+  void expiredCopyIsUnavailableAfterARoundWithARecoveringPeerAndARestart(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.network.isolate(scenario.third.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    expireThird(scenario);
+    scenario.first.cutPower();
+    scenario.startNode(scenario.first);
+    scenario.network.heal();
+    scenario.network.setFilter(
+        (_, targetId, message) ->
+            targetId != scenario.second.id
+                || Scenario.getMethodId(message) != SyncProtocol.PULL.id());
+    scenario.runForSeconds(20);
+    assertThat(getPurgeLog(scenario.first).findCheckpoint(THIRD_CONSUMER).isExpired()).isFalse();
+    scenario.third.crashProcess();
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(20);
+
+    assertThat(getState(scenario.first)).isEqualTo(State.RECOVERING);
+    assertThat(getState(scenario.third)).isEqualTo(State.RESEEDING);
+    scenario.network.setFilter((_, _, _) -> true);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void copiesThatExpiredEachOtherServeWhileTheThirdIsDown(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
-    reconnectExpiredThirdToFirst(scenario);
-    scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
     scenario.second.crashProcess();
+    scenario.network.isolate(scenario.third.id);
+    scenario.expireCheckpoint(scenario.first, THIRD_CONSUMER);
+    scenario.expireCheckpoint(scenario.third, "peer/0");
+    scenario.network.heal();
+
+    scenario.runForSeconds(15);
+
+    assertThat(List.of(scenario.first, scenario.third))
+        .flatMap(node -> getPurgeLog(node).getCheckpoints())
+        .noneMatch(PurgeCheckpoint::isExpired);
     assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
   }
 
@@ -179,7 +220,9 @@ class CheckpointTest {
     scenario.startNode(scenario.third);
     scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
     assertThat(List.of(scenario.first, scenario.second))
-        .noneMatch(node -> getPurgeLog(node).findCheckpoint(THIRD_CONSUMER).isExpired());
+        .anyMatch(node -> !getPurgeLog(node).findCheckpoint(THIRD_CONSUMER).isExpired());
+    assertThat(Scenario.getCopy(scenario.third).getDigests())
+        .isEqualTo(Scenario.getCopy(scenario.first).getDigests());
     scenario.assertConvergesTo();
   }
 
@@ -270,13 +313,6 @@ class CheckpointTest {
     scenario.runForSeconds(10);
     scenario.network.heal();
     scenario.network.block(scenario.second.id, scenario.third.id);
-  }
-
-  private static void assertThirdIsUnavailableFor(Scenario scenario, Duration duration) {
-    for (long millis = 0; millis < duration.toMillis(); millis++) {
-      assertThat(isAvailable(scenario.third)).as("availability after %d ms", millis).isFalse();
-      scenario.scheduler.runFor(Duration.ofMillis(1));
-    }
   }
 
   /** Returns whether {@code /_up} would answer 200. */

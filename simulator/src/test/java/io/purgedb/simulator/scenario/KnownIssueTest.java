@@ -8,31 +8,14 @@ import io.purgedb.model.Edit;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
-import io.purgedb.testing.KnownBugs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Known issues of expired copies and of damage that no read has detected. */
+/** Damage that no read has detected. */
 final class KnownIssueTest extends AttachmentTestBase {
-  @Test
-  void expectedFailureCopyThatBothPeersExpiredWaitsForBoth() {
-    Scenario scenario = new Scenario(1);
-    scenario.network.isolate(scenario.third.id);
-    scenario.savePurges(scenario.first, 10);
-    scenario.expireCheckpoint(scenario.first, "peer/2");
-    scenario.expireCheckpoint(scenario.second, "peer/2");
-
-    scenario.network.heal();
-    scenario.network.block(scenario.second.id, scenario.third.id);
-    scenario.runForSeconds(30);
-
-    assertThat(Scenario.getPurgeLog(scenario.second).findCheckpoint("peer/2").isExpired()).isTrue();
-    KnownBugs.expectFailure("K11", () -> assertThat(scenario.third.isUp()).isFalse());
-  }
-
   @Test
   void bitFlipInAnUnreadDocumentIsRepaired() {
     Scenario scenario = new Scenario(1);

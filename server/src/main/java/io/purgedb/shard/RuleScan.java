@@ -1,0 +1,245 @@
+package io.purgedb.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.CopyRules;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.rule.RuleSet;
+import io.purgedb.rule.RuleTarget;
+import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.selector.ArrayPaths;
+import io.purgedb.selector.Selector;
+import io.purgedb.shard.RuleScanProtocol.Cursor;
+import io.purgedb.shard.RuleScanProtocol.Hit;
+import io.purgedb.shard.RuleScanProtocol.Page;
+import io.purgedb.shard.RuleScanProtocol.Request;
+import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Tests every leaf of one copy against the rules of a batch, one page at a time and off the event
+ * loop. A pass is in ordinal order, so it visits each key once, however fast the copy changes.
+ */
+public final class RuleScan implements ShardEvaluator<Request, Page> {
+  /** The error name of a failure from {@link ArrayPaths}. */
+  public static final String ARRAY_PATH_ERROR = "array_path";
+
+  // These bound the event loop time, the duration and the response of one page.
+  private static final int MAX_ORDINAL_COUNT = 1 << 18;
+  private static final int MAX_DOCUMENT_COUNT = 4096;
+  private static final int MAX_TESTED_BYTES = 16 << 20;
+  private static final int MAX_HIT_BYTES = 1 << 20;
+  private static final int HIT_OVERHEAD_BYTES = 40;
+
+  private static final long CACHE_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final TaskLimiter pageLimiter = new TaskLimiter(2);
+
+  /** The pages of all shards of a batch share its parsed selectors. */
+  private final Map<List<Rule>, CompletableFuture<RuleSet>> ruleSetCache = new HashMap<>();
+
+  private final Function<ShardId, @Nullable CopyRules> findRules;
+
+  public RuleScan(Function<ShardId, @Nullable CopyRules> findRules) {
+    this.findRules = findRules;
+  }
+
+  @Override
+  public boolean requiresSavedState(Request request) {
+    return request.isDryRun();
+  }
+
+  @Override
+  public CompletableFuture<Page> evaluate(Evaluation evaluation, Request request) {
+    ShardStore copy = evaluation.getCopies().getFirst();
+    int copyIndex = evaluation.getCopyIndex(copy);
+    Cursor cursor = request.cursor();
+    if (cursor.copyIndex() != ShardQuery.ANY_COPY
+        && (cursor.copyIndex() != copyIndex || cursor.continuityId() != copy.getContinuityId())) {
+      evaluation.declineCopy(copy);
+      return completedFuture(new Page(cursor, new BitSet(), List.of(), Map.of()));
+    }
+    Cursor start =
+        cursor.nextOrdinal() > 0
+            ? cursor
+            : new Cursor(
+                copyIndex,
+                copy.getContinuityId(),
+                cursor.afterSequence(),
+                copy.getUpdateSequence(),
+                0,
+                copy.getUpdateSequence() > cursor.afterSequence() ? copy.getOrdinalCount() : 0);
+    // All shards have the same rules, so one of them checks their limits.
+    Map<RuleId, DatabaseException> failures =
+        cursor.equals(Cursor.START) && copy.getShard().index() == 0
+            ? findCapacityFailures(copy.getShard(), request.rules())
+            : new TreeMap<>();
+    if (start.isFinished()) {
+      return completedFuture(new Page(start, new BitSet(), List.of(), failures));
+    }
+    long maxTestedBytes = computeMaxTestedBytes(request.rules());
+    return getRuleSet(evaluation, request.rules())
+        .thenApply(rules -> new PageReader(copy, start, rules, maxTestedBytes, failures))
+        .thenCompose(
+            reader -> pageLimiter.submitTask(() -> reader.readPage(evaluation.getLoader())));
+  }
+
+  private Map<RuleId, DatabaseException> findCapacityFailures(ShardId shard, List<Rule> rules) {
+    RuleSet stored = Objects.requireNonNull(findRules.apply(shard)).getRuleSet();
+    Map<RuleId, DatabaseException> failures = new TreeMap<>();
+    for (Rule rule : rules) {
+      try {
+        if (stored.findPhase(rule.id()) == null) {
+          stored.checkCapacity(rule.selector());
+        }
+      } catch (DatabaseException failure) {
+        failures.put(rule.id(), failure);
+      }
+    }
+    return failures;
+  }
+
+  private CompletableFuture<RuleSet> getRuleSet(Evaluation evaluation, List<Rule> rules) {
+    return ruleSetCache.computeIfAbsent(
+        rules,
+        _ -> {
+          evaluation.getLoop().schedule(CACHE_DURATION_NANOS, () -> ruleSetCache.remove(rules));
+          byte[] hashKey = evaluation.getDatabase().hashKey();
+          return evaluation.getLoop().offload(() -> new RuleSet(hashKey, rules));
+        });
+  }
+
+  /** Plain selectors have no index, so each adds to the cost of every document. */
+  private static long computeMaxTestedBytes(List<Rule> rules) {
+    return MAX_TESTED_BYTES
+        / (1
+            + rules.stream().filter(rule -> rule.selector() instanceof RuleSelector.Plain).count());
+  }
+
+  private static final class PageReader {
+    private final ShardStore copy;
+    private final Cursor start;
+    private final RuleSet rules;
+    private final IntArrayList ordinals = new IntArrayList();
+    private final List<Hit> hits = new ArrayList<>();
+    private final Map<RuleId, DatabaseException> failures;
+    private long remainingBytes;
+    private long hitBytes;
+    private int testedCount;
+
+    PageReader(
+        ShardStore copy,
+        Cursor start,
+        RuleSet rules,
+        long maxTestedBytes,
+        Map<RuleId, DatabaseException> failures) {
+      this.failures = failures;
+      this.copy = copy;
+      this.start = start;
+      this.rules = rules;
+      remainingBytes = maxTestedBytes;
+    }
+
+    CompletableFuture<Page> readPage(DocumentLoader loader) {
+      if (copy.getContinuityId() != start.continuityId()) {
+        throw DatabaseException.createUnavailable("The copy lost records during a scan.");
+      }
+      List<DocumentLoader.Target> targets = new ArrayList<>();
+      BitSet changedOffsets = new BitSet();
+      int firstOrdinal = start.nextOrdinal();
+      int endOrdinal =
+          firstOrdinal + Math.min(start.endOrdinal() - firstOrdinal, MAX_ORDINAL_COUNT);
+      int ordinal = firstOrdinal;
+      for (; ordinal < endOrdinal && targets.size() < MAX_DOCUMENT_COUNT; ordinal++) {
+        if (copy.getUpdateSequence(ordinal) > start.afterSequence()) {
+          changedOffsets.set(ordinal - firstOrdinal);
+          if (!ChangeScan.isHidden(copy, ordinal)) {
+            targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
+            ordinals.add(ordinal);
+          }
+        }
+      }
+      // Element i is where the pass resumes after i targets.
+      ordinals.add(ordinal);
+      return loader
+          .visitOffLoop(targets, this::testDocument)
+          .thenApply(
+              _ -> {
+                int nextOrdinal = ordinals.getInt(testedCount);
+                return new Page(
+                    start.resumeAt(nextOrdinal),
+                    changedOffsets.get(0, nextOrdinal - firstOrdinal),
+                    hits,
+                    failures);
+              });
+    }
+
+    /** Returns whether the page continues. */
+    private boolean testDocument(Document document) {
+      int ordinal = ordinals.getInt(testedCount++);
+      Map<RuleId, Integer> epochsByRule = new TreeMap<>();
+      for (Leaf leaf : document.leaves()) {
+        if (!hasStoredDescendant(document, leaf)) {
+          rules
+              .findViolatedRules(document, leaf, failures::putIfAbsent, this::checkArrayPaths)
+              .forEach(ruleId -> epochsByRule.merge(ruleId, leaf.epoch(), Math::max));
+        }
+      }
+      epochsByRule.forEach(
+          (ruleId, epoch) -> {
+            hits.add(new Hit(ordinal, createTarget(ruleId, document, epoch), document.id()));
+            hitBytes += HIT_OVERHEAD_BYTES + document.id().length;
+          });
+      remainingBytes -= document.getContentSizeBytes();
+      return remainingBytes > 0 && hitBytes < MAX_HIT_BYTES;
+    }
+
+    private void checkArrayPaths(RuleId ruleId, Selector selector, JsonNode tree) {
+      try {
+        String reason = ArrayPaths.findError(selector, tree);
+        if (reason != null) {
+          failures.putIfAbsent(ruleId, new DatabaseException(400, ARRAY_PATH_ERROR, reason));
+        }
+      } catch (DatabaseException failure) {
+        failures.putIfAbsent(ruleId, failure);
+      }
+    }
+
+    /** Only a pending leaf, or the ancestor of one, is stored beside a descendant. */
+    private static boolean hasStoredDescendant(Document document, Leaf leaf) {
+      return document.hasPendingLeaf()
+          && document.leaves().stream()
+              .anyMatch(
+                  other ->
+                      !other.revision().equals(leaf.revision()) && other.contains(leaf.revision()));
+    }
+
+    private static RuleTarget createTarget(RuleId ruleId, Document document, int epoch) {
+      int generation =
+          document.leaves().stream()
+              .filter(leaf -> leaf.epoch() <= epoch)
+              .mapToInt(leaf -> leaf.revision().generation())
+              .max()
+              .orElseThrow();
+      return new RuleTarget(ruleId, document.key(), epoch, generation);
+    }
+  }
+}
