@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-/** Submits the ids of a file as erasure orders, and follows their receipts. */
+/** Submits the ids of a file as erasure orders, and follows their receipts, or releases orders. */
 @Command(
     name = "erase",
     description = "Erase the documents whose ids a file lists, and print the receipts.")
@@ -47,9 +47,10 @@ final class EraseCommand implements Callable<Integer> {
 
   @Parameters(
       index = "1",
+      arity = "0..1",
       paramLabel = "FILE",
       description = "UTF-8 text with one id on each line, or a CSV file with --column.")
-  Path file = Path.of("");
+  @Nullable Path file;
 
   @Option(
       names = "--reference",
@@ -81,16 +82,44 @@ final class EraseCommand implements Callable<Integer> {
       description = "Also purge the ids that match no document and were never purged.")
   boolean allowsUnknownIds;
 
+  @Option(
+      names = "--no-standing",
+      description = "Release the orders at once, so that the ids can be written again.")
+  boolean releasesAtOnce;
+
+  @Option(
+      names = "--release",
+      paramLabel = "ORDER_ID",
+      description = "Release this standing order, and erase nothing. Repeatable; replaces FILE.")
+  List<String> releasedOrderIds = new ArrayList<>();
+
   private String lastProgressLine = "";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    String path = "/" + ApiClient.encodeComponent(database) + "/_erasures";
+    if (file != null && releasedOrderIds.isEmpty()) {
+      return eraseDocuments(path, file);
+    }
+    if (file != null || releasedOrderIds.isEmpty() || isDryRun) {
+      throw new ConfigException("pass either FILE, or --release ORDER_ID without --dry-run");
+    }
+    try (ApiClient client = connection.createClient()) {
+      for (String orderId : releasedOrderIds) {
+        printReceipt(
+            client.sendJson(
+                "POST", path + "/" + ApiClient.encodeComponent(orderId) + "/release", Map.of()));
+      }
+    }
+    return 0;
+  }
+
+  private int eraseDocuments(String path, Path idFile) throws IOException, InterruptedException {
     if (!isDryRun && reference.isBlank()) {
       throw new ConfigException("--reference is required without --dry-run");
     }
-    IdListFile idList = new IdListFile(file);
+    IdListFile idList = new IdListFile(idFile);
     IdResolver resolver = new IdResolver(idList, idList.readEntries(columnName), isVerbatim);
-    String path = "/" + ApiClient.encodeComponent(database) + "/_erasures";
     try (ApiClient client = connection.createClient()) {
       Set<String> unknownIds = new HashSet<>();
       previewOrders(client, path, splitIntoOrders(resolver.listCandidateIds()))
@@ -112,7 +141,10 @@ final class EraseCommand implements Callable<Integer> {
       for (List<String> ids : orders) {
         String orderId =
             client
-                .sendJson("POST", path, Map.of("ids", ids, "reference", reference))
+                .sendJson(
+                    "POST",
+                    path,
+                    Map.of("ids", ids, "reference", reference, "standing", !releasesAtOnce))
                 .required("id")
                 .stringValue();
         System.err.println(
@@ -120,11 +152,7 @@ final class EraseCommand implements Callable<Integer> {
         receiptPaths.add(path + "/" + orderId);
       }
       List<JsonNode> receipts = waitForReceipts(client, receiptPaths);
-      receipts.forEach(
-          receipt -> {
-            System.out.writeBytes(Json.serialize(receipt));
-            System.out.println();
-          });
+      receipts.forEach(EraseCommand::printReceipt);
       for (JsonNode receipt : receipts) {
         if (receipt.hasNonNull("error")) {
           throw new IOException(
@@ -133,8 +161,26 @@ final class EraseCommand implements Callable<Integer> {
                   + " failed: "
                   + receipt.path("error").asString());
         }
+        explainOutcome(AdminJson.MAPPER.treeToValue(receipt, Receipt.class));
       }
       return 0;
+    }
+  }
+
+  private static void printReceipt(JsonNode receipt) {
+    System.out.writeBytes(Json.serialize(receipt));
+    System.out.println();
+  }
+
+  private static void explainOutcome(Receipt receipt) {
+    if (receipt.matchedCount() == 0) {
+      System.err.printf(
+          "Warning: order %s matched no document. Of its %s ids, %s never existed, and any others were purged earlier.%n",
+          receipt.id(), receipt.targetCount(), receipt.unknownCount());
+    }
+    if (receipt.standing()) {
+      System.err.println(
+          "Writes of the ids get 403 until erase is run with --release " + receipt.id() + ".");
     }
   }
 

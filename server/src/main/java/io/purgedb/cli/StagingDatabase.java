@@ -20,11 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * The hidden database that a restore fills. Thread-safe.
@@ -118,17 +116,9 @@ record StagingDatabase(
     if (batches.isEmpty()) {
       return;
     }
-    Set<DocumentKey> runningKeys =
-        decodeBody(StateScan.DOCUMENTS, atEnd.sendStep("running_targets", new byte[0])).stream()
-            .map(Document::key)
-            .collect(Collectors.toSet());
     try (TaskPool pool = new TaskPool()) {
       for (List<Document> batch : batches) {
-        List<Document> targets =
-            batch.stream().filter(entry -> runningKeys.contains(entry.key())).toList();
-        if (!targets.isEmpty()) {
-          pool.submitTask(() -> storeStates(targets));
-        }
+
         pool.submitTask(() -> atEnd.sendStep("erased_ids", encodeBody(StateScan.DOCUMENTS, batch)));
       }
       pool.awaitTasks();

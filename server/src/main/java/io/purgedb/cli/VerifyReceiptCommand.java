@@ -65,6 +65,9 @@ final class VerifyReceiptCommand implements Callable<Integer> {
       description = "Confirm that the disks in unerased_disks were destroyed.")
   boolean areDisksDestroyed;
 
+  @Option(names = "--allow-no-match", description = "Accept an order that matched no document.")
+  boolean allowsNoMatch;
+
   @Override
   public Integer call() throws IOException {
     String publicKey = readObjects(publicKeyFile).getFirst().path("public_key").asString("");
@@ -106,6 +109,18 @@ final class VerifyReceiptCommand implements Callable<Integer> {
           "is authentic, but does not cover the disks %s; destroy them, and pass --disks-destroyed"
               .formatted(receipt.path("unerased_disks")));
     }
+    if (!hasKnownTarget(receipt) && !allowsNoMatch) {
+      throw createError(
+          receipt,
+          "is authentic, but its order matched no document; check its selector or ids, and pass --allow-no-match if that is expected");
+    }
+  }
+
+  /** Returns whether some target had a revision, or was purged before the order. */
+  private static boolean hasKnownTarget(ObjectNode receipt) {
+    return receipt.path("matched_count").asLong() > 0
+        || receipt.path("target_count").asLong()
+            > receipt.path("unknown_count").longValue(Long.MAX_VALUE);
   }
 
   private void checkIds(List<ObjectNode> receipts, Path file) throws IOException {
@@ -194,6 +209,9 @@ final class VerifyReceiptCommand implements Callable<Integer> {
 
   private static void printReceipt(ObjectNode receipt) {
     System.out.println("Receipt " + receipt.path("id").asString() + " is authentic and erased.");
+    if (receipt.path("matched_count").asLong() == 0) {
+      System.out.println("Warning: its order matched no document.");
+    }
     Stream.of(
             "database",
             "reference",
@@ -204,6 +222,10 @@ final class VerifyReceiptCommand implements Callable<Integer> {
             "matched_count",
             "unknown_count",
             "leaves_only",
+            "standing",
+            "standing_scope",
+            "released_at",
+            "released_by",
             "unerased_disks")
         .filter(receipt::hasNonNull)
         .forEach(name -> System.out.println("  " + name + ": " + receipt.get(name)));

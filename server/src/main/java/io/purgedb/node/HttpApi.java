@@ -111,7 +111,7 @@ final class HttpApi {
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
     new RestoreMonitor(backups, metadata).scheduleChecks(workers.getFirst().getLoop());
     new AdminRoutes(admin).addTo(routes);
-    new BackupRoutes(backups, retention, queries, metadata, admin, erasures).addTo(routes);
+    new BackupRoutes(backups, retention, queries, metadata, admin).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);

@@ -113,7 +113,7 @@ public final class Worker {
     parts = new WorkerParts(loop, rpc, store, replication, indexManager, metadataService);
     adminWorker = new AdminWorker(parts);
     jobRunner = new JobRunner(parts);
-    erasureWorker = new ErasureWorker(parts);
+    erasureWorker = new ErasureWorker(parts, jobRunner);
     new FeedSource(parts).registerMethods();
     registration =
         new StoreRegistration(

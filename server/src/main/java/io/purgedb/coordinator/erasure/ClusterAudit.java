@@ -36,28 +36,27 @@ import java.util.stream.Stream;
 record ClusterAudit(
     List<WorkerParts> workers, MetadataService metadata, Set<UnerasedDisk> reportedDisks) {
   /**
-   * One audit of {@code shards} for each of {@code cohorts}, and optionally a {@link
-   * MetadataAudit}.
+   * One audit of {@code shards} for each of {@code groups}, and optionally a {@link MetadataAudit}.
    */
   record Round(
       DatabaseInfo database,
       long sessionId,
-      List<ErasureAuditor.Cohort> cohorts,
+      List<ErasureAuditor.OrderGroup> groups,
       List<Integer> shards,
       boolean includesMetadata) {
-    List<List<Obligation>> repeatForCohorts(List<Obligation> owed) {
-      return Collections.nCopies(cohorts.size(), owed);
+    List<List<Obligation>> repeatForGroups(List<Obligation> owed) {
+      return Collections.nCopies(groups.size(), owed);
     }
   }
 
   /**
-   * The obligations of each cohort of a round, under the placement of {@code database} in {@code
+   * The obligations of each group of a round, under the placement of {@code database} in {@code
    * cluster}.
    */
   record Findings(
       ClusterMetadata cluster,
       DatabaseInfo database,
-      List<List<Obligation>> obligationsByCohort,
+      List<List<Obligation>> obligationsByGroup,
       List<Obligation> metadataObligations) {}
 
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -71,11 +70,11 @@ record ClusterAudit(
     ClusterMetadata cluster = metadata.getCurrent();
     DatabaseInfo database = cluster.getCurrentState(round.database());
     List<CompletableFuture<List<List<Obligation>>>> reports = new ArrayList<>();
-    reports.add(completedFuture(round.repeatForCohorts(listTransfers(cluster, database, round))));
+    reports.add(completedFuture(round.repeatForGroups(listTransfers(cluster, database, round))));
     reports.add(
         new DroppedDatabaseAudit(workers, metadata)
             .collectObligations(cluster, round.sessionId(), round.shards())
-            .thenApply(round::repeatForCohorts));
+            .thenApply(round::repeatForGroups));
     planAudit(cluster, database, round)
         .forEach(
             (nodeId, nodeShards) ->
@@ -102,7 +101,7 @@ record ClusterAudit(
                 new Findings(
                     cluster,
                     database,
-                    IntStream.range(0, round.cohorts().size())
+                    IntStream.range(0, round.groups().size())
                         .mapToObj(
                             index ->
                                 Obligation.mergeShards(
@@ -185,7 +184,7 @@ record ClusterAudit(
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
             new ErasureAuditor.Session(round.sessionId(), round.database().id()),
-            round.cohorts(),
+            round.groups(),
             shards);
     return workers
         .get(workerIndex)
@@ -199,11 +198,11 @@ record ClusterAudit(
               if (report.hasReplacedDirectory()) {
                 reportedDisks.add(new UnerasedDisk(nodeId, UnerasedDisk.Cause.DIRECTORY_REPLACED));
               }
-              return report.obligationsByCohort();
+              return report.obligationsByGroup();
             })
         .exceptionally(
             _ ->
-                round.repeatForCohorts(
+                round.repeatForGroups(
                     List.of(
                         new Obligation(
                             nodeId,

@@ -58,7 +58,7 @@ record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata)
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
             new ErasureAuditor.Session(sessionId, databaseId),
-            List.of(new ErasureAuditor.Cohort(0, false, false)),
+            List.of(new ErasureAuditor.OrderGroup(0, false)),
             IntStream.range(0, shardCount)
                 .mapToObj(shard -> new ErasureAuditor.AuditedShard(shard, 0, false))
                 .toList());
@@ -72,7 +72,7 @@ record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata)
                 .call(nodeId, ErasureAuditor.AUDIT, request, ClusterAudit.CALL_TIMEOUT_NANOS)
                 .thenApply(
                     report ->
-                        report.obligationsByCohort().getFirst().isEmpty()
+                        report.obligationsByGroup().getFirst().isEmpty()
                             ? List.<Obligation>of()
                             : erasure)
                 .exceptionally(_ -> List.of(new Obligation(nodeId, Task.RESPOND, null, shards))));

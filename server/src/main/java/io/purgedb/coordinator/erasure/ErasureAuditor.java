@@ -22,10 +22,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells what one worker owes to cohorts of saved orders, and starts the work that would otherwise
+ * Tells what one worker owes to groups of saved orders, and starts the work that would otherwise
  * wait.
  *
- * <p>It needs no ids. After a barrier a copy holds every saved purge, so a cohort's records are at
+ * <p>It needs no ids. After a barrier a copy holds every saved purge, so a group's records are at
  * or below its purge sequence of that moment. An audit lives in memory and starts again after a
  * restart, which also covers a restored disk.
  */
@@ -36,9 +36,8 @@ final class ErasureAuditor {
    * @param number never reused within a session
    * @param includesSuperseded whether all superseded revisions must leave the files, because a
    *     selector is tested on leaves only
-   * @param isRepeated whether every order has already had a clean audit of superseded revisions
    */
-  record Cohort(long number, boolean includesSuperseded, boolean isRepeated) {}
+  record OrderGroup(long number, boolean includesSuperseded) {}
 
   /** One coordinator's audit of one database. {@code id} is random. */
   record Session(long id, long databaseId) {}
@@ -50,15 +49,15 @@ final class ErasureAuditor {
    */
   record AuditedShard(int index, int generation, boolean isHeld) {}
 
-  record Request(Session session, List<Cohort> cohorts, List<AuditedShard> shards) {}
+  record Request(Session session, List<OrderGroup> groups, List<AuditedShard> shards) {}
 
-  /** {@code obligationsByCohort} has the order of {@link Request#cohorts}. */
+  /** {@code obligationsByGroup} has the order of {@link Request#groups}. */
   record Report(
-      List<List<Obligation>> obligationsByCohort,
+      List<List<Obligation>> obligationsByGroup,
       boolean retainsOverwrittenData,
       boolean hasReplacedDirectory) {}
 
-  /** A copy that has applied a cohort's purges, through at most {@code purgeSequence}. */
+  /** A copy that has applied a group's purges, through at most {@code purgeSequence}. */
   private record AppliedCopy(ShardStore store, long integrityId, long purgeSequence) {}
 
   private enum Stage {
@@ -68,7 +67,7 @@ final class ErasureAuditor {
     LOG_REWRITTEN
   }
 
-  /** The progress of one cohort on one shard. */
+  /** The progress of one group on one shard. */
   private static final class Progress {
     final ShardId shard;
     final boolean isHeld;
@@ -84,7 +83,7 @@ final class ErasureAuditor {
     }
   }
 
-  private record ProgressKey(Cohort cohort, AuditedShard shard) {}
+  private record ProgressKey(OrderGroup group, AuditedShard shard) {}
 
   private record SessionState(Map<ProgressKey, Progress> progress, long lastRequestNanos) {}
 
@@ -99,27 +98,24 @@ final class ErasureAuditor {
   private final Map<Long, PacedRewrite> indexRewritesByDatabase = new HashMap<>();
   private final PacedRewrite logRewrite;
 
-  /** The latest audit of each shard that has erased its unused chunks. */
-  private final Map<ShardId, Progress> chunkErasuresByShard = new HashMap<>();
-
   ErasureAuditor(WorkerParts parts) {
     this.parts = parts;
     logRewrite = new PacedRewrite(parts.loop(), parts.store()::compact);
   }
 
-  Report auditCohorts(Request request) {
+  Report auditGroups(Request request) {
     long nowNanos = parts.loop().getNanos();
     sessions.values().removeIf(each -> nowNanos - each.lastRequestNanos > IDLE_TIMEOUT_NANOS);
-    chunkErasuresByShard.values().removeIf(entry -> !isValid(entry));
+
     SessionState state = new SessionState(new HashMap<>(), nowNanos);
     SessionState previous =
         Objects.requireNonNullElse(sessions.put(request.session(), state), state);
     long databaseId = request.session().databaseId();
-    List<List<Obligation>> obligationsByCohort = new ArrayList<>();
-    for (Cohort cohort : request.cohorts()) {
+    List<List<Obligation>> obligationsByGroup = new ArrayList<>();
+    for (OrderGroup group : request.groups()) {
       List<Progress> entries = new ArrayList<>();
       for (AuditedShard shard : request.shards()) {
-        ProgressKey key = new ProgressKey(cohort, shard);
+        ProgressKey key = new ProgressKey(group, shard);
         Progress entry = previous.progress.get(key);
         if (entry == null || !isValid(entry)) {
           entry = new Progress(new ShardId(databaseId, shard.index()), shard.isHeld(), nowNanos);
@@ -127,13 +123,13 @@ final class ErasureAuditor {
         state.progress.put(key, entry);
         entries.add(entry);
       }
-      advanceCohort(databaseId, cohort, entries);
-      obligationsByCohort.add(
+      advanceGroup(databaseId, group, entries);
+      obligationsByGroup.add(
           Obligation.mergeShards(
-              entries.stream().flatMap(entry -> listObligations(cohort, entry).stream()).toList()));
+              entries.stream().flatMap(entry -> listObligations(group, entry).stream()).toList()));
     }
     return new Report(
-        obligationsByCohort,
+        obligationsByGroup,
         parts.store().retainsOverwrittenData(),
         ReplacedDirectory.isRecorded(parts.store()));
   }
@@ -151,34 +147,34 @@ final class ErasureAuditor {
   /**
    * Starts the next step of each shard that has none running, so a stalled shard delays no other.
    */
-  private void advanceCohort(long databaseId, Cohort cohort, List<Progress> entries) {
+  private void advanceGroup(long databaseId, OrderGroup group, List<Progress> entries) {
     for (Stage stage : Stage.values()) {
       List<Progress> batch =
           entries.stream().filter(entry -> entry.stage == stage && !entry.isAdvancing).toList();
-      if (batch.isEmpty() || stage.compareTo(getFinalStage(cohort)) >= 0) {
+      if (batch.isEmpty() || stage.compareTo(getFinalStage(group)) >= 0) {
         continue;
       }
       batch.forEach(entry -> entry.isAdvancing = true);
       CompletableFuture<Void> step =
           switch (stage) {
-            case UNCONFIRMED -> applyPurges(cohort, batch);
+            case UNCONFIRMED -> applyPurges(batch);
             case PURGES_APPLIED -> eraseIndexes(databaseId, batch);
-            default -> eraseSuperseded(cohort, batch);
+            default -> eraseSuperseded(batch);
           };
       step.whenComplete(
           (_, _) -> {
             batch.forEach(entry -> entry.isAdvancing = false);
-            advanceCohort(
-                databaseId, cohort, batch.stream().filter(entry -> entry.stage != stage).toList());
+            advanceGroup(
+                databaseId, group, batch.stream().filter(entry -> entry.stage != stage).toList());
           });
     }
   }
 
-  private static Stage getFinalStage(Cohort cohort) {
-    return cohort.includesSuperseded() ? Stage.LOG_REWRITTEN : Stage.INDEXES_ERASED;
+  private static Stage getFinalStage(OrderGroup group) {
+    return group.includesSuperseded() ? Stage.LOG_REWRITTEN : Stage.INDEXES_ERASED;
   }
 
-  private CompletableFuture<Void> applyPurges(Cohort cohort, List<Progress> batch) {
+  private CompletableFuture<Void> applyPurges(List<Progress> batch) {
     return parts
         .replication()
         .getBarrier()
@@ -188,14 +184,12 @@ final class ErasureAuditor {
                 batch.forEach(
                     entry ->
                         confirmPurges(
-                            entry,
-                            passedShards.contains(entry.shard) || needsNoBarrier(cohort, entry))));
+                            entry, passedShards.contains(entry.shard) || needsNoBarrier(entry))));
   }
 
-  /** A copy that missed an update holds a superseded revision, so that kind of cohort must wait. */
-  private boolean needsNoBarrier(Cohort cohort, Progress entry) {
-    return !cohort.includesSuperseded()
-        && entry.isHeld
+  /** Such a copy may have missed updates, but the {@link RuleEnforcer} has dropped its matches. */
+  private boolean needsNoBarrier(Progress entry) {
+    return entry.isHeld
         && parts.replication().hasAppliedPurgesOnFullDisk(entry.shard, entry.startNanos);
   }
 
@@ -221,27 +215,19 @@ final class ErasureAuditor {
         .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.INDEXES_ERASED));
   }
 
-  /** A repeated audit of an unchanged copy does not wait for the chunks' grace period again. */
-  private CompletableFuture<Void> eraseSuperseded(Cohort cohort, List<Progress> batch) {
+  private CompletableFuture<Void> eraseSuperseded(List<Progress> batch) {
     return Futures.collectAll(
             batch.stream()
                 .filter(entry -> entry.isHeld)
-                .filter(
-                    entry -> !cohort.isRepeated() || !chunkErasuresByShard.containsKey(entry.shard))
-                .map(
-                    entry ->
-                        parts
-                            .replication()
-                            .eraseUnusedChunks(entry.shard)
-                            .thenRun(() -> chunkErasuresByShard.put(entry.shard, entry)))
+                .map(entry -> parts.replication().eraseUnusedChunks(entry.shard))
                 .toList())
         .thenCompose(_ -> logRewrite.requestRun())
         .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.LOG_REWRITTEN));
   }
 
-  private List<Obligation> listObligations(Cohort cohort, Progress entry) {
+  private List<Obligation> listObligations(OrderGroup group, Progress entry) {
     boolean awaitsRewrite =
-        entry.stage != getFinalStage(cohort) || parts.store().hasUnreachableRecords();
+        entry.stage != getFinalStage(group) || parts.store().hasUnreachableRecords();
     if (entry.copy != null) {
       return listObligations(entry.copy, entry.stage != Stage.PURGES_APPLIED, awaitsRewrite);
     }
@@ -295,17 +281,17 @@ final class ErasureAuditor {
         .callOwners(
             request.shards(),
             shard -> new ShardId(session.databaseId(), shard.index()),
-            shards -> new Request(session, request.cohorts(), shards))
-        .thenApply(reports -> combineReports(reports.values(), request.cohorts().size()));
+            shards -> new Request(session, request.groups(), shards))
+        .thenApply(reports -> combineReports(reports.values(), request.groups().size()));
   }
 
-  private static Report combineReports(Collection<Report> reports, int cohortCount) {
+  private static Report combineReports(Collection<Report> reports, int groupCount) {
     return new Report(
-        IntStream.range(0, cohortCount)
+        IntStream.range(0, groupCount)
             .mapToObj(
                 index ->
                     reports.stream()
-                        .flatMap(report -> report.obligationsByCohort().get(index).stream())
+                        .flatMap(report -> report.obligationsByGroup().get(index).stream())
                         .toList())
             .toList(),
         reports.stream().anyMatch(Report::retainsOverwrittenData),

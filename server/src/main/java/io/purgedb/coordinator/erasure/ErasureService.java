@@ -1,35 +1,42 @@
 package io.purgedb.coordinator.erasure;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.suppression.ErasedIds;
-import io.purgedb.coordinator.suppression.SuppressionEntries;
+import io.purgedb.coordinator.rule.RuleCoordinator;
+import io.purgedb.coordinator.rule.RulePreparer;
+import io.purgedb.coordinator.rule.RuleStore;
+import io.purgedb.coordinator.rule.ShardRulePreparer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts erasure orders and returns their receipts. Thread-safe. */
+/** Accepts and releases erasure orders, and returns their receipts. Thread-safe. */
 public final class ErasureService {
+  /**
+   * An order to submit.
+   *
+   * @param isStanding whether it refuses writes until {@link #releaseOrder}
+   */
+  public record Order(Scope scope, String reference, String user, boolean isStanding) {}
+
   /** The documents that an order applies to. */
   public sealed interface Scope {}
 
@@ -37,7 +44,7 @@ public final class ErasureService {
   public record IdScope(List<String> ids) implements Scope {}
 
   /**
-   * The documents, other than design documents, of which any leaf matches.
+   * The documents, other than design and local documents, of which any leaf matches.
    *
    * @param selector a result of {@link Selector#parseExact}
    * @param maxMatchCount with more matches, the order purges nothing
@@ -66,15 +73,15 @@ public final class ErasureService {
 
   public static final long DEFAULT_MAX_MATCH_COUNT = 1000;
 
-  private static final int SAMPLE_COUNT = 100;
+  /** The targets of one order are stored in one document. */
+  public static final int MAX_TARGET_COUNT = 200_000;
 
   private final EventLoop loop;
   private final DocumentService documents;
   private final QueryService queries;
-  private final OrderScheduler scheduler;
   private final ErasureWorker worker;
-  private final MatchCounter counter;
-  private final OrphanSearch search;
+  private final RulePreparer preparer;
+  private final OrderScheduler scheduler;
 
   /**
    * Starts the search for orders to resume.
@@ -84,98 +91,108 @@ public final class ErasureService {
    */
   public ErasureService(
       List<ErasureWorker> workers, DocumentService documents, QueryService queries) {
-    this.loop = workers.getFirst().parts.loop();
+    this(workers, documents, queries, UnaryOperator.identity(), UnaryOperator.identity());
+  }
+
+  /** The decorators let a simulation observe and delay the steps on each shard. */
+  public ErasureService(
+      List<ErasureWorker> workers,
+      DocumentService documents,
+      QueryService queries,
+      UnaryOperator<RuleStore> storeDecorator,
+      UnaryOperator<RulePreparer> preparerDecorator) {
     this.documents = documents;
     this.queries = queries;
-    AdminJson.prepareType(Order.class);
     worker = workers.getFirst();
-    counter = new MatchCounter(worker.parts, queries);
-    scheduler = new OrderScheduler(workers.stream().map(each -> each.parts).toList(), counter);
-    search = new OrphanSearch(worker, scheduler, this::openRecords);
-    worker.coordinator = new ErasureWorker.Coordinator(scheduler, search, counter);
-    loop.execute(search::scheduleSearch);
+    loop = worker.parts.loop();
+    AdminJson.prepareType(OrderRequest.class);
+    AdminJson.prepareType(BatchState.Applying.class);
+    List<WorkerParts> parts = workers.stream().map(each -> each.parts).toList();
+    MetadataService metadata = worker.parts.metadata();
+
+    preparer = preparerDecorator.apply(new ShardRulePreparer(worker.parts));
+    DocumentCoordinator coordinator =
+        new DocumentCoordinator(
+            parts.stream().map(WorkerParts::replication).toList(), WriteRouting.LOCAL_COPY);
+    OrderResources resources =
+        new OrderResources(loop, storeDecorator.apply(new RuleCoordinator(coordinator)));
+    scheduler =
+        new OrderScheduler(
+            resources,
+            new BatchService(worker.parts, worker.jobs, resources, preparer, this::openRecords),
+            worker.jobs,
+            new ClusterAudit(parts, metadata),
+            this::openRecords);
+    worker.scheduler = scheduler;
+    worker.jobs.addSource(OrderScheduler.JOB_KIND, scheduler);
+    loop.execute(new DroppedDatabaseAudit(parts, metadata)::scheduleAudits);
+  }
+
+  /**
+   * {@code document} must be a receipt by {@link io.purgedb.model.RegistryRecords#isReceipt}, with
+   * all bodies.
+   */
+  public static Receipt parseReceipt(Document document) {
+    return Receipt.describeOrder(OrderRecords.parseRecord(document));
+  }
+
+  /** Submits a standing order. */
+  public CompletableFuture<Receipt> submitOrder(
+      DatabaseInfo database, Scope scope, String reference, String user) {
+    return submitOrder(database, new Order(scope, reference, user, true));
   }
 
   /** Returns the first receipt once the order is durable. After status 503 it may still run. */
-  public CompletableFuture<Receipt> submitOrder(
-      DatabaseInfo database, Scope scope, String reference, String user) {
+  public CompletableFuture<Receipt> submitOrder(DatabaseInfo database, Order order) {
     // An overloaded copy sheds or delays every other class. The purges run in the write class.
     return completedFuture(openRecords(database))
-        .thenComposeAsync(
-            records -> storeOrder(records, reserveOrder(database, scope), scope, reference, user),
-            createExecutor(WorkClass.CONTROL));
-  }
-
-  private Executor createExecutor(WorkClass workClass) {
-    return task -> loop.execute(workClass, task);
-  }
-
-  private String reserveOrder(DatabaseInfo database, Scope scope) {
-    String orderId = OrderIds.generateId(loop, worker.parts.rpc().getLocalNodeId());
-    scheduler.reserveOrder(orderId, getKind(scope));
-    search.announceOrder(database);
-    return orderId;
-  }
-
-  private CompletableFuture<Receipt> storeOrder(
-      OrderRecords records, String orderId, Scope scope, String reference, String user) {
-    return checkSuppression(records.database(), scope)
-        .thenCompose(_ -> planOrder(records, orderId, scope, reference, user))
-        .thenComposeAsync(records::createOrder, createExecutor(WorkClass.CONTROL))
-        .whenCompleteAsync(
-            (stored, failure) -> {
-              if (failure == null) {
-                scheduler.startOrder(records, stored);
-              } else {
-                scheduler.releaseOrder(orderId);
-              }
-            },
-            createExecutor(WorkClass.WRITE))
-        .thenApply(stored -> stored.order().receipt());
+        .thenComposeAsync(records -> storeOrder(records, order), createExecutor(WorkClass.CONTROL));
   }
 
   /** Counts the matches of {@code scope}, and stores nothing. */
   public CompletableFuture<DryRun> previewOrder(DatabaseInfo database, Scope scope) {
-    TargetFinder finder = new TargetFinder(database, queries);
-    return switch (scope) {
-      case IdScope(List<String> ids) ->
-          finder
-              .readCandidates(ids)
-              .thenApply(
-                  candidates -> {
-                    List<String> matchedIds =
-                        candidates.stream()
-                            .filter(TargetFinder.Candidate::isMatch)
-                            .map(each -> each.target().id())
-                            .toList();
-                    return new DryRun(
-                        ids.size(),
-                        matchedIds.size(),
-                        matchedIds.stream().limit(SAMPLE_COUNT).toList(),
-                        listUnknownIds(candidates));
-                  });
-      case SelectorScope selection ->
-          checkSuppression(database, scope)
-              .thenCompose(
-                  _ -> counter.countMatches(database, selection.selector(), "0", Long.MAX_VALUE))
-              .thenApply(
-                  matches ->
-                      new DryRun(
-                          matches.matchCount(),
-                          matches.matchCount(),
-                          matches.targets().stream().limit(SAMPLE_COUNT).map(Target::id).toList(),
-                          List.of()));
-    };
+    return completedFuture(createPlanner(openRecords(database)))
+        .thenComposeAsync(planner -> planner.previewOrder(generateOrderId(), scope), loop);
+  }
+
+  /**
+   * Ends the refusal of writes, and returns the receipt. It changes no order that is not standing.
+   * Fails with status 409 while the order is running. After status 503 it may still take effect.
+   */
+  public CompletableFuture<Receipt> releaseOrder(
+      DatabaseInfo database, String orderId, String user) {
+    OrderRecords records = openRecords(database);
+    return readRecord(records, orderId)
+        .thenComposeAsync(
+            order -> {
+              if (order.isRunning()) {
+                throw DatabaseException.createConflict(
+                    "The order is running. Release it once it is saved.");
+              }
+              return order.isStanding()
+                  ? records
+                      .requestRelease(
+                          orderId, new OrderRecord.Release(user, OrderRecord.formatTime(loop)))
+                      .thenCompose(_ -> scheduler.runRelease(records, orderId))
+                  : completedFuture(null);
+            },
+            loop)
+        .thenCompose(_ -> readReceipt(database, orderId));
+  }
+
+  /** Makes a restored order unfinished, which a registry export does not record, and runs it. */
+  public CompletableFuture<Void> resumeOrder(DatabaseInfo database, String orderId) {
+    OrderRecords records = openRecords(database);
+    return readRecord(records, orderId)
+        .thenCompose(_ -> records.markUnfinished(orderId))
+        .thenRunAsync(() -> scheduler.resumeJob(database, orderId), loop);
   }
 
   /** Fails with status 404 if the order does not exist. */
   public CompletableFuture<Receipt> readReceipt(DatabaseInfo database, String orderId) {
-    return OrderIds.isValid(orderId)
-        ? openRecords(database)
-            .readReceipt(orderId)
-            .thenCompose(receipt -> refreshObligations(database, List.of(receipt)))
-            .thenApply(List::getFirst)
-        : failedFuture(OrderRecords.createNoOrderError());
+    return readRecord(openRecords(database), orderId)
+        .thenCompose(order -> createReceipts(database, List.of(order)))
+        .thenApply(List::getFirst);
   }
 
   /** Returns up to {@code limit} receipts that precede the order {@code beforeId}, newest first. */
@@ -185,229 +202,87 @@ public final class ErasureService {
       throw DatabaseException.createBadRequest("`before` must be the id of an erasure order.");
     }
     return openRecords(database)
-        .findReceipts(beforeId, filter, limit, new ArrayList<>())
-        .thenCompose(receipts -> refreshObligations(database, receipts));
-  }
-
-  /**
-   * Replaces the stored obligations of saved orders by those of their coordinators' last audits,
-   * and applies {@link Receipt#withReportedState}.
-   */
-  private CompletableFuture<List<Receipt>> refreshObligations(
-      DatabaseInfo database, List<Receipt> receipts) {
-    List<String> savedIds =
-        receipts.stream()
-            .filter(receipt -> receipt.state() == Receipt.State.SAVED)
-            .map(Receipt::id)
-            .toList();
-    return completedFuture(savedIds)
-        .thenComposeAsync(_ -> worker.queryAcceptingNodes(database.id(), savedIds, true), loop)
-        .thenApply(
-            obligationsByOrder ->
-                receipts.stream()
-                    .map(
-                        receipt ->
-                            replaceObligations(
-                                receipt, obligationsByOrder.getOrDefault(receipt.id(), List.of())))
-                    .map(Receipt::withReportedState)
-                    .toList());
-  }
-
-  private Receipt replaceObligations(Receipt receipt, List<Obligation> owed) {
-    return owed.isEmpty()
-        ? receipt
-        : receipt.withAudit(
-            owed,
-            Objects.requireNonNullElse(receipt.unerasedDisks(), List.of()),
-            Receipt.formatTime(loop));
-  }
-
-  /** Runs a restored order, which the search for orders to resume may not find. */
-  public CompletableFuture<Void> resumeOrder(DatabaseInfo database, String orderId) {
-    return readReceipt(database, orderId)
-        .thenRunAsync(
-            () -> {
-              scheduler.checkCapacity(Receipt.Kind.SELECTOR);
-              search.announceOrder(database);
-              scheduler.resumeOrder(openRecords(database), orderId);
-            },
-            loop);
-  }
-
-  /** Fails with status 400 if {@code scope} needs a suppression entry that cannot be stored. */
-  private CompletableFuture<?> checkSuppression(DatabaseInfo database, Scope scope) {
-    return scope instanceof SelectorScope selection && !selection.isLeavesOnly()
-        ? new SuppressionEntries(loop, documents, database).checkSelector(selection.selector())
-        : CompletableFuture.completedFuture(null);
+        .findOrders(beforeId, filter, limit, new ArrayList<>())
+        .thenCompose(orders -> createReceipts(database, orders));
   }
 
   public CompletableFuture<List<IdState>> readIdStates(DatabaseInfo database, List<String> ids) {
-    return new TargetFinder(database, queries)
+    return createPlanner(openRecords(database))
         .readCandidates(ids)
-        .thenApply(candidates -> candidates.stream().map(TargetFinder.Candidate::state).toList());
+        .thenApply(candidates -> candidates.stream().map(OrderPlanner.Candidate::state).toList());
   }
 
   public CompletableFuture<List<OrderBacklog>> summarizeBacklog() {
     return CompletableFuture.supplyAsync(scheduler::summarizeBacklog, loop);
   }
 
-  /**
-   * Returns an absent state for each target of the running orders by id that followed the backup
-   * with {@code endNumber}. {@link ErasedIds} may not have them yet.
-   */
-  public CompletableFuture<List<Document>> listRunningTargets(DatabaseInfo staging, int endNumber) {
-    List<Document> states = new ArrayList<>();
-    return openRecords(staging)
-        .visitOrders(
-            null,
-            order -> {
-              if (order.selector() == null && endNumber <= order.computeLastBackupNumber()) {
-                order
-                    .targets()
-                    .forEach(
-                        target -> states.add(Document.createAbsent(target.computeKey(staging))));
+  private CompletableFuture<Receipt> storeOrder(OrderRecords records, Order order) {
+    String orderId = generateOrderId();
+    scheduler.reserveOrder(
+        records.database(),
+        orderId,
+        order.scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR);
+    return completedFuture(createPlanner(records))
+        .thenCompose(planner -> planner.planOrder(orderId, order))
+        .thenComposeAsync(
+            plan -> records.createOrder(plan.request()).thenApply(_ -> plan),
+            createExecutor(WorkClass.CONTROL))
+        .whenCompleteAsync(
+            (plan, failure) -> {
+              if (failure == null) {
+                scheduler.startOrder(records, orderId, plan);
+              } else {
+                scheduler.cancelReservation(orderId);
               }
-            })
-        .thenApply(_ -> states);
+            },
+            createExecutor(WorkClass.WRITE))
+        .thenApply(plan -> Receipt.describeOrder(plan.request().order()));
+  }
+
+  /** Replaces the stored obligations of saved orders by those of their owners' last audits. */
+  private CompletableFuture<List<Receipt>> createReceipts(
+      DatabaseInfo database, List<OrderRecord> orders) {
+    List<String> savedIds =
+        orders.stream()
+            .filter(order -> order.phase() instanceof OrderRecord.Saved)
+            .map(OrderRecord::getId)
+            .toList();
+    return completedFuture(savedIds)
+        .thenComposeAsync(_ -> worker.queryObligations(database.id(), savedIds), loop)
+        .thenApply(
+            obligationsByOrder ->
+                orders.stream()
+                    .map(order -> replaceObligations(order, obligationsByOrder.get(order.getId())))
+                    .map(Receipt::describeOrder)
+                    .toList());
+  }
+
+  private static OrderRecord replaceObligations(
+      OrderRecord order, @Nullable List<Obligation> owed) {
+    return owed != null && order.phase() instanceof OrderRecord.Saved saved
+        ? order.withPhase(new OrderRecord.Saved(saved.savedAt(), owed, saved.unerasedDisks()))
+        : order;
+  }
+
+  private static CompletableFuture<OrderRecord> readRecord(OrderRecords records, String orderId) {
+    return OrderIds.isValid(orderId)
+        ? records.readRecord(orderId)
+        : failedFuture(OrderRecords.createNoOrderError());
+  }
+
+  private String generateOrderId() {
+    return OrderIds.generateId(loop, worker.parts.rpc().getLocalNodeId());
+  }
+
+  private Executor createExecutor(WorkClass workClass) {
+    return task -> loop.execute(workClass, task);
+  }
+
+  private OrderPlanner createPlanner(OrderRecords records) {
+    return new OrderPlanner(loop, records, preparer, scheduler.batches);
   }
 
   private OrderRecords openRecords(DatabaseInfo database) {
     return new OrderRecords(database, documents, queries);
-  }
-
-  private static boolean namesDesignDocument(Scope scope) {
-    return scope instanceof IdScope(List<String> ids)
-        && ids.stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX));
-  }
-
-  private static Receipt.Kind getKind(Scope scope) {
-    return scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR;
-  }
-
-  private CompletableFuture<Order> planOrder(
-      OrderRecords records, String orderId, Scope scope, String reference, String user) {
-    DatabaseInfo database = records.database();
-    int shardCount = database.getShardCount();
-    DigestKey key = records.deriveDigestKey(orderId);
-    String createdAt = Receipt.formatTime(loop);
-    BiFunction<IntStream, Long, Receipt> receiptFactory =
-        (shards, unknownCount) ->
-            new Receipt(
-                orderId,
-                reference,
-                user,
-                getKind(scope),
-                scope instanceof SelectorScope selection ? selection.isLeavesOnly() : null,
-                Receipt.State.RUNNING,
-                createdAt,
-                null,
-                null,
-                0,
-                0,
-                0,
-                unknownCount,
-                null,
-                scope instanceof SelectorScope selection
-                    ? key.digestSelector(selection.selector())
-                    : null,
-                null,
-                namesDesignDocument(scope) ? Boolean.TRUE : null,
-                IntStream.concat(shards, IntStream.of(records.getOrderShard(orderId)))
-                    .distinct()
-                    .sorted()
-                    .boxed()
-                    .toList(),
-                List.of(),
-                List.of(),
-                null);
-    return switch (scope) {
-      case SelectorScope selection ->
-          checkMatchCount(
-              database,
-              selection,
-              new Order(
-                  receiptFactory.apply(IntStream.range(0, shardCount), 0L),
-                  List.of(),
-                  new String(selection.selector().getJson(), UTF_8),
-                  "0",
-                  null,
-                  selection.maxMatchCount(),
-                  true,
-                  BigInteger.ONE,
-                  records.computeDatabaseInstance(),
-                  null,
-                  null));
-      case IdScope(List<String> ids) ->
-          new TargetFinder(database, queries)
-              .readCandidates(ids)
-              .thenComposeAsync(
-                  candidates ->
-                      loop.offload(
-                          () -> {
-                            List<String> unknownIds = listUnknownIds(candidates);
-                            unknownIds.forEach(ErasureService::requireNoPadding);
-                            Receipt receipt =
-                                receiptFactory.apply(
-                                    ids.stream()
-                                        .mapToInt(
-                                            id ->
-                                                database
-                                                    .computeKey(id.getBytes(UTF_8))
-                                                    .getShardIndex(shardCount)),
-                                    (long) unknownIds.size());
-                            long matchedCount =
-                                candidates.stream().filter(TargetFinder.Candidate::isMatch).count();
-                            return new Order(
-                                receipt.withCounts(ids.size(), matchedCount, 0),
-                                candidates.stream().map(TargetFinder.Candidate::target).toList(),
-                                null,
-                                "0",
-                                null,
-                                null,
-                                false,
-                                key.multiplyIds(BigInteger.ONE, ids),
-                                records.computeDatabaseInstance(),
-                                null,
-                                null);
-                          }),
-                  createExecutor(WorkClass.WRITE));
-    };
-  }
-
-  /** Fails with status 400 if the count exceeds the bound of {@code scope} before its timeout. */
-  private CompletableFuture<Order> checkMatchCount(
-      DatabaseInfo database, SelectorScope scope, Order order) {
-    CompletableFuture<Order> timeout =
-        completedFuture(order)
-            .thenComposeAsync(_ -> loop.delay(scope.countTimeout().toNanos()), loop)
-            .thenApply(_ -> order);
-    return counter
-        .countOrder(database, order)
-        .thenApply(
-            matches -> {
-              if (matches.matchCount() > scope.maxMatchCount()) {
-                throw new DatabaseException(
-                    400, "too_many_matches", OrderPurger.formatLimitError(scope.maxMatchCount()));
-              }
-              return matches.applyTo(
-                  order, openRecords(database).deriveDigestKey(order.receipt().id()));
-            })
-        .applyToEither(timeout, Function.identity());
-  }
-
-  private static List<String> listUnknownIds(List<TargetFinder.Candidate> candidates) {
-    return candidates.stream()
-        .filter(candidate -> candidate.state().state() == IdState.State.UNKNOWN)
-        .map(candidate -> candidate.target().id())
-        .toList();
-  }
-
-  private static void requireNoPadding(String unknownId) {
-    if (!IdPadding.stripPadding(unknownId).equals(unknownId)) {
-      throw DatabaseException.createBadRequest(
-          "The id `"
-              + unknownId
-              + "` matches no document, and has enclosing quotes or white space.");
-    }
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
@@ -24,51 +25,41 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's part in erasure orders: it answers the same worker of any node. */
 public final class ErasureWorker {
-  record OrderQuery(long databaseId, List<String> orderIds, boolean includesOwed) {}
+  record OrderQuery(long databaseId, List<String> orderIds) {}
 
-  /** Has an entry for each queried order that the node coordinates. */
-  record CoordinatedOrders(Map<String, List<Obligation>> obligationsByOrder) {}
+  /** Has an entry for each queried order for which the node's last audit found obligations. */
+  record AuditedOrders(Map<String, List<Obligation>> obligationsByOrder) {}
 
-  /** The parts of the {@link ErasureService}, which starts after the workers. */
-  record Coordinator(OrderScheduler scheduler, OrphanSearch search, MatchCounter counter) {}
-
-  /** The request is the id of a database. */
-  static final Method<Long, Boolean> ANNOUNCE_ORDER =
-      AdminJson.createMethod(110, Long.class, Boolean.class)
+  private static final Method<OrderQuery, AuditedOrders> QUERY_OBLIGATIONS =
+      AdminJson.createMethod(105, OrderQuery.class, AuditedOrders.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
-  private static final Method<OrderQuery, CoordinatedOrders> QUERY_ORDERS =
-      AdminJson.createMethod(105, OrderQuery.class, CoordinatedOrders.class)
-          .withRouting(WorkerRouting.toAnyWorker());
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final WorkerParts parts;
+  final JobRunner jobs;
 
-  /** Set on the first worker only. */
-  volatile @Nullable Coordinator coordinator;
+  /**
+   * Set on the first worker only, by the {@link ErasureService}, which starts after the workers.
+   */
+  volatile @Nullable OrderScheduler scheduler;
 
   /** Registers the methods. Call it on the worker's loop. */
-  public ErasureWorker(WorkerParts parts) {
+  public ErasureWorker(WorkerParts parts, JobRunner jobs) {
     this.parts = parts;
+    this.jobs = jobs;
     ErasureAuditor auditor = new ErasureAuditor(parts);
     Rpc rpc = parts.rpc();
-    rpc.register(ErasureAuditor.AUDIT, request -> completedFuture(auditor.auditCohorts(request)));
+    rpc.register(ErasureAuditor.AUDIT, request -> completedFuture(auditor.auditGroups(request)));
     rpc.register(
         MetadataAudit.METHOD,
         _ ->
             parts.metadata().hasErasedFormerStates().whenCompleteAsync((_, _) -> {}, parts.loop()));
     rpc.register(
-        QUERY_ORDERS,
-        query -> getCoordinator().thenApply(local -> answerQuery(local.scheduler(), query)));
+        QUERY_OBLIGATIONS, query -> getScheduler().thenApply(local -> answerQuery(local, query)));
     rpc.register(
-        MatchCounter.POLL_COUNT,
-        request -> getCoordinator().thenCompose(local -> local.counter().answerPoll(request)));
-    rpc.register(
-        ANNOUNCE_ORDER,
-        databaseId ->
-            getCoordinator()
-                .thenAccept(local -> local.search().markActive(databaseId))
-                .thenApply(_ -> true));
+        BatchService.POLL_ORDER,
+        request -> getScheduler().thenCompose(local -> local.batches.answerPoll(request)));
   }
 
   /** Returns the service that tests writes against orders. Call it on the first worker only. */
@@ -76,34 +67,26 @@ public final class ErasureWorker {
     return new SuppressionGuard(parts.loop(), documents);
   }
 
-  /** Asks the accepting node of each order; see {@link #queryNodes}. */
-  CompletableFuture<Map<String, List<Obligation>>> queryAcceptingNodes(
-      long databaseId, List<String> orderIds, boolean includesOwed) {
+  /** Asks the accepting node of each order for its {@link AuditedOrders}. Call it on the loop. */
+  CompletableFuture<Map<String, List<Obligation>>> queryObligations(
+      long databaseId, List<String> orderIds) {
     Map<Integer, List<String>> idsByNode =
         orderIds.stream()
             .collect(
                 Collectors.groupingBy(
                     OrderIds::getAcceptingNodeId, TreeMap::new, Collectors.toList()));
     idsByNode.keySet().retainAll(parts.metadata().getCurrent().listRemainingNodeIds());
-    return queryNodes(databaseId, idsByNode, includesOwed);
-  }
-
-  /**
-   * Returns the obligations of the orders that a responding node coordinates. Call it on the loop.
-   */
-  CompletableFuture<Map<String, List<Obligation>>> queryNodes(
-      long databaseId, Map<Integer, List<String>> idsByNode, boolean includesOwed) {
     Map<String, List<Obligation>> obligationsByOrder = new HashMap<>();
     List<CompletableFuture<Void>> calls = new ArrayList<>();
     idsByNode.forEach(
-        (nodeId, orderIds) -> {
+        (nodeId, ids) -> {
           if (parts.rpc().isReachable(nodeId)) {
             calls.add(
                 parts
                     .call(
                         nodeId,
-                        QUERY_ORDERS,
-                        new OrderQuery(databaseId, orderIds, includesOwed),
+                        QUERY_OBLIGATIONS,
+                        new OrderQuery(databaseId, ids),
                         QUERY_TIMEOUT_NANOS)
                     .thenAccept(answer -> obligationsByOrder.putAll(answer.obligationsByOrder()))
                     .exceptionally(_ -> null));
@@ -112,20 +95,19 @@ public final class ErasureWorker {
     return Futures.collectAll(calls).thenApply(_ -> obligationsByOrder);
   }
 
-  private CompletableFuture<Coordinator> getCoordinator() {
-    Coordinator current = coordinator;
+  private CompletableFuture<OrderScheduler> getScheduler() {
+    OrderScheduler current = scheduler;
     return current != null
         ? completedFuture(current)
         : failedFuture(DatabaseException.createUnavailable("The node is starting."));
   }
 
-  private static CoordinatedOrders answerQuery(OrderScheduler scheduler, OrderQuery query) {
+  private static AuditedOrders answerQuery(OrderScheduler scheduler, OrderQuery query) {
     Map<String, List<Obligation>> obligationsByOrder = new TreeMap<>();
     for (String orderId : query.orderIds()) {
-      obligationsByOrder.computeIfAbsent(
-          orderId,
-          _ -> scheduler.findObligations(query.databaseId(), orderId, query.includesOwed()));
+      obligationsByOrder.put(orderId, scheduler.listObligations(query.databaseId(), orderId));
     }
-    return new CoordinatedOrders(obligationsByOrder);
+    obligationsByOrder.values().removeIf(List::isEmpty);
+    return new AuditedOrders(obligationsByOrder);
   }
 }

@@ -36,11 +36,7 @@ public record Obligation(int node, Task task, @Nullable String consumer, List<In
     /** The purge records are released, but their ids are not overwritten yet. */
     ERASE_PURGE_RECORDS,
     /** The node holds a staging copy of an unfinished restore, which the purges did not reach. */
-    FINISH_RESTORE,
-    /**
-     * The node waits for orders that were running when this one was saved, and may hold its ids.
-     */
-    AWAIT_ORDERS
+    FINISH_RESTORE
   }
 
   private static final Comparator<Obligation> GROUP_ORDER =

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
 import io.purgedb.runtime.EventLoop;
+import java.time.Instant;
 import java.util.HexFormat;
 
 /**
@@ -19,6 +20,15 @@ final class OrderIds {
 
   static boolean isValid(String text) {
     return text.matches("[0-9a-f]{28}");
+  }
+
+  /** Returns the id with which {@code name} starts. */
+  static String getPrefix(String name) {
+    return name.substring(0, 28);
+  }
+
+  static String formatCreationTime(String orderId) {
+    return Instant.ofEpochMilli(getEpochMillis(orderId)).toString();
   }
 
   static long getEpochMillis(String orderId) {

@@ -13,7 +13,7 @@ public record ReceiptFilter(@Nullable String reference, Set<Receipt.State> state
   public static final ReceiptFilter NONE = new ReceiptFilter(null, Set.of(Receipt.State.values()));
 
   boolean acceptsReceipt(Receipt receipt) {
-    return states.contains(receipt.getReportedState())
+    return states.contains(receipt.state())
         && (reference == null
             || NfcTrees.normalizeText(reference)
                 .equals(NfcTrees.normalizeText(receipt.reference())));

@@ -3,30 +3,23 @@ package io.purgedb.coordinator.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
-import java.nio.ByteBuffer;
+import io.purgedb.model.RuleId;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One id of an order. Its purge covers {@code epoch} and no later one, so repeating the purge,
- * however late, changes nothing and spares a document that was created anew.
+ * One document of an order by ids.
  *
- * @param id empty in a stored order if there is a {@code key}
- * @param key the document's key in Base64, or null if the purge needs {@code id}
  * @param largeSizeBytes the size of the document when it was read, or null if that was small
+ * @param epoch if present, the purge covers this epoch and no later one, and names no order
  */
-record Target(
-    String id,
-    int epoch,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer largeSizeBytes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String key) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record Target(DocumentKey key, @Nullable Integer largeSizeBytes, @Nullable Integer epoch) {
   private static final int MAX_SMALL_BYTES = 32 << 10;
 
   /** Each copy loads a document to purge it. A group has at most 256 small documents. */
@@ -48,43 +41,18 @@ record Target(
     return groups;
   }
 
-  /** The copies supply the id of an existing document to the purge feed. */
-  static Target createForDocument(String id, Document document) {
+  static Target createForDocument(Document document) {
     int sizeBytes = document.getContentSizeBytes();
-    return new Target(
-        id,
-        document.covers().getRootEpoch(),
-        sizeBytes > MAX_SMALL_BYTES ? sizeBytes : null,
-        document.leaves().isEmpty() ? null : formatKey(document.key()));
+    return new Target(document.key(), sizeBytes > MAX_SMALL_BYTES ? sizeBytes : null, null);
   }
 
   /**
-   * Returns the form to store, which must not retain the id if its order stalls after the purge.
+   * Returns a purge that changes nothing when it is repeated, however late. {@code id} may be
+   * empty, because the copies supply the id of an existing document to the purge feed.
    */
-  Target omitId() {
-    return key == null ? this : new Target("", epoch, largeSizeBytes, key);
-  }
-
-  DocumentKey computeKey(DatabaseInfo database) {
-    return key == null ? database.computeKey(id.getBytes(UTF_8)) : parseKey(key);
-  }
-
-  Edit createPurge() {
-    return new Edit.PurgeAll(id.getBytes(UTF_8), epoch, key == null ? null : parseKey(key));
-  }
-
-  private static String formatKey(DocumentKey documentKey) {
-    return Base64.getEncoder()
-        .withoutPadding()
-        .encodeToString(
-            ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(documentKey.high())
-                .putLong(documentKey.low())
-                .array());
-  }
-
-  private static DocumentKey parseKey(String text) {
-    ByteBuffer buffer = ByteBuffer.wrap(Base64.getDecoder().decode(text));
-    return new DocumentKey(buffer.getLong(), buffer.getLong());
+  Edit createPurge(String id, RuleId orderId) {
+    return epoch != null
+        ? new Edit.PurgeAll(id.getBytes(UTF_8), epoch, key)
+        : new Edit.PurgeAll(id.getBytes(UTF_8), Edit.PurgeAll.CURRENT_EPOCH, key, orderId);
   }
 }

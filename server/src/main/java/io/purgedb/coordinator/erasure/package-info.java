@@ -1,7 +1,7 @@
 /**
  * Erasure orders: durable bulk purges, and receipts that say when their bytes have left every file.
- * {@link ErasureService} is thread-safe, and keeps its state on the loop of the first worker. The
- * steps of one order run one after another, on whichever loop completed the previous step. Each
+ * Each order is an {@link OrderJob}, and a database's {@link BatchJob} decides its selector orders.
+ * {@link ErasureService} is thread-safe, and keeps its state on the loop of the first worker. Each
  * {@link ErasureAuditor} runs on the loop of its worker.
  */
 @NullMarked

@@ -15,7 +15,6 @@ import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.backup.RegistryRetention;
 import io.purgedb.coordinator.design.IndexSynchronizer;
-import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
@@ -57,16 +56,14 @@ public final class BackupRoutes {
   private final QueryService queries;
   private final MetadataService metadata;
   private final AdminService admin;
-  private final ErasureService erasures;
 
   public BackupRoutes(
       BackupService backups,
       RegistryRetention retention,
       QueryService queries,
       MetadataService metadata,
-      AdminService admin,
-      ErasureService erasures) {
-    this.erasures = erasures;
+      AdminService admin) {
+
     this.admin = admin;
     this.backups = backups;
     this.retention = retention;
@@ -112,13 +109,6 @@ public final class BackupRoutes {
         (staging, request) ->
             acknowledgeStep(
                 backups.coverErasedIds(staging, getBackupNumber(request), decodeStates(request))));
-    addStep(
-        routes,
-        "running_targets",
-        (staging, request) ->
-            erasures
-                .listRunningTargets(staging, getBackupNumber(request))
-                .thenApply(states -> createResponse(StateScan.DOCUMENTS, states)));
     IndexSynchronizer synchronizer = queries.getDocumentService();
     addStep(
         routes,

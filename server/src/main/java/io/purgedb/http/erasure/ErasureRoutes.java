@@ -25,11 +25,11 @@ import tools.jackson.databind.JsonNode;
 
 /** Serves {@code /{db}/_erasures}. */
 public final class ErasureRoutes {
-  public static final int MAX_ID_COUNT = 200_000;
+  public static final int MAX_ID_COUNT = ErasureService.MAX_TARGET_COUNT;
 
   private static final int MAX_REFERENCE_LENGTH = 1024;
   private static final Set<String> MEMBER_NAMES =
-      Set.of("ids", "selector", "max_matches", "leaves_only", "reference", "dry_run");
+      Set.of("ids", "selector", "max_matches", "leaves_only", "standing", "reference", "dry_run");
 
   private final ErasureService erasures;
   private final ReceiptExporter exporter;
@@ -55,6 +55,8 @@ public final class ErasureRoutes {
                         ReceiptSigner.ALGORITHM,
                         "public_key",
                         exporter.formatPublicKey()))));
+    routes.add(
+        HttpMethod.POST, "/{db}/_erasures/{id}/release", Access.DATABASE_ADMIN, this::releaseOrder);
     // Part of the private protocol of the restore command.
     routes.add(
         HttpMethod.PUT,
@@ -83,9 +85,10 @@ public final class ErasureRoutes {
     if (!MEMBER_NAMES.containsAll(body.propertyNames())
         || !Set.of("dry_run").containsAll(request.getParameters().getNames())) {
       throw DatabaseException.createBadRequest(
-          "An order has only the members `ids`, `selector`, `max_matches`, `leaves_only`, `reference` and `dry_run`, and the parameter `dry_run`.");
+          "An order has only the members `ids`, `selector`, `max_matches`, `leaves_only`, `standing`, `reference` and `dry_run`, and the parameter `dry_run`.");
     }
-    boolean isDryRun = parseFlag(body, "dry_run");
+    boolean isDryRun = parseFlag(body, "dry_run", false);
+    boolean isStanding = parseFlag(body, "standing", true);
     ErasureService.Scope scope = parseScope(body);
     if (request.getParameters().getBoolean("dry_run", false) || isDryRun) {
       return erasures
@@ -95,9 +98,11 @@ public final class ErasureRoutes {
     return erasures
         .submitOrder(
             request.getDatabase(),
-            scope,
-            parseReference(body.path("reference")),
-            AuditLog.getUserName(request))
+            new ErasureService.Order(
+                scope,
+                parseReference(body.path("reference")),
+                AuditLog.getUserName(request),
+                isStanding))
         .whenComplete(
             (receipt, failure) ->
                 AuditLog.logEvent(
@@ -107,6 +112,23 @@ public final class ErasureRoutes {
                         ? Map.of("id", receipt.id())
                         : Map.of("status", AuditLog.getStatus(failure))))
         .thenApply(receipt -> Response.serializeJson(202, Map.of("id", receipt.id())));
+  }
+
+  private CompletableFuture<Response> releaseOrder(Request request) {
+    request.requireJsonContentType();
+    String orderId = request.getSegments().get(2);
+    return erasures
+        .releaseOrder(request.getDatabase(), orderId, AuditLog.getUserName(request))
+        .whenComplete(
+            (_, failure) ->
+                AuditLog.logEvent(
+                    request,
+                    "erasure_release",
+                    failure == null
+                        ? Map.of("id", orderId)
+                        : Map.of("status", AuditLog.getStatus(failure))))
+        .thenCompose(receipt -> exporter.exportReceipt(request.getDatabase(), receipt))
+        .thenApply(ErasureRoutes::createResponse);
   }
 
   private CompletableFuture<Response> listReceipts(Request request) {
@@ -165,15 +187,15 @@ public final class ErasureRoutes {
     return new ErasureService.SelectorScope(
         OrderSelectors.parseSelector(body.required("selector")),
         parseMaxMatchCount(body.path("max_matches")),
-        parseFlag(body, "leaves_only"));
+        parseFlag(body, "leaves_only", false));
   }
 
-  private static boolean parseFlag(JsonNode body, String name) {
+  private static boolean parseFlag(JsonNode body, String name, boolean defaultValue) {
     JsonNode value = body.path(name);
     if (!value.isMissingNode() && !value.isBoolean()) {
       throw DatabaseException.createBadRequest("`" + name + "` must be true or false.");
     }
-    return value.asBoolean(false);
+    return value.asBoolean(defaultValue);
   }
 
   private static long parseMaxMatchCount(JsonNode value) {

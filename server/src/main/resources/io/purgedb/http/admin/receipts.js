@@ -8,6 +8,7 @@ import {describeError, fetchResponse, ResponseError} from './session.js';
  * @typedef {{id: string, database: string, reference: string, state: string, created_at: string,
  *   saved_at: string | null, erased_at: string | null, target_count: number, matched_count: number,
  *   unknown_count: number | null, owed: Obligation[], error: string | null,
+ *   standing_scope: string | null, released_at: string | null, released_by: string | null,
  *   unerased_disks: {node: number, cause: string}[] | null}} Receipt
  */
 
@@ -26,7 +27,6 @@ const TASK_DESCRIPTIONS = {
   await_consumer: 'wait for',
   erase_purge_records: 'overwrite the purge records',
   finish_restore: 'finish a restore',
-  await_orders: 'wait for running orders',
 };
 
 let maxRowCount = PAGE_ROW_COUNT;
@@ -83,6 +83,7 @@ async function fetchReceipts(database, states) {
 function renderRow(receipt) {
   const problems = [
     receipt.error ?? '',
+    receipt.saved_at !== null && receipt.error === null && receipt.target_count === 0 ? 'The selector matched no document.' : '',
     receipt.unknown_count ? `${formatCount(receipt.unknown_count)} of the ids never existed.` : '',
     ...(receipt.unerased_disks ?? []).map(({node, cause}) =>
       `A disk of node ${node} may keep the data: ${cause.replaceAll('_', ' ')}.`),
@@ -94,8 +95,17 @@ function renderRow(receipt) {
     `${formatCount(receipt.matched_count)} of ${formatCount(receipt.target_count)}`,
     ...[receipt.created_at, receipt.erased_at].map((time) => time === null ? '–' : new Date(time).toLocaleString()),
     createElement('div', 'text', ...problems.map((problem) => createElement('p', 'error', problem)),
-      ...describeObligations(receipt.owed).map((sentence) => createElement('p', '', sentence))),
+      ...[...describeStanding(receipt), ...describeObligations(receipt.owed)]
+        .map((sentence) => createElement('p', '', sentence))),
   ];
+}
+
+/** @type {(receipt: Receipt) => string[]} */
+function describeStanding({standing_scope: scope, released_at: releasedAt, released_by: releasedBy}) {
+  if (scope !== null) {
+    return [`Standing: it refuses writes of its ${scope.replaceAll('_', ' ')}.`];
+  }
+  return releasedAt === null ? [] : [`Released by ${releasedBy} at ${new Date(releasedAt).toLocaleString()}.`];
 }
 
 /** The other tasks wait for a node that does not respond, so such a node is named alone. @type {(owed: Obligation[]) => string[]} */

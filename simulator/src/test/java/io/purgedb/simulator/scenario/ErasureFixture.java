@@ -38,6 +38,7 @@ final class ErasureFixture {
   final Scheduler scheduler;
   final SimulatedCluster cluster;
   final SimulatedNetwork network;
+  final OrderSteps steps = new OrderSteps();
   private final Map<Integer, ErasureService> services = new HashMap<>();
 
   ErasureFixture(long seed, int shardCount) {
@@ -201,6 +202,8 @@ final class ErasureFixture {
         new ErasureService(
             workers.stream().map(Worker::getErasureWorker).toList(),
             node.getDocuments(),
-            node.getQueries()));
+            node.getQueries(),
+            store -> steps.wrapStore(node.id, store),
+            preparer -> steps.wrapPreparer(node.id, preparer)));
   }
 }

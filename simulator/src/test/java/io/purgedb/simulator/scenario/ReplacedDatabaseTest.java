@@ -236,45 +236,6 @@ class ReplacedDatabaseTest {
     KnownBugs.expectFailure("N311", () -> assertThat(leaves).hasSize(1));
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "2000000000, 1"})
-  void runningOrderAppliesOnlyToAnEarlierBackupOfAnotherCluster(
-      int backupNumber, int expectedLeafCount) {
-    startCluster(1);
-    DatabaseInfo staging = beginRestore();
-    List<Document> backup = List.of(createRecreatedState("visit"), createRecreatedState("spared"));
-    fixture.callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup, false));
-    cluster.network.setFilter(
-        (_, _, message) -> !new String(message, UTF_8).contains("erased_id/"));
-    ErasureService.Scope scope = new ErasureService.IdScope(List.of("visit"));
-    fixture.callAnyNode(
-        node ->
-            fixture
-                .getErasures(node)
-                .submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
-    List<Document> registry = fixture.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN);
-    fixture.callBackups(backups -> backups.storeDocuments(staging, registry));
-
-    List<Document> targets =
-        fixture.callAnyNode(
-            node -> fixture.getErasures(node).listRunningTargets(staging, backupNumber));
-    List<Document> entries =
-        backup.stream()
-            .filter(state -> targets.stream().anyMatch(target -> target.key().equals(state.key())))
-            .map(RestoreMerge::createSubtreeEntry)
-            .toList();
-    fixture.callBackups(backups -> backups.restoreDocuments(staging, backupNumber, entries, false));
-
-    assertThat(backup)
-        .map(
-            state ->
-                fixture
-                    .callAnyNode(node -> node.getDocuments().read(staging, state.id(), false))
-                    .leaves()
-                    .size())
-        .containsExactly(expectedLeafCount, 1);
-  }
-
   @Test
   void backupWithoutANumberDoesNotPrecedeEveryPurge() {
     startCluster(1);

@@ -1,0 +1,47 @@
+package io.purgedb.coordinator.erasure;
+
+import io.purgedb.coordinator.rule.RulePreparer;
+import io.purgedb.model.DatabaseException;
+
+/** Why a selector order is cancelled. */
+final class OrderFailures {
+  private static final String TOO_MANY_MATCHES = "too_many_matches";
+
+  static final String DATABASE_DELETED =
+      "The database was deleted before the order was saved. Submit the order again.";
+
+  static final String BATCH_TOO_LARGE =
+      "Too many matching documents were written while the order ran. Submit the order again.";
+
+  private OrderFailures() {}
+
+  static DatabaseException createMatchLimitError(int maxMatchCount) {
+    return new DatabaseException(
+        400,
+        TOO_MANY_MATCHES,
+        "The selector matches more than "
+            + maxMatchCount
+            + " documents. "
+            + (maxMatchCount < ErasureService.MAX_TARGET_COUNT
+                ? "Check it with `dry_run`, and raise `max_matches` if it is correct."
+                : "No `max_matches` permits more, so divide the order by a further condition."));
+  }
+
+  static boolean isArrayPathError(DatabaseException failure) {
+    return failure.getError().equals(RulePreparer.ARRAY_PATH_ERROR);
+  }
+
+  /** Returns the text for a receipt. The reason of {@code failure} may quote the selector. */
+  static String formatForReceipt(DatabaseException failure) {
+    return switch (failure.getError()) {
+      case TOO_MANY_MATCHES -> failure.getReason();
+      case RulePreparer.ARRAY_PATH_ERROR ->
+          "A document has an array on a path of the selector, which does not test its elements."
+              + " Write {\"ARRAY\":{\"$elemMatch\":{\"FIELD\":VALUE}}} for {\"ARRAY.FIELD\":VALUE}."
+              + " A `dry_run` names the path.";
+      default ->
+          "The selector exceeds a cost limit on some document, or a limit on the rules of the"
+              + " database. A `dry_run` names the cause.";
+    };
+  }
+}

@@ -1,0 +1,252 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.job.Job;
+import io.purgedb.coordinator.job.JobStore;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.runtime.Futures;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one order to its final phase. Every effect is idempotent and the record only grows, so
+ * several nodes may own the job at once, and it needs no fencing token.
+ */
+final class OrderJob
+    implements Job<OrderRecord, OrderJob.Effect, OrderJob.Event>, JobStore<OrderRecord> {
+  enum Effect {
+    /** Purges the targets, or waits for the {@link BatchJob} that decides the selector. */
+    PURGE_DOCUMENTS,
+    PURGE_REQUEST,
+    ENFORCE_RULE,
+    AWAIT_COPIES,
+    ERASE_SELECTOR,
+    AUDIT_FILES,
+    CLOSE_ORDER
+  }
+
+  sealed interface Event {}
+
+  /** The purges are saved, and an order that is not standing is released. */
+  record Purged(OrderRecord.Outcome outcome, String time) implements Event {}
+
+  /** A batch or another owner may have advanced the record to {@code order}. */
+  record Reloaded(OrderRecord order) implements Event {}
+
+  record Audited(List<UnerasedDisk> unerasedDisks, String time) implements Event {}
+
+  enum Result implements Event {
+    REQUEST_PURGED,
+    COPY_UNAVAILABLE,
+    COPIES_AVAILABLE,
+    RULE_ENFORCED,
+    SELECTOR_ERASED,
+    CLOSED
+  }
+
+  /** A registry export has the records of orders, but not their requests. */
+  private static final String LOST_REQUEST_ERROR =
+      "The database was restored from a file that was written before the order was saved. Submit the order again.";
+
+  /** The record is updated after this many purges. */
+  private static final int PROGRESS_INTERVAL_COUNT = 4096;
+
+  private static final int MAX_SMALL_TARGET_COUNT = 64;
+
+  private final OrderScheduler scheduler;
+  private final OrderResources resources;
+  private final OrderRecords records;
+  private final String orderId;
+
+  /** The record as this job last read or saved it. */
+  private volatile @Nullable OrderRecord lastRecord;
+
+  /** Present on the accepting node until the first attempt has used it. */
+  private OrderPlanner.@Nullable Plan plan;
+
+  OrderJob(
+      OrderScheduler scheduler,
+      OrderRecords records,
+      String orderId,
+      OrderPlanner.@Nullable Plan plan) {
+    this.scheduler = scheduler;
+    this.resources = scheduler.resources;
+    this.records = records;
+    this.orderId = orderId;
+    this.plan = plan;
+  }
+
+  @Override
+  public Step<OrderRecord, Effect> step(OrderRecord order, @Nullable Event event) {
+    return switch (event) {
+      // A restore may combine an erased record with the request of an earlier backup.
+      case null ->
+          new Step<>(order, order.isRunning() ? Effect.PURGE_DOCUMENTS : Effect.PURGE_REQUEST);
+      case Purged purged -> step(order.withSavedOutcome(purged.outcome, purged.time), null);
+      case Reloaded reloaded -> step(reloaded.order, null);
+      case Result.REQUEST_PURGED, Result.COPIES_AVAILABLE ->
+          new Step<>(order, selectErasureEffect(order));
+      case Result.COPY_UNAVAILABLE -> new Step<>(order, Effect.AWAIT_COPIES);
+      case Result.RULE_ENFORCED ->
+          new Step<>(
+              order,
+              order.submission().isLeavesOnly() ? Effect.ERASE_SELECTOR : Effect.AUDIT_FILES);
+      case Result.SELECTOR_ERASED -> new Step<>(order, Effect.AUDIT_FILES);
+      case Audited audited -> {
+        String savedAt = ((OrderRecord.Saved) order.phase()).savedAt();
+        yield new Step<>(
+            order.withPhase(new OrderRecord.Erased(savedAt, audited.time, audited.unerasedDisks)),
+            Effect.CLOSE_ORDER);
+      }
+      case Result.CLOSED -> new Step<>(order, null);
+    };
+  }
+
+  private static Effect selectErasureEffect(OrderRecord order) {
+    if (order.phase() instanceof OrderRecord.Erased) {
+      return Effect.CLOSE_ORDER;
+    }
+    return order.submission().kind() != Receipt.Kind.IDS && !order.outcome().isCancelled()
+        ? Effect.ENFORCE_RULE
+        : Effect.AUDIT_FILES;
+  }
+
+  @Override
+  public CompletableFuture<Event> runEffect(Effect effect, long fencingToken) {
+    OrderRecord order = Objects.requireNonNull(lastRecord);
+    return switch (effect) {
+      case PURGE_DOCUMENTS -> purgeDocuments(order);
+      case PURGE_REQUEST -> {
+        scheduler.countAsSaved(orderId);
+        yield resources
+            .recordSteps()
+            .submitStep(() -> records.purgeRequest(orderId).thenApply(_ -> Result.REQUEST_PURGED));
+      }
+      case ENFORCE_RULE ->
+          scheduler
+              .enforcer
+              .enforceRule(records.database(), order.getRuleId())
+              .thenApply(isEnforced -> isEnforced ? Result.RULE_ENFORCED : Result.COPY_UNAVAILABLE);
+      case ERASE_SELECTOR ->
+          resources.eraseSelector(records.database(), order).thenApply(_ -> Result.SELECTOR_ERASED);
+      case AWAIT_COPIES ->
+          scheduler.getAudit(records).awaitCopies(order).thenApply(_ -> Result.COPIES_AVAILABLE);
+      case AUDIT_FILES ->
+          scheduler
+              .getAudit(records)
+              .awaitErasure(order)
+              .thenApply(disks -> new Audited(disks, OrderRecord.formatTime(resources.loop())));
+      case CLOSE_ORDER ->
+          resources
+              .recordSteps()
+              .submitStep(() -> records.closeOrder(orderId).thenApply(_ -> Result.CLOSED));
+    };
+  }
+
+  @Override
+  public CompletableFuture<Ownership<OrderRecord>> acquireOwnership() {
+    return (plan != null
+            ? completedFuture(plan.request().order())
+            : resources.recordSteps().submitStep(() -> records.readOrCreateRecord(orderId)))
+        .thenApply(
+            order -> {
+              lastRecord = order;
+              return new Ownership<>(order, 0);
+            });
+  }
+
+  @Override
+  public CompletableFuture<?> saveState(OrderRecord order, long fencingToken) {
+    lastRecord = order;
+    return resources.recordSteps().submitStep(() -> records.mergeRecord(order));
+  }
+
+  private CompletableFuture<Event> purgeDocuments(OrderRecord order) {
+    OrderPlanner.Plan accepted = plan;
+    plan = null;
+    return accepted != null
+        ? runRequest(order, accepted.request(), accepted.idsByKey())
+        : records
+            .findRequest(orderId)
+            .thenCompose(
+                request ->
+                    request.isPresent()
+                        ? runRequest(order, request.get(), Map.of())
+                        : records.readRecord(orderId).thenCompose(this::failIfRunning));
+  }
+
+  private CompletableFuture<Event> failIfRunning(OrderRecord order) {
+    return order.isRunning()
+        ? finishPurges(order, order.outcome().withError(LOST_REQUEST_ERROR, false))
+        : completedFuture(new Reloaded(order));
+  }
+
+  private CompletableFuture<Event> runRequest(
+      OrderRecord order, OrderRequest request, Map<DocumentKey, String> idsByKey) {
+    StepLimiter limiter =
+        request.targets().size() <= MAX_SMALL_TARGET_COUNT
+            ? resources.smallPurges()
+            : resources.largePurges();
+    // A backup may have read the record after purges whose covers it lacks.
+    long purgedCount =
+        records.computeDatabaseInstance().equals(request.databaseInstance())
+            ? order.outcome().purgedCount() - request.order().outcome().purgedCount()
+            : 0;
+    int startIndex = Math.clamp(purgedCount, 0, request.targets().size());
+    return limiter
+        .submitStep(() -> purgeTargets(request, idsByKey, startIndex))
+        .thenCompose(
+            _ ->
+                request.selector() == null
+                    ? finishPurges(
+                        order, request.computeOutcome(List.of(), records.deriveDigestKey(orderId)))
+                    : scheduler
+                        .batches
+                        .awaitBatch(records.database(), orderId)
+                        .thenCompose(_ -> records.readRecord(orderId))
+                        .thenApply(Reloaded::new));
+  }
+
+  private CompletableFuture<Event> finishPurges(OrderRecord order, OrderRecord.Outcome outcome) {
+    CompletableFuture<?> release =
+        order.submission().isStanding()
+            ? completedFuture(null)
+            : resources.releaseRule(records.database(), order);
+    return release.thenApplyAsync(
+        _ -> new Purged(outcome, OrderRecord.formatTime(resources.loop())), resources.loop());
+  }
+
+  private CompletableFuture<Void> purgeTargets(
+      OrderRequest request, Map<DocumentKey, String> idsByKey, int startIndex) {
+    OrderRecord order = request.order();
+    int endIndex = Math.min(request.targets().size(), startIndex + PROGRESS_INTERVAL_COUNT);
+    DocumentService documents = records.queries().getDocumentService();
+    CompletableFuture<Void> lastGroup = completedFuture(null);
+    for (List<Target> group : Target.groupBySize(request.targets().subList(startIndex, endIndex))) {
+      lastGroup =
+          lastGroup.thenCompose(
+              _ ->
+                  Futures.awaitAll(
+                      group.stream()
+                          .map(
+                              target ->
+                                  target.createPurge(
+                                      idsByKey.getOrDefault(target.key(), ""), order.getRuleId()))
+                          .map(purge -> documents.edit(records.database(), purge))
+                          .toList()));
+    }
+    if (endIndex == request.targets().size()) {
+      return lastGroup;
+    }
+    OrderRecord.Outcome progress =
+        order.outcome().withPurgedCount(order.outcome().purgedCount() + endIndex);
+    return lastGroup
+        .thenCompose(_ -> records.mergeRecord(order.withOutcome(progress)))
+        .thenCompose(_ -> purgeTargets(request, idsByKey, endIndex));
+  }
+}

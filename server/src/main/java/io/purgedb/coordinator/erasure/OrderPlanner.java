@@ -1,0 +1,246 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.ReadWindow;
+import io.purgedb.coordinator.rule.RulePreparer;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.selector.Selector;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Checks and counts what an order would purge, without any effect. Thread-safe. */
+record OrderPlanner(
+    EventLoop loop, OrderRecords records, RulePreparer preparer, BatchService batches) {
+  /** An order to store. {@code idsByKey} has the ids of its targets, and stays in memory. */
+  record Plan(OrderRequest request, Map<DocumentKey, String> idsByKey) {}
+
+  /** A target and the state of its id. */
+  record Candidate(Target target, IdState state) {
+    boolean isMatch() {
+      return state.state() == IdState.State.LIVE || state.state() == IdState.State.DELETED;
+    }
+
+    boolean isUnknown() {
+      return state.state() == IdState.State.UNKNOWN;
+    }
+  }
+
+  private static final int SAMPLE_COUNT = 100;
+
+  /** Returns {@link OrderRequest#selector}. Throws status 400 if hashes cannot express it. */
+  static String formatRuleSelector(DatabaseInfo database, Selector selector, boolean isLeavesOnly) {
+    return new String(
+        isLeavesOnly
+            ? selector.getJson()
+            : RuleSelector.hashSelector(selector, database.hashKey()).json(),
+        UTF_8);
+  }
+
+  CompletableFuture<List<Candidate>> readCandidates(List<String> ids) {
+    return ReadWindow.mapDocuments(
+        records.queries().getDocumentService(),
+        records.database(),
+        ids.stream().map(id -> id.getBytes(UTF_8)).toList(),
+        false,
+        (index, document) ->
+            new Candidate(
+                Target.createForDocument(document),
+                IdState.describeDocument(ids.get(index), document)));
+  }
+
+  /** Fails with status 400 if the order is known to fail. */
+  CompletableFuture<Plan> planOrder(String orderId, ErasureService.Order order) {
+    return switch (order.scope()) {
+      case ErasureService.IdScope scope -> planIdOrder(orderId, order, scope.ids());
+      case ErasureService.SelectorScope scope -> planSelectorOrder(orderId, order, scope);
+    };
+  }
+
+  /** {@code previewId} has the form of an order's id. */
+  CompletableFuture<ErasureService.DryRun> previewOrder(
+      String previewId, ErasureService.Scope scope) {
+    return switch (scope) {
+      case ErasureService.IdScope(List<String> ids) ->
+          readCandidates(ids)
+              .thenApply(
+                  candidates -> {
+                    List<String> matchedIds = listIds(candidates, Candidate::isMatch);
+                    return new ErasureService.DryRun(
+                        ids.size(),
+                        matchedIds.size(),
+                        matchedIds.stream().limit(SAMPLE_COUNT).toList(),
+                        listIds(candidates, Candidate::isUnknown));
+                  });
+      case ErasureService.SelectorScope selection ->
+          offloadTask(() -> formatRuleSelector(selection))
+              .thenCompose(_ -> countMatches(previewId, selection.selector()));
+    };
+  }
+
+  private CompletableFuture<Plan> planIdOrder(
+      String orderId, ErasureService.Order order, List<String> ids) {
+    return readCandidates(ids)
+        .thenCompose(candidates -> offloadTask(() -> createIdPlan(orderId, order, candidates)));
+  }
+
+  private Plan createIdPlan(
+      String orderId, ErasureService.Order order, List<Candidate> candidates) {
+    List<String> unknownIds = listIds(candidates, Candidate::isUnknown);
+    unknownIds.forEach(OrderPlanner::requireNoPadding);
+    Map<DocumentKey, String> idsByKey = new HashMap<>();
+    candidates.forEach(each -> idsByKey.put(each.target.key(), each.state.id()));
+    SortedSet<Integer> shards = new TreeSet<>(List.of(records.getRequestShard(orderId)));
+    idsByKey.keySet().forEach(key -> shards.add(records.database().getShard(key).index()));
+    OrderRecord.Submission submission =
+        new OrderRecord.Submission(
+            orderId,
+            order.reference(),
+            order.user(),
+            Receipt.Kind.IDS,
+            false,
+            order.isStanding(),
+            OrderIds.formatCreationTime(orderId),
+            (long) unknownIds.size(),
+            null,
+            idsByKey.values().stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX)),
+            List.copyOf(shards));
+    long matchedCount = candidates.stream().filter(Candidate::isMatch).count();
+    return new Plan(
+        new OrderRequest(
+            OrderRecord.createAccepted(submission, candidates.size(), matchedCount),
+            candidates.stream().map(Candidate::target).toList(),
+            null,
+            0,
+            records.deriveDigestKey(orderId).multiplyIds(BigInteger.ONE, idsByKey.values()),
+            records.computeDatabaseInstance()),
+        idsByKey);
+  }
+
+  private CompletableFuture<Plan> planSelectorOrder(
+      String orderId, ErasureService.Order order, ErasureService.SelectorScope scope) {
+    return offloadTask(() -> createSelectorRequest(orderId, order, scope))
+        .thenCompose(
+            request -> checkMatches(request, scope).thenApply(_ -> new Plan(request, Map.of())));
+  }
+
+  private OrderRequest createSelectorRequest(
+      String orderId, ErasureService.Order order, ErasureService.SelectorScope scope) {
+    OrderRecord.Submission submission =
+        new OrderRecord.Submission(
+            orderId,
+            order.reference(),
+            order.user(),
+            Receipt.Kind.SELECTOR,
+            scope.isLeavesOnly(),
+            order.isStanding(),
+            OrderIds.formatCreationTime(orderId),
+            0L,
+            records.deriveDigestKey(orderId).digestSelector(scope.selector()),
+            false,
+            IntStream.range(0, records.database().getShardCount()).boxed().toList());
+    return new OrderRequest(
+        OrderRecord.createAccepted(submission, 0, 0),
+        List.of(),
+        formatRuleSelector(scope),
+        scope.maxMatchCount(),
+        BigInteger.ONE,
+        records.computeDatabaseInstance());
+  }
+
+  /** Fails with status 400 if the scan refuses the order within the timeout of {@code scope}. */
+  private CompletableFuture<?> checkMatches(
+      OrderRequest request, ErasureService.SelectorScope scope) {
+    return batches
+        .scanOrder(records.database(), request.createScanRequest())
+        .exceptionally(_ -> Optional.empty())
+        .applyToEither(
+            loop.delay(scope.countTimeout().toNanos()).thenApply(_ -> Optional.empty()),
+            Function.identity())
+        .thenCompose(
+            failure -> {
+              if (failure.isEmpty()) {
+                return completedFuture(null);
+              }
+              // The scan knows only the hashes of the path. A count fails with its names.
+              CompletableFuture<?> count =
+                  OrderFailures.isArrayPathError(failure.get())
+                      ? countMatches(request.order().getId(), scope.selector())
+                      : completedFuture(null);
+              return count.thenCompose(_ -> CompletableFuture.failedFuture(failure.get()));
+            });
+  }
+
+  private CompletableFuture<ErasureService.DryRun> countMatches(String id, Selector selector) {
+    DatabaseInfo database = records.database();
+    List<RulePreparer.Candidate> candidates =
+        List.of(
+            new ScanRequest(id, formatRuleSelector(database, selector, true), true, SAMPLE_COUNT)
+                .createCandidate());
+    return Futures.collectAll(
+            IntStream.range(0, database.getShardCount())
+                .mapToObj(
+                    index -> preparer.countMatches(new ShardId(database.id(), index), candidates))
+                .toList())
+        .thenApply(OrderPlanner::summarizeCounts);
+  }
+
+  private static ErasureService.DryRun summarizeCounts(List<RulePreparer.Result> results) {
+    long matchCount = 0;
+    for (RulePreparer.Result result : results) {
+      if (!result.failures().isEmpty()) {
+        throw result.failures().values().iterator().next();
+      }
+      matchCount += result.matchCounts().values().iterator().next();
+    }
+    List<String> sampleIds =
+        results.stream()
+            .flatMap(result -> result.matches().stream())
+            .limit(SAMPLE_COUNT)
+            .map(RulePreparer.Match::id)
+            .toList();
+    return new ErasureService.DryRun(matchCount, matchCount, sampleIds, List.of());
+  }
+
+  private String formatRuleSelector(ErasureService.SelectorScope scope) {
+    return formatRuleSelector(records.database(), scope.selector(), scope.isLeavesOnly());
+  }
+
+  /** Completes on the loop. */
+  private <T> CompletableFuture<T> offloadTask(Callable<T> task) {
+    return completedFuture(task)
+        .thenComposeAsync(loop::offload, next -> loop.execute(WorkClass.WRITE, next));
+  }
+
+  private static List<String> listIds(List<Candidate> candidates, Predicate<Candidate> isIncluded) {
+    return candidates.stream().filter(isIncluded).map(each -> each.state.id()).toList();
+  }
+
+  private static void requireNoPadding(String unknownId) {
+    if (!IdPadding.stripPadding(unknownId).equals(unknownId)) {
+      throw DatabaseException.createBadRequest(
+          "The id `"
+              + unknownId
+              + "` matches no document, and has enclosing quotes or white space.");
+    }
+  }
+}

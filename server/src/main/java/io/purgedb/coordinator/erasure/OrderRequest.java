@@ -1,0 +1,51 @@
+package io.purgedb.coordinator.erasure;
+
+import io.purgedb.coordinator.proof.DigestKey;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an order needs until it is saved. It has only keys and hashes, except for the selector of a
+ * {@code leaves_only} order.
+ *
+ * @param order the first record, whose counts include {@code targets} as not purged
+ * @param targets the documents to purge, before any batch
+ * @param selector the JSON text of the rule's selector, or null for an order by ids
+ * @param maxMatchCount the bound on the matches of {@code selector}
+ * @param targetProduct {@link DigestKey#multiplyIds} of the counted targets, or null for an order
+ *     without digests
+ * @param databaseInstance identifies the database that accepted the order; null if that is unknown
+ */
+record OrderRequest(
+    OrderRecord order,
+    List<Target> targets,
+    @Nullable String selector,
+    long maxMatchCount,
+    @Nullable BigInteger targetProduct,
+    @Nullable String databaseInstance) {
+
+  /** The order must have a selector. */
+  ScanRequest createScanRequest() {
+    return new ScanRequest(
+        order.getId(),
+        Objects.requireNonNull(selector),
+        order.submission().isLeavesOnly(),
+        Math.clamp(maxMatchCount, 0, ErasureService.MAX_TARGET_COUNT));
+  }
+
+  /**
+   * Returns the outcome once {@code targets} and {@code matchedIds} are purged. Takes about 20
+   * microseconds for each of {@code matchedIds}.
+   */
+  OrderRecord.Outcome computeOutcome(List<String> matchedIds, DigestKey key) {
+    return order
+        .outcome()
+        .withAllPurged(
+            matchedIds.size(),
+            targetProduct == null
+                ? null
+                : key.digestTargets(key.multiplyIds(targetProduct, matchedIds)));
+  }
+}

@@ -1,0 +1,52 @@
+package io.purgedb.coordinator.erasure;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.rule.RuleStore;
+import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the jobs of all orders on one node share. Each kind of work has its own limit, so none waits
+ * for another. Thread-safe.
+ */
+record OrderResources(
+    EventLoop loop,
+    RuleStore rules,
+    StepLimiter recordSteps,
+    StepLimiter smallPurges,
+    StepLimiter largePurges) {
+
+  OrderResources(EventLoop loop, RuleStore rules) {
+    this(
+        loop,
+        rules,
+        new StepLimiter(loop, 32),
+        new StepLimiter(loop, 64),
+        new StepLimiter(loop, 4));
+  }
+
+  /** Completes once every shard of the saved {@code order} admits the writes that it refused. */
+  CompletableFuture<?> releaseRule(DatabaseInfo database, OrderRecord order) {
+    return applyRule(database, order, RulePhase.RELEASED, new RuleSelector.None());
+  }
+
+  /** Erases the selector of a {@code leaves_only} order that every copy has enforced. */
+  CompletableFuture<?> eraseSelector(DatabaseInfo database, OrderRecord order) {
+    return applyRule(database, order, RulePhase.ENFORCED, new RuleSelector.Erased());
+  }
+
+  private CompletableFuture<?> applyRule(
+      DatabaseInfo database, OrderRecord order, RulePhase phase, RuleSelector selector) {
+    List<Rule> changes = List.of(new Rule(order.getRuleId(), phase, selector));
+    return Futures.awaitAll(
+        order.submission().shards().stream()
+            .map(index -> rules.applyRules(new ShardId(database.id(), index), List.of(), changes))
+            .toList());
+  }
+}

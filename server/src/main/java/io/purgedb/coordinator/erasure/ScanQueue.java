@@ -1,0 +1,136 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.rule.RulePreparer;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one scan of a database at a time, for all orders that arrived during the previous one, and
+ * keeps its result for their batch. It has no durable state. Use it on {@code loop}.
+ */
+final class ScanQueue {
+  private record Entry(ScanRequest request, CompletableFuture<DatabaseScan> result) {}
+
+  /** Outlasts the time between the count of a submission and the request for its batch. */
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final int MAX_SELECTOR_CHARACTER_COUNT = 4 << 20;
+
+  private final EventLoop loop;
+  private final RulePreparer preparer;
+  private final DatabaseInfo database;
+  private final Map<String, CompletableFuture<DatabaseScan>> scansByOrderId = new HashMap<>();
+  private final Deque<Entry> queue = new ArrayDeque<>();
+  private CompletableFuture<?> pause = completedFuture(null);
+  private boolean isRunning;
+
+  ScanQueue(EventLoop loop, RulePreparer preparer, DatabaseInfo database) {
+    this.loop = loop;
+    this.preparer = preparer;
+    this.database = database;
+  }
+
+  /** Returns the queued, running or retained scan of the order, if there is one. */
+  @Nullable CompletableFuture<DatabaseScan> findScan(String orderId) {
+    return scansByOrderId.get(orderId);
+  }
+
+  CompletableFuture<DatabaseScan> requestScan(ScanRequest request) {
+    return scansByOrderId.computeIfAbsent(
+        request.orderId(),
+        _ -> {
+          queue.add(new Entry(request, new CompletableFuture<>()));
+          if (!isRunning) {
+            isRunning = true;
+            scheduleNextScan();
+          }
+          return queue.getLast().result;
+        });
+  }
+
+  /** Returns one scan of all {@code requests}: a retained one, or a new one that does not queue. */
+  CompletableFuture<DatabaseScan> getCommonScan(List<ScanRequest> requests) {
+    Set<@Nullable DatabaseScan> scans = new HashSet<>();
+    for (ScanRequest request : requests) {
+      CompletableFuture<DatabaseScan> scan = findScan(request.orderId());
+      scans.add(scan != null && scan.state() == Future.State.SUCCESS ? scan.resultNow() : null);
+    }
+    DatabaseScan common = scans.size() == 1 ? scans.iterator().next() : null;
+    if (common != null) {
+      return completedFuture(common);
+    }
+    List<Entry> entries =
+        requests.stream().map(request -> new Entry(request, new CompletableFuture<>())).toList();
+    entries.forEach(entry -> scansByOrderId.put(entry.request.orderId(), entry.result));
+    return runScan(entries);
+  }
+
+  void discardScan(DatabaseScan scan) {
+    scansByOrderId
+        .values()
+        .removeIf(each -> each.state() == Future.State.SUCCESS && each.resultNow().equals(scan));
+  }
+
+  /**
+   * Starts no queued scan before {@code batches} completes. A batch has the orders of only one
+   * scan, so scans that outran the batches would keep each of those small.
+   */
+  void pauseUntil(CompletableFuture<?> batches) {
+    pause = batches;
+  }
+
+  private void scheduleNextScan() {
+    pause.whenCompleteAsync(
+        (_, _) -> runNextScan(), task -> loop.execute(WorkClass.MAINTENANCE, task));
+  }
+
+  private void runNextScan() {
+    List<Entry> entries = new ArrayList<>();
+    long matchCount = 0;
+    long characterCount = 0;
+    while (!queue.isEmpty()
+        && matchCount < DatabaseScan.MAX_RETURNED_MATCH_COUNT
+        && characterCount < MAX_SELECTOR_CHARACTER_COUNT) {
+      entries.add(queue.removeFirst());
+      matchCount += entries.getLast().request.maxMatchCount();
+      characterCount += entries.getLast().request.selector().length();
+    }
+    isRunning = !entries.isEmpty();
+    if (isRunning) {
+      runScan(entries).whenComplete((_, _) -> scheduleNextScan());
+    }
+  }
+
+  private CompletableFuture<DatabaseScan> runScan(List<Entry> entries) {
+    Runnable removal =
+        () -> entries.forEach(each -> scansByOrderId.remove(each.request.orderId(), each.result));
+    return DatabaseScan.runScan(
+            loop, preparer, database, entries.stream().map(Entry::request).toList())
+        .whenCompleteAsync(
+            (scan, failure) -> {
+              if (failure == null) {
+                loop.schedule(RETENTION_NANOS, removal);
+                entries.forEach(entry -> entry.result.complete(scan));
+              } else {
+                removal.run();
+                entries.forEach(entry -> entry.result.completeExceptionally(failure));
+              }
+            },
+            loop);
+  }
+}

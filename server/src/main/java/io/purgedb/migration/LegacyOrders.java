@@ -1,0 +1,149 @@
+package io.purgedb.migration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Converts the stored receipts and orders of releases 0.1.0 to 0.4.0 to the JSON of an order's
+ * record and request. No such order is standing. A member that a release lacked becomes null.
+ */
+public final class LegacyOrders {
+  private static final JsonMapper MAPPER = JsonMapper.shared();
+
+  /** Every release wrote these members first, and the current forms start with others. */
+  private static final byte[] RECEIPT_PREFIX = "{\"id\":".getBytes(UTF_8);
+
+  private static final byte[] ORDER_PREFIX = "{\"receipt\":".getBytes(UTF_8);
+
+  private static final String SELECTOR_ERROR =
+      "This release refuses the selector that an earlier one accepted.";
+
+  private LegacyOrders() {}
+
+  /** Returns {@code body} itself unless it is a receipt of an earlier release. */
+  public static byte[] upgradeRecord(byte[] body) {
+    return hasPrefix(body, RECEIPT_PREFIX)
+        ? MAPPER.writeValueAsBytes(convertReceipt(MAPPER.readTree(body)))
+        : body;
+  }
+
+  /**
+   * Returns {@code body} itself unless it is an order of an earlier release. Such an order first
+   * purges its stored targets, in their epochs. With a selector it then runs as a new order does.
+   *
+   * @param computeKey returns the key of a document id
+   * @param formatSelector returns the selector of a rule for the JSON of a selector and the value
+   *     of {@code leaves_only}, or throws a {@link DatabaseException}
+   */
+  public static byte[] upgradeRequest(
+      byte[] body,
+      Function<byte[], DocumentKey> computeKey,
+      BiFunction<byte[], Boolean, String> formatSelector) {
+    if (!hasPrefix(body, ORDER_PREFIX)) {
+      return body;
+    }
+    JsonNode order = MAPPER.readTree(body);
+    ObjectNode converted = convertReceipt(order.required("receipt"));
+    ObjectNode outcome = converted.withObjectProperty("outcome");
+    ObjectNode request = MAPPER.createObjectNode().set("order", converted);
+    copyMembers(order, request, "target_product", "database_instance");
+    copyMembers(order, outcome, "error");
+    ArrayNode targets = request.putArray("targets");
+    order.required("targets").forEach(target -> targets.add(convertTarget(target, computeKey)));
+    request.put(
+        "max_match_count",
+        order.hasNonNull("max_match_count")
+            ? order.required("max_match_count").longValue()
+                - outcome.required("target_count").longValue()
+            : Long.MAX_VALUE);
+    JsonNode selector = order.path(order.hasNonNull("selector") ? "selector" : "search_selector");
+    if (selector.isString() && !outcome.hasNonNull("error")) {
+      boolean isLeavesOnly = converted.requiredAt("/submission/is_leaves_only").booleanValue();
+      try {
+        request.put(
+            "selector", formatSelector.apply(selector.stringValue().getBytes(UTF_8), isLeavesOnly));
+      } catch (DatabaseException _) {
+        outcome.put("error", SELECTOR_ERROR);
+      }
+    }
+    outcome.put("is_cancelled", outcome.hasNonNull("error"));
+    return MAPPER.writeValueAsBytes(request);
+  }
+
+  private static ObjectNode convertReceipt(JsonNode receipt) {
+    ObjectNode converted = MAPPER.createObjectNode();
+    ObjectNode submission = converted.putObject("submission");
+    copyMembers(receipt, submission, "id", "reference", "user", "kind", "created_at", "shards");
+    copyMembers(receipt, submission, "unknown_count", "selector_digest");
+    // The selector orders of releases before 0.3.0 applied only to leaves. 0.1.0 stored no kind.
+    submission
+        .put(
+            "is_leaves_only",
+            !receipt.path("kind").stringValue("").equals("ids")
+                && receipt.path("leaves_only").booleanValue(true))
+        .put("is_standing", false)
+        .put("names_design_document", receipt.hasNonNull("names_design_document"));
+    ObjectNode outcome = converted.putObject("outcome");
+    copyMembers(receipt, outcome, "target_count", "matched_count", "purged_count");
+    copyMembers(receipt, outcome, "target_digest", "late_purge_digests", "error");
+    outcome.put("is_cancelled", receipt.hasNonNull("error"));
+    ObjectNode phase = converted.putObject("phase");
+    // An order with an error was stored as saved until its audit ended, and then as failed.
+    switch (receipt.required("state").stringValue()) {
+      case "running" -> phase.put("name", "Accepted");
+      case "saved" -> {
+        copyMembers(receipt, phase.put("name", "Saved"), "saved_at", "unerased_disks");
+        phase
+            .putArray("owed")
+            .addAll(
+                receipt
+                    .required("owed")
+                    .valueStream()
+                    .filter(each -> !each.path("task").asString().equals("await_orders"))
+                    .toList());
+      }
+      default ->
+          copyMembers(
+              receipt, phase.put("name", "Erased"), "saved_at", "erased_at", "unerased_disks");
+    }
+    return converted;
+  }
+
+  /** Release 0.4.0 stored the key of an existing document, in Base64, instead of its id. */
+  private static ObjectNode convertTarget(
+      JsonNode target, Function<byte[], DocumentKey> computeKey) {
+    DocumentKey key;
+    if (target.hasNonNull("key")) {
+      ByteBuffer bytes =
+          ByteBuffer.wrap(Base64.getDecoder().decode(target.required("key").stringValue()));
+      key = new DocumentKey(bytes.getLong(), bytes.getLong());
+    } else {
+      key = computeKey.apply(target.required("id").stringValue().getBytes(UTF_8));
+    }
+    ObjectNode converted = MAPPER.createObjectNode();
+    converted.putObject("key").put("high", key.high()).put("low", key.low());
+    copyMembers(target, converted, "epoch", "large_size_bytes");
+    return converted;
+  }
+
+  private static boolean hasPrefix(byte[] body, byte[] prefix) {
+    return Arrays.mismatch(body, prefix) == prefix.length;
+  }
+
+  private static void copyMembers(JsonNode source, ObjectNode target, String... names) {
+    for (String name : names) {
+      target.set(name, source.get(name));
+    }
+  }
+}

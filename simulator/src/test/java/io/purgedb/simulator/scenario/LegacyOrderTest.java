@@ -1,0 +1,130 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.model.Content;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Revision;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unfinished orders as earlier releases stored them. The JSON has ' for each double quote. */
+class LegacyOrderTest {
+  private static final String ORDER_ID = "01a31c5e0f2b0001c09a5e33b8f0";
+  private static final String BODY = "{\"qzfield\":\"qzvalue\"}";
+  private static final String SELECTOR = "'{\\'qzfield\\':\\'qzvalue\\'}'";
+
+  private ErasureFixture fixture;
+
+  @BeforeEach
+  void startCluster() {
+    fixture = new ErasureFixture(1, 2);
+    fixture.saveDocuments("qzvisit", 3, BODY);
+  }
+
+  @Test
+  void orderByIdsPurgesOnlyItsStoredEpochs() {
+    fixture.purgeDocuments(1, List.of("qzvisit2"));
+    fixture.saveDocument("qzvisit2", "{}");
+    DocumentKey key = fixture.readDocument("qzvisit1").key();
+    byte[] keyBytes = ByteBuffer.allocate(16).putLong(key.high()).putLong(key.low()).array();
+
+    storeOrder(
+        formatReceipt("'kind':'ids','state':'running','owed':[]", 3),
+        "'targets':[{'id':'qzvisit0','epoch':0},{'id':'','epoch':0,'key':'%s'},{'id':'qzvisit2','epoch':0}],'selector':null"
+            .formatted(Base64.getEncoder().withoutPadding().encodeToString(keyBytes)));
+
+    assertErased(3);
+    assertThat(fixture.readDocument("qzvisit2").leaves()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'kind':'selector',", "'kind':'selector','leaves_only':false,"})
+  void selectorOrderContinuesAfterItsStoredTargets(String kindMembers) {
+    DigestKey key = DigestKey.deriveForOrder(fixture.getDatabase().hashKey(), ORDER_ID);
+
+    storeOrder(
+        formatReceipt(kindMembers + "'state':'running','owed':[]", 1),
+        "'targets':[{'id':'qzvisit0','epoch':0}],'selector':%s,'max_match_count':3,'target_product':%s"
+            .formatted(SELECTOR, key.multiplyIds(BigInteger.ONE, List.of("qzvisit0"))));
+
+    assertThat(assertErased(3).targetDigest())
+        .isEqualTo(
+            key.digestTargets(
+                key.multiplyIds(BigInteger.ONE, List.of("qzvisit0", "qzvisit1", "qzvisit2"))));
+  }
+
+  @Test
+  void selectorOrderCountsItsStoredTargetsTowardItsBound() {
+    storeOrder(
+        formatReceipt("'kind':'selector','state':'running','owed':[]", 1),
+        "'targets':[{'id':'qzvisit0','epoch':0}],'selector':%s,'max_match_count':2"
+            .formatted(SELECTOR));
+
+    Receipt receipt = readFinalReceipt();
+
+    assertThat(receipt.error()).contains("max_matches");
+    assertThat(receipt.purgedCount()).isOne();
+    assertThat(fixture.readDocument("qzvisit1").leaves()).hasSize(1);
+  }
+
+  @Test
+  void savedOrderErasesItsRetainedSelector() {
+    fixture.purgeDocuments(1, List.of("qzvisit0", "qzvisit1", "qzvisit2"));
+
+    storeOrder(
+        formatReceipt(
+            "'kind':'selector','leaves_only':true,'state':'saved','saved_at':'2027-01-06T10:00:01Z',"
+                + "'owed':[{'node':1,'task':'await_orders','consumer':null,'shards':[0]}]",
+            0),
+        "'targets':[],'selector':null,'search_selector':" + SELECTOR);
+
+    assertThat(assertErased(0).savedAt()).isEqualTo("2027-01-06T10:00:01Z");
+  }
+
+  private static String formatReceipt(String members, int targetCount) {
+    return ("{'id':'%s','reference':'case','created_at':'2027-01-06T10:00:00Z',%s,'target_count':%s,"
+            + "'matched_count':%s,'purged_count':0,'shards':[0,1],'error':null}")
+        .formatted(ORDER_ID, members, targetCount, targetCount);
+  }
+
+  private void storeOrder(String receipt, String members) {
+    storeHiddenDocument("erasure/receipt/" + ORDER_ID, receipt);
+    storeHiddenDocument(
+        "erasure/open/" + ORDER_ID + "/order",
+        "{'receipt':%s,%s,'since':'0','error':null}".formatted(receipt, members));
+  }
+
+  private void storeHiddenDocument(String name, String json) {
+    Content content = new Content(false, json.replace('\'', '"').getBytes(UTF_8), new byte[0]);
+    fixture.saveEdit(
+        1, new Edit.Replicate(HiddenIds.createId(name), List.of(new Revision(1, 0, 1)), content));
+  }
+
+  private Receipt readFinalReceipt() {
+    fixture.runForSeconds(60);
+    return fixture.callErasures(1, service -> service.readReceipt(fixture.getDatabase(), ORDER_ID));
+  }
+
+  private Receipt assertErased(int purgedCount) {
+    Receipt receipt = readFinalReceipt();
+    assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED);
+    assertThat(receipt.purgedCount()).isEqualTo(purgedCount);
+    assertThat(receipt.standing()).isFalse();
+    assertThat(fixture.findNodesWithMarker("qzvalue")).isEmpty();
+    assertThat(fixture.findNodesWithMarker("qzvisit0")).isEmpty();
+    assertThat(fixture.saveDocument("qzvisit1", BODY).revisions()).hasSize(1);
+    return receipt;
+  }
+}
