@@ -29,6 +29,12 @@ final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
       description = "Only the shards of this database.")
   @Nullable String database;
 
+  @Option(
+      names = "--metadata-from",
+      paramLabel = "NODE",
+      description = "If the metadata has diverged, keep the history of this node.")
+  @Nullable Integer metadataNodeId;
+
   AcceptLossCommand() {
     super(AcceptedLoss.class);
   }
@@ -37,8 +43,9 @@ final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
   JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
     String filter =
         database == null ? "" : "&database=" + URLEncoder.encode(database, StandardCharsets.UTF_8);
+    String source = metadataNodeId == null ? "" : "&metadata_from=" + metadataNodeId;
     return client.sendJson(
-        "POST", "/_cluster/accept_loss?dry_run=" + !isConfirmed + filter, Map.of());
+        "POST", "/_cluster/accept_loss?dry_run=" + !isConfirmed + filter + source, Map.of());
   }
 
   @Override

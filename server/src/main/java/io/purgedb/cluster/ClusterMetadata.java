@@ -14,10 +14,13 @@ import java.util.function.Predicate;
  *
  * @param version increases with every change
  * @param clusterId random, chosen when the cluster is created
- * @param voterEpoch the version that last changed the voters, or 0
+ * @param voterEpoch the version that started the current Raft group, or 0
  * @param removedNodeIds the former members, whose ids are never used again
  * @param databases by name
  * @param properties cluster-wide JSON values by name
+ * @param timelines see {@link MetadataHistory}
+ * @param voterTokens by node id, the token of the one machine on which a voter may join {@code
+ *     voterEpoch} without a recovery
  */
 public record ClusterMetadata(
     long version,
@@ -26,7 +29,13 @@ public record ClusterMetadata(
     SortedMap<Integer, NodeInfo> nodes,
     List<Integer> removedNodeIds,
     SortedMap<String, DatabaseInfo> databases,
-    Map<String, String> properties) {
+    Map<String, String> properties,
+    List<MetadataHistory.Timeline> timelines,
+    Map<Integer, Long> voterTokens) {
+
+  public MetadataHistory getHistory() {
+    return new MetadataHistory(version, timelines);
+  }
 
   /** Returns the ids of the nodes that vote in the metadata group, in ascending order. */
   public List<Integer> getVoterIds() {
@@ -79,12 +88,55 @@ public record ClusterMetadata(
 
   ClusterMetadata withVersion(long newVersion) {
     return new ClusterMetadata(
-        newVersion, clusterId, voterEpoch, nodes, removedNodeIds, databases, properties);
+        newVersion,
+        clusterId,
+        voterEpoch,
+        nodes,
+        removedNodeIds,
+        databases,
+        properties,
+        timelines,
+        voterTokens);
   }
 
   ClusterMetadata withDatabases(SortedMap<String, DatabaseInfo> newDatabases) {
     return new ClusterMetadata(
-        version, clusterId, voterEpoch, nodes, removedNodeIds, newDatabases, properties);
+        version,
+        clusterId,
+        voterEpoch,
+        nodes,
+        removedNodeIds,
+        newDatabases,
+        properties,
+        timelines,
+        voterTokens);
+  }
+
+  ClusterMetadata withHistory(MetadataHistory history) {
+    return new ClusterMetadata(
+        history.version(),
+        clusterId,
+        voterEpoch,
+        nodes,
+        removedNodeIds,
+        databases,
+        properties,
+        history.timelines(),
+        voterTokens);
+  }
+
+  /** Returns this state as the first one of a new Raft group of the same voters. */
+  ClusterMetadata withNewEpoch(Map<Integer, Long> newVoterTokens) {
+    return new ClusterMetadata(
+        version,
+        clusterId,
+        version,
+        nodes,
+        removedNodeIds,
+        databases,
+        properties,
+        timelines,
+        newVoterTokens);
   }
 
   boolean hasVoterMajority(Predicate<Integer> isIncluded) {

@@ -71,12 +71,10 @@ final class LostDisks {
     return getGeneration(state, nodeId) % 2 == 1;
   }
 
-  /** Returns whether {@code state} lacks a declaration that {@code known} has. */
-  static boolean lacksDeclaration(ClusterMetadata state, ClusterMetadata known) {
-    return known.properties().keySet().stream()
-        .filter(name -> name.startsWith(PROPERTY_PREFIX))
-        .map(name -> Integer.parseInt(name.substring(PROPERTY_PREFIX.length())))
-        .anyMatch(nodeId -> countDeclarations(state, nodeId) < countDeclarations(known, nodeId));
+  /** Returns whether {@code nodeId} sent {@code state} from a directory that was declared lost. */
+  boolean isFromDeclaredDirectory(ClusterMetadata state, int nodeId, ClusterMetadata cached) {
+    return isPending(state, nodeId)
+        || countDeclarations(state, nodeId) < countDeclarations(cached, nodeId);
   }
 
   /** Returns the nodes with a pending or committed declaration. */
@@ -87,7 +85,7 @@ final class LostDisks {
   }
 
   /** Returns whether this node has a declaration for {@code nodeId} that {@code state} lacks. */
-  boolean isPending(ClusterMetadata state, int nodeId) {
+  private boolean isPending(ClusterMetadata state, int nodeId) {
     long generation = pendingGenerations.getOrDefault(nodeId, -1L);
     return generation % 2 == 0 && getGeneration(state, nodeId) <= generation;
   }
@@ -137,7 +135,9 @@ final class LostDisks {
             ? isCacheCorrupt && isDeclared(state, localNodeId)
             : countDeclarations(state, localNodeId)
                 > Math.ceilDiv(getKnownGeneration(cached, localNodeId), 2);
-    if (!isLost || (state.version() > cached.version() && state.hasDeparted(localNodeId))) {
+    if (!isLost
+        || (state.getHistory().supersedesState(cached.getHistory())
+            && state.hasDeparted(localNodeId))) {
       return false;
     }
     setPendingGeneration(localNodeId, LOST_GENERATION);
@@ -189,7 +189,7 @@ final class LostDisks {
     return pendingGenerations.getOrDefault(localNodeId, -1L) == LOST_GENERATION;
   }
 
-  boolean hasUncommittedGeneration(ClusterMetadata state, int nodeId) {
+  private boolean hasUncommittedGeneration(ClusterMetadata state, int nodeId) {
     return getKnownGeneration(state, nodeId) > getGeneration(state, nodeId);
   }
 

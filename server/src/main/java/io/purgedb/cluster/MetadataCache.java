@@ -108,9 +108,18 @@ final class MetadataCache {
     return current;
   }
 
-  /** Returns the current version, or -1 while a corrupt file or a removal leaves no state. */
-  long getKnownVersion() {
-    return (wasCorrupt || removedVersion > 0) && current.version() == 0 ? -1 : current.version();
+  /**
+   * Identifies the current state, with version -1 while a corrupt file or a removal leaves none.
+   */
+  MetadataHistory.StateId getKnownStateId() {
+    return (wasCorrupt || removedVersion > 0) && current.version() == 0
+        ? new MetadataHistory.StateId(-1, 0)
+        : current.getHistory().getStateId();
+  }
+
+  /** Returns the state that is current once its write ends. */
+  ClusterMetadata getNewest() {
+    return newest;
   }
 
   /** Returns the newest version that this node is known to have published, on any disk. */
@@ -150,8 +159,8 @@ final class MetadataCache {
 
   /**
    * Takes a committed state, and returns the current state once that is at least as new. Fails with
-   * status 503 if {@code state} belongs to another cluster, lacks a stored removal of this node, or
-   * declares this data directory lost.
+   * status 503 if {@code state} belongs to another cluster or a diverged history, lacks a stored
+   * removal of this node, or declares this data directory lost.
    */
   CompletableFuture<ClusterMetadata> advanceTo(ClusterMetadata state) {
     if (state.version() > 0
@@ -165,11 +174,21 @@ final class MetadataCache {
           DatabaseException.createUnavailable(
               "Node " + localNodeId + " was removed from its cluster."));
     }
-    if (lostDisks.stopIfLost(state, newest, wasCorrupt)) {
+    if (!newest.getHistory().abandonsState(state.getHistory())
+        && lostDisks.stopIfLost(state, newest, wasCorrupt)) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable("This node's data directory was declared lost."));
     }
-    if (state.version() > newest.version() && !LostDisks.lacksDeclaration(state, newest)) {
+    if (state.getHistory().hasDivergedFrom(newest.getHistory())) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable(
+              "The metadata of node %d, %s, has diverged from %s."
+                  .formatted(
+                      localNodeId,
+                      newest.getHistory().describeState(),
+                      state.getHistory().describeState())));
+    }
+    if (state.version() > newest.version()) {
       newest = state;
       file.write(new StoredState(state.version(), isRemoved ? null : state));
       CompletableFuture<Void> publication = new CompletableFuture<>();

@@ -21,21 +21,27 @@ import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
 import io.purgedb.cluster.MetadataCommand.SetVoters;
+import io.purgedb.cluster.migration.LegacyMetadataFormat;
+import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
  * The binary forms of the metadata records: their components in declaration order, as {@link
- * Encoding} defines them. Maps are lists in key order, and a command starts with a type byte.
+ * Encoding} defines them. Maps are lists in key order, a state starts with a format byte, and a
+ * command starts with a type byte.
  */
 final class MetadataCodec {
   static final Codec<ClusterMetadata> STATE =
       new Codec<>(MetadataCodec::writeState, MetadataCodec::readState);
+
+  private static final int STATE_FORMAT = 1;
 
   private static final int CREATE_DATABASE = 0;
   private static final int DELETE_DATABASE = 1;
@@ -45,8 +51,8 @@ final class MetadataCodec {
   private static final int SET_INDEXES = 5;
   private static final int CHANGE_NODES = 16;
   private static final int ADVANCE_MOVES = 17;
-  private static final int SET_VOTERS = 18;
   private static final int CONFIRM_ERASURE = 19;
+  private static final int SET_VOTERS = 20;
   private static final int BEGIN_RESTORE = 24;
   private static final int FINISH_RESTORE = 25;
   private static final int BEGIN_DELETION = 32;
@@ -60,15 +66,22 @@ final class MetadataCodec {
   private MetadataCodec() {}
 
   static void writeState(ByteBuf buffer, ClusterMetadata state) {
-    writeString(buffer.writeLong(state.version()), state.clusterId());
+    writeString(buffer.writeByte(STATE_FORMAT).writeLong(state.version()), state.clusterId());
     writeList(
         buffer.writeLong(state.voterEpoch()), state.nodes().values(), MetadataCodec::writeNode);
     writeIntegers(buffer, state.removedNodeIds());
     writeList(buffer, state.databases().values(), MetadataCodec::writeDatabase);
     Encoding.writeStringMap(buffer, state.properties());
+    MetadataHistory.writeTimelines(buffer, state.timelines());
+    Codecs.LONGS_BY_NODE_ID.writer().accept(buffer, state.voterTokens());
   }
 
   static ClusterMetadata readState(ByteBuf buffer) {
+    boolean isLegacy = LegacyMetadataFormat.isLegacyState(buffer);
+    if (!isLegacy && buffer.readByte() != STATE_FORMAT) {
+      throw new IllegalArgumentException(
+          "unknown metadata state format " + buffer.getByte(buffer.readerIndex() - 1));
+    }
     return new ClusterMetadata(
         buffer.readLong(),
         readString(buffer),
@@ -76,7 +89,9 @@ final class MetadataCodec {
         createMap(readList(buffer, MetadataCodec::readNode), NodeInfo::id),
         readIntegers(buffer),
         createMap(readList(buffer, MetadataCodec::readDatabase), DatabaseInfo::name),
-        Encoding.readStringMap(buffer));
+        Encoding.readStringMap(buffer),
+        isLegacy ? MetadataHistory.INITIAL_TIMELINES : MetadataHistory.readTimelines(buffer),
+        isLegacy ? Map.of() : Codecs.LONGS_BY_NODE_ID.reader().apply(buffer));
   }
 
   static void writeCommand(ByteBuf buffer, MetadataCommand command) {
@@ -133,9 +148,10 @@ final class MetadataCodec {
               buffer.writeByte(ADVANCE_MOVES),
               advance.steps(),
               (_, step) -> writeMove(buffer.writeLong(step.databaseId()), step.move()));
-      case SetVoters set ->
-          writeIntegers(
-              buffer.writeByte(SET_VOTERS).writeLong(set.expectedEpoch()), set.voterIds());
+      case SetVoters set -> {
+        writeIntegers(buffer.writeByte(SET_VOTERS).writeLong(set.expectedEpoch()), set.voterIds());
+        Codecs.LONGS_BY_NODE_ID.writer().accept(buffer, set.machineTokens());
+      }
       case ConfirmErasure(int nodeId) -> buffer.writeByte(CONFIRM_ERASURE).writeInt(nodeId);
       case SetIndexes set -> {
         buffer.writeByte(SET_INDEXES).writeLong(set.databaseId());
@@ -194,7 +210,13 @@ final class MetadataCodec {
           new AdvanceMoves(
               readImmutableList(
                   buffer, _ -> new AdvanceMoves.Step(buffer.readLong(), readMove(buffer))));
-      case SET_VOTERS -> new SetVoters(buffer.readLong(), readIntegers(buffer));
+      case SET_VOTERS ->
+          new SetVoters(
+              buffer.readLong(),
+              readIntegers(buffer),
+              Codecs.LONGS_BY_NODE_ID.reader().apply(buffer));
+      case LegacyMetadataFormat.SET_VOTERS ->
+          new SetVoters(buffer.readLong(), readIntegers(buffer));
       case CONFIRM_ERASURE -> new ConfirmErasure(buffer.readInt());
       default -> throw new IllegalArgumentException("unknown metadata command type " + type);
     };

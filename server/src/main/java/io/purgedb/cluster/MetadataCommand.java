@@ -118,8 +118,16 @@ public sealed interface MetadataCommand {
 
   /**
    * Ends the Raft group of {@code expectedEpoch}. Fails with 409 if that is not the current one.
+   *
+   * @param machineTokens the next {@link ClusterMetadata#voterTokens}
    */
-  record SetVoters(long expectedEpoch, List<Integer> voterIds) implements MetadataCommand {}
+  record SetVoters(long expectedEpoch, List<Integer> voterIds, Map<Integer, Long> machineTokens)
+      implements MetadataCommand {
+    /** Creates a change after which every voter recovers from all others. */
+    public SetVoters(long expectedEpoch, List<Integer> voterIds) {
+      this(expectedEpoch, voterIds, Map.of());
+    }
+  }
 
   /** Reports that a leaving node has erased all of its copies. */
   record ConfirmErasure(int nodeId) implements MetadataCommand {}

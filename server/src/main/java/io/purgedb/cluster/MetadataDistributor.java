@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.MetadataHistory.StateId;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -25,47 +26,65 @@ import java.util.function.IntFunction;
  * that reaches no majority of the voters polls all other nodes too.
  *
  * <p>A node with an old disk or configuration may know none of the current members. So the voters
- * also poll the other members in turn, and a node polls any caller that has a newer version.
+ * also poll the other members in turn, and a node polls any caller that has a newer version or
+ * another timeline.
  */
 final class MetadataDistributor {
   /**
-   * {@code newerState} is empty if the caller's state is as new. See {@link MetadataCache}.
+   * {@code otherState} is empty if the caller's state is the same, or a later one of its timeline.
+   * See {@link MetadataCache}.
    *
    * @param diskGeneration see {@link LostDisks#admitEmptyDirectory}; 0 unless the caller is empty
    * @param roundTripNanos the responder's {@link #getRoundTripNanos}
+   * @param machineToken see {@link ClusterMetadata#voterTokens}
    */
   record PollResponse(
-      Optional<ClusterMetadata> newerState,
+      Optional<ClusterMetadata> otherState,
       long publishedVersion,
       boolean isProven,
       boolean isValidated,
       long diskGeneration,
-      long roundTripNanos) {}
+      long roundTripNanos,
+      long machineToken) {}
 
   /**
    * The result of {@link #collectCaches}.
    *
-   * @param publishedVersion the highest version that a member which answered has ever published
+   * @param responses those of the members whose directories count, by node id
    */
-  record CacheReport(List<Integer> missingNodeIds, long publishedVersion) {}
+  record CacheReport(List<Integer> missingNodeIds, Map<Integer, PollResponse> responses) {
+    /** Returns the highest version that a member which answered has ever published. */
+    long getPublishedVersion() {
+      return responses.values().stream().mapToLong(PollResponse::publishedVersion).max().orElse(0);
+    }
+
+    boolean hasProvenCache(int nodeId) {
+      PollResponse response = responses.get(nodeId);
+      return response != null && response.isProven();
+    }
+  }
 
   private static final Codec<Optional<ClusterMetadata>> OPTIONAL_STATE =
       Codecs.createOptional(MetadataCodec.STATE);
 
-  private static final Method<ClusterMetadata, Boolean> PUSH =
-      new Method<>(66, MetadataCodec.STATE, Codecs.EMPTY);
+  /** Returns the receiver's machine token. */
+  private static final Method<ClusterMetadata, Long> PUSH =
+      new Method<>(66, MetadataCodec.STATE, Codec.LONG);
 
-  /** Takes the caller's version: 0 from an empty data directory, and -1 if its cache is corrupt. */
-  private static final Method<Long, PollResponse> POLL =
+  /**
+   * Takes the caller's {@link MetadataCache#getKnownStateId}, which has version 0 in an empty
+   * directory.
+   */
+  private static final Method<StateId, PollResponse> POLL =
       new Method<>(
           67,
-          Codec.LONG,
+          StateId.CODEC,
           new Codec<>(
               (buffer, response) -> {
-                OPTIONAL_STATE.writer().accept(buffer, response.newerState());
+                OPTIONAL_STATE.writer().accept(buffer, response.otherState());
                 buffer.writeLong(response.publishedVersion()).writeBoolean(response.isProven());
                 buffer.writeBoolean(response.isValidated()).writeLong(response.diskGeneration());
-                buffer.writeLong(response.roundTripNanos());
+                buffer.writeLong(response.roundTripNanos()).writeLong(response.machineToken());
               },
               buffer ->
                   new PollResponse(
@@ -73,6 +92,7 @@ final class MetadataDistributor {
                       buffer.readLong(),
                       buffer.readBoolean(),
                       buffer.readBoolean(),
+                      buffer.readLong(),
                       buffer.readLong(),
                       buffer.readLong())));
 
@@ -93,23 +113,32 @@ final class MetadataDistributor {
   private final Rpc rpc;
   private final MetadataCache cache;
   private final LostDisks lostDisks;
+  private final DivergedNodes divergedNodes;
+  private final long machineToken;
   private final SingleFlight<String, Set<Integer>> broadcasts = new SingleFlight<>();
-  private final Map<Integer, Long> publishedVersionsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> reportedRoundTripsByNodeId = new TreeMap<>();
-  private final Map<Integer, Boolean> cacheProofsByNodeId = new TreeMap<>();
   private final long[] roundTripSamples = new long[ROUND_TRIP_SAMPLE_COUNT];
   private long answeredPollCount;
   private long pollCount;
   private long nonVoterPollCount;
   private boolean isPollingCaller;
 
-  MetadataDistributor(EventLoop loop, Rpc rpc, MetadataCache cache, LostDisks lostDisks) {
+  MetadataDistributor(
+      EventLoop loop,
+      Rpc rpc,
+      MetadataCache cache,
+      LostDisks lostDisks,
+      DivergedNodes divergedNodes,
+      long machineToken) {
     this.loop = loop;
     this.rpc = rpc;
     this.cache = cache;
     this.lostDisks = lostDisks;
-    rpc.register(PUSH, (nodeId, state, _) -> acceptState(nodeId, state).thenApply(_ -> true));
-    rpc.register(POLL, (nodeId, version, _) -> servePoll(nodeId, version));
+    this.divergedNodes = divergedNodes;
+    this.machineToken = machineToken;
+    rpc.register(
+        PUSH, (nodeId, state, _) -> acceptState(nodeId, state).thenApply(_ -> machineToken));
+    rpc.register(POLL, (nodeId, stateId, _) -> servePoll(nodeId, stateId));
   }
 
   /** Starts to poll. Completes once every node has answered one poll, or has timed out. */
@@ -124,6 +153,7 @@ final class MetadataDistributor {
             pollNodes(current.nodes().keySet());
           } else {
             pollNonVoter(current);
+            pollNodes(divergedNodes.listNodeIds());
           }
         });
     return firstPolls;
@@ -134,41 +164,32 @@ final class MetadataDistributor {
     return broadcasts.joinNextOperation("state", this::pushToAllNodes);
   }
 
-  /** Gives the voters the newest state that any member has cached. Never fails. */
+  /**
+   * Makes the cache as new as that of every member which answers, unless they have diverged. Never
+   * fails.
+   */
   CompletableFuture<CacheReport> collectCaches(Set<Integer> lostNodeIds) {
     List<Integer> polledIds =
         cache.getCurrent().nodes().keySet().stream()
             .filter(nodeId -> !lostNodeIds.contains(nodeId) && rpc.isResponsive(nodeId))
             .toList();
-    return pollNodes(polledIds)
-        .thenCompose(
+    Map<Integer, PollResponse> responses = new TreeMap<>();
+    return callNodes(
+            polledIds,
+            id ->
+                pollNode(id, POLL_PERIOD_NANOS).thenAccept(response -> responses.put(id, response)))
+        .thenApply(
             answeredIds -> {
               ClusterMetadata newest = cache.getCurrent();
-              List<Integer> missingIds =
-                  newest.listRemainingNodeIds().stream()
+              List<Integer> memberIds = newest.listRemainingNodeIds();
+              responses
+                  .keySet()
+                  .removeIf(id -> !memberIds.contains(id) || LostDisks.isDeclared(newest, id));
+              return new CacheReport(
+                  memberIds.stream()
                       .filter(id -> !lostNodeIds.contains(id) && !answeredIds.contains(id))
-                      .toList();
-              long publishedVersion =
-                  newest.listRemainingNodeIds().stream()
-                      .filter(id -> answeredIds.contains(id) && !LostDisks.isDeclared(newest, id))
-                      .mapToLong(id -> publishedVersionsByNodeId.getOrDefault(id, 0L))
-                      .max()
-                      .orElse(0);
-              if (!missingIds.isEmpty()) {
-                return CompletableFuture.completedFuture(
-                    new CacheReport(missingIds, publishedVersion));
-              }
-              // A voter whose disk is declared lost cannot lead.
-              List<Integer> voterIds =
-                  newest.getVoterIds().stream()
-                      .filter(id -> answeredIds.contains(id) && !LostDisks.isDeclared(newest, id))
-                      .toList();
-              return callNodes(voterIds, voterId -> pushState(voterId, newest))
-                  .thenApply(
-                      ids ->
-                          new CacheReport(
-                              voterIds.stream().filter(id -> !ids.contains(id)).toList(),
-                              publishedVersion));
+                      .toList(),
+                  responses);
             });
   }
 
@@ -182,41 +203,47 @@ final class MetadataDistributor {
     return reportedRoundTripsByNodeId.getOrDefault(nodeId, 0L);
   }
 
-  /** Returns the {@link MetadataCache#isProven} that {@code nodeId} reported last, or false. */
-  boolean hasProvenCache(int nodeId) {
-    return cacheProofsByNodeId.getOrDefault(nodeId, false);
-  }
-
-  /** Sends {@code state} to one node, once. */
-  CompletableFuture<Boolean> pushState(int nodeId, ClusterMetadata state) {
+  /** Sends {@code state} to one node, once, and returns the token of its machine. */
+  CompletableFuture<Long> pushState(int nodeId, ClusterMetadata state) {
     return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS + getRoundTripNanos());
   }
 
-  private CompletableFuture<PollResponse> servePoll(int nodeId, long knownVersion) {
+  private CompletableFuture<PollResponse> servePoll(int nodeId, StateId known) {
     ClusterMetadata current = cache.getCurrent();
-    long diskGeneration = knownVersion == 0 ? lostDisks.admitEmptyDirectory(current, nodeId) : 0;
-    if (knownVersion > current.version() && !isPollingCaller) {
+    long diskGeneration = known.version() == 0 ? lostDisks.admitEmptyDirectory(current, nodeId) : 0;
+    boolean hasOtherTimeline = known.timelineId() != current.getHistory().getStateId().timelineId();
+    if ((known.version() > current.version() || (hasOtherTimeline && known.version() > 0))
+        && !isPollingCaller) {
       isPollingCaller = true;
-      pollNode(nodeId, POLL_PERIOD_NANOS).whenComplete((_, _) -> isPollingCaller = false);
+      // Two diverged nodes would otherwise poll each other without a pause.
+      pollNode(nodeId, POLL_PERIOD_NANOS)
+          .whenComplete((_, _) -> loop.schedule(RETRY_DELAY_NANOS, () -> isPollingCaller = false));
     }
-    // A lost directory may hold any version, from a history that the cluster has abandoned.
-    boolean mayBeLost =
-        LostDisks.isDeclared(current, nodeId)
-            || (LostDisks.getGeneration(current, nodeId) > 0 && knownVersion > current.version());
+    boolean hasOneHistory = divergedNodes.listNodeIds().isEmpty();
     return CompletableFuture.completedFuture(
         new PollResponse(
-            Optional.of(current).filter(state -> state.version() > knownVersion || mayBeLost),
+            Optional.of(current)
+                .filter(state -> state.version() > known.version() || hasOtherTimeline),
             cache.getPublishedVersion(),
-            cache.isProven(),
-            cache.isValidated(),
+            hasOneHistory && cache.isProven(),
+            hasOneHistory && cache.isValidated(),
             diskGeneration,
-            getRoundTripNanos()));
+            getRoundTripNanos(),
+            machineToken));
   }
 
+  /** Fails like {@link MetadataCache#advanceTo}. */
   private CompletableFuture<ClusterMetadata> acceptState(int sourceNodeId, ClusterMetadata state) {
-    return lostDisks.isPending(state, sourceNodeId)
-        ? CompletableFuture.completedFuture(cache.getCurrent())
-        : cache.advanceTo(state);
+    ClusterMetadata newest = cache.getNewest();
+    if (lostDisks.isFromDeclaredDirectory(state, sourceNodeId, newest)
+        && !state.getHistory().abandonsState(newest.getHistory())) {
+      return CompletableFuture.completedFuture(cache.getCurrent());
+    }
+    if (state.clusterId().equals(newest.clusterId())
+        && state.getHistory().hasDivergedFrom(newest.getHistory())) {
+      divergedNodes.addNode(sourceNodeId, state.getHistory());
+    }
+    return cache.advanceTo(state);
   }
 
   /** Polls the next voter, and schedules the next poll. */
@@ -258,20 +285,33 @@ final class MetadataDistributor {
     return callNodes(nodeIds, nodeId -> pollNode(nodeId, POLL_PERIOD_NANOS));
   }
 
-  /** Completes once the cache is at least as new as that of {@code nodeId}. */
+  /**
+   * Completes once the cache is at least as new as that of {@code nodeId}, or that is one of the
+   * {@link DivergedNodes}.
+   */
   CompletableFuture<PollResponse> pollNode(int nodeId, long timeoutNanos) {
-    return rpc.call(nodeId, POLL, cache.getKnownVersion(), timeoutNanos + getRoundTripNanos())
+    return rpc.call(nodeId, POLL, cache.getKnownStateId(), timeoutNanos + getRoundTripNanos())
         .thenCompose(
             response -> {
-              publishedVersionsByNodeId.put(nodeId, response.publishedVersion());
-              cacheProofsByNodeId.put(nodeId, response.isProven());
               reportedRoundTripsByNodeId.put(nodeId, response.roundTripNanos());
               return lostDisks
                   .adoptGeneration(response.diskGeneration())
-                  .thenCompose(
-                      _ -> acceptState(nodeId, response.newerState().orElseGet(cache::getCurrent)))
+                  .thenCompose(_ -> acceptResponse(nodeId, response))
                   .thenApply(_ -> response);
             });
+  }
+
+  private CompletableFuture<?> acceptResponse(int nodeId, PollResponse response) {
+    return response
+        .otherState()
+        .map(state -> acceptState(nodeId, state))
+        .orElseGet(() -> CompletableFuture.completedFuture(cache.getCurrent()))
+        .thenRun(() -> divergedNodes.removeNode(nodeId))
+        .exceptionallyCompose(
+            failure ->
+                divergedNodes.listNodeIds().contains(nodeId)
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the nodes whose call succeeded, once all calls have finished. */

@@ -1,234 +1,159 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.MetadataDistributor.CacheReport;
+import io.purgedb.cluster.raft.RaftLog;
 import io.purgedb.cluster.raft.RaftMembership;
-import io.purgedb.model.DatabaseException;
-import io.purgedb.transport.Codec;
-import io.purgedb.transport.Method;
-import io.purgedb.transport.Rpc;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a recovering voter from starting a second history. A marker may prove that a node once
- * published a version which no log and no cache has, as after failed mounts. Without markers, a
- * majority of empty voters may have committed such a version. The recovery then waits until a disk
- * returns or an operator accepts the loss. Only {@link #findLossReason} is thread-safe.
+ * Keeps the group from starting a second history. Without a leader, it resumes only if most voters
+ * have kept their state, and a log includes every cache and marker. Otherwise it waits for a disk,
+ * or for a {@link LossAcceptance}. Only {@link #findLoss} is thread-safe.
  */
 final class MetadataLossGuard {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLossGuard.class);
-  private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-
-  /** The cluster property that holds the version which the last accepted loss created. */
-  private static final String ACCEPTED_VERSION_PROPERTY = "_accepted_loss_version";
-
-  /** The number of versions to skip if no marker limits the lost ones. */
-  private static final long UNKNOWN_VERSION_GAP = 1 << 16;
-
-  /** Takes whether it is a dry run. Returns whether the voter was waiting because of a loss. */
-  private static final Method<Boolean, Boolean> ACCEPT_LOSS =
-      new Method<>(70, Codec.BOOLEAN, Codec.BOOLEAN);
-
-  private final Rpc rpc;
-  private final MetadataCache cache;
-  private final LostDisks lostDisks;
-  private final MetadataDistributor distributor;
-  private final ClusterMetadata newClusterState;
-  private final Supplier<CompletableFuture<?>> leaderRead;
-  private volatile @Nullable String lossReason;
-  private @Nullable CompletableFuture<Boolean> acceptance;
-  private boolean hasAbandonedHistory;
-
-  MetadataLossGuard(
-      Rpc rpc,
-      MetadataCache cache,
-      LostDisks lostDisks,
-      MetadataDistributor distributor,
-      ClusterMetadata newClusterState,
-      Supplier<CompletableFuture<?>> leaderRead) {
-    this.rpc = rpc;
-    this.cache = cache;
-    this.lostDisks = lostDisks;
-    this.distributor = distributor;
-    this.newClusterState = newClusterState;
-    this.leaderRead = leaderRead;
-    rpc.register(ACCEPT_LOSS, this::serveAcceptance);
-  }
-
-  Optional<String> findLossReason() {
-    return Optional.ofNullable(lossReason);
-  }
-
-  boolean hasAbandonedHistory() {
-    return hasAbandonedHistory;
-  }
-
-  /** Asks one voter at a time, so that only one of them creates the next state. */
-  CompletableFuture<Boolean> acceptLoss(boolean isDryRun) {
-    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
-    for (int voterId : cache.getCurrent().getVoterIds()) {
-      result =
-          result.thenCompose(
-              isAccepted ->
-                  isAccepted || !rpc.isResponsive(voterId)
-                      ? CompletableFuture.completedFuture(isAccepted)
-                      : rpc.call(voterId, ACCEPT_LOSS, isDryRun, CALL_TIMEOUT_NANOS));
+  /**
+   * Why the group of {@code voterEpoch} cannot continue.
+   *
+   * @param logState the newest state that its logs lead to
+   */
+  record Loss(long voterEpoch, ClusterMetadata logState, String cause) {
+    String formatReason() {
+      return cause
+          + ". Start the nodes on their latest data directories, or run accept-loss without"
+          + " --database, which undoes any later changes of databases, _security objects and members.";
     }
-    return result;
   }
 
-  /** See {@link RaftMembership#collectCaches}. */
-  CompletableFuture<Optional<String>> collectCaches(
-      Set<Integer> lostNodeIds, long logVersion, List<Integer> emptyVoterIds) {
-    return distributor
-        .collectCaches(lostNodeIds)
-        .thenCompose(
-            report -> {
-              Optional<String> emptyMajorityReason =
-                  findEmptyMajorityReason(emptyVoterIds, logVersion);
-              Optional<String> reason =
-                  findWaitReason(report, logVersion).or(() -> emptyMajorityReason);
-              if (reason.isEmpty()) {
-                return CompletableFuture.completedFuture(clearLoss());
-              }
-              // A leader that serves a read has every committed state.
-              return leaderRead
-                  .get()
-                  .handle(
-                      (_, failure) -> {
-                        if (failure == null) {
-                          return clearLoss();
-                        }
-                        if (hasLoss(report, logVersion)) {
-                          lossReason = reason.get();
-                          applyAcceptance(report, report.publishedVersion(), false);
-                        } else if (emptyMajorityReason.isPresent()
-                            && !isAcceptedState(cache.getCurrent())) {
-                          lossReason = emptyMajorityReason.get();
-                          long knownVersion = Math.max(logVersion, cache.getCurrent().version());
-                          applyAcceptance(report, knownVersion + UNKNOWN_VERSION_GAP, true);
-                        }
-                        return reason;
-                      });
-            });
+  /**
+   * What the members had published before a recovery fetched the logs.
+   *
+   * @param cached the newest state of their caches
+   * @param hasLeader whether a leader served a read, which proves that no commit is lost
+   */
+  record Evidence(ClusterMetadata cached, CacheReport report, boolean hasLeader) {}
+
+  private final MetadataCache cache;
+  private volatile @Nullable Loss recoveryLoss;
+  private volatile @Nullable Loss leaderLoss;
+
+  MetadataLossGuard(MetadataCache cache) {
+    this.cache = cache;
   }
 
-  private boolean hasLoss(MetadataDistributor.CacheReport report, long logVersion) {
-    return report.publishedVersion() > Math.max(logVersion, cache.getCurrent().version());
+  Optional<Loss> findLoss() {
+    return filterByEpoch(recoveryLoss).or(this::findLeaderLoss);
   }
 
-  private Optional<String> findWaitReason(MetadataDistributor.CacheReport report, long logVersion) {
-    ClusterMetadata cached = cache.getCurrent();
-    if (hasLoss(report, logVersion)) {
-      return Optional.of(
-          ("the cluster once had metadata version %d, but the data directories have only version %d."
-                  + " Start the nodes on their current directories, or run accept-loss, which"
-                  + " undoes the later changes of databases, _security objects and members")
-              .formatted(report.publishedVersion(), Math.max(logVersion, cached.version())));
+  /** Returns the loss that the last linearizable read showed. */
+  Optional<Loss> findLeaderLoss() {
+    return filterByEpoch(leaderLoss);
+  }
+
+  /**
+   * Records a loss if the group has resumed on former directories, before a newer one returned.
+   *
+   * @param known the state that was cached when the read of {@code latest} started
+   */
+  void checkLeaderState(ClusterMetadata known, ClusterMetadata latest) {
+    boolean lacksCommit =
+        latest.clusterId().equals(known.clusterId())
+            && !latest.getHistory().supersedesState(known.getHistory());
+    leaderLoss = lacksCommit ? createIncompleteLogLoss(known, latest) : null;
+    recoveryLoss = null;
+  }
+
+  /** See {@link RaftMembership.CommitEvidence#selectLog}. */
+  RaftMembership.Decision selectLog(
+      Evidence evidence,
+      List<RaftLog> logs,
+      List<Integer> emptyVoterIds,
+      List<Integer> lostVoterIds) {
+    ClusterMetadata cached = evidence.cached();
+    CacheReport report = evidence.report();
+    // All voters are empty until the first election of their epoch.
+    boolean isNewGroup = logs.getFirst().isEmpty() && cached.version() == cached.voterEpoch();
+    List<ClusterMetadata> states =
+        isNewGroup
+            ? List.of(cached)
+            : logs.stream().map(log -> MetadataStateMachine.replayLog(cached, log)).toList();
+    // That is the first log, unless a directory from before a rollback has a higher term.
+    int logIndex =
+        IntStream.range(0, states.size())
+            .filter(index -> includesState(states.get(index), cached))
+            .findFirst()
+            .orElse(0);
+    ClusterMetadata logState = states.get(logIndex);
+    // The marker of an empty voter may prove that its cache has every state that it published.
+    List<Integer> statelessIds =
+        Stream.concat(
+                emptyVoterIds.stream().filter(id -> !isNewGroup && !report.hasProvenCache(id)),
+                lostVoterIds.stream())
+            .sorted()
+            .toList();
+
+    Loss loss = null;
+    if (!includesState(logState, cached)) {
+      loss = createIncompleteLogLoss(cached, logState);
+    } else if (!evidence.hasLeader()) {
+      loss = findUnseenLoss(evidence, logState, statelessIds);
+    }
+    recoveryLoss = evidence.hasLeader() ? null : loss;
+    if (loss != null) {
+      return new RaftMembership.Wait(
+          evidence.hasLeader() ? "the leader has not sent its log" : loss.formatReason());
     }
     // Without a cache, a silent node may be a member of a cluster that exists already.
-    boolean isNewEpoch =
-        logVersion == 0 && cached.version() > 0 && cached.version() <= cached.voterEpoch();
-    return report.missingNodeIds().isEmpty() || isNewEpoch
-        ? Optional.empty()
-        : Optional.of(
-            "the nodes " + report.missingNodeIds() + " have not sent their cached metadata");
+    if (!evidence.hasLeader()
+        && !report.missingNodeIds().isEmpty()
+        && !(isNewGroup && cached.version() > 0)) {
+      return new RaftMembership.Wait(
+          "the nodes " + report.missingNodeIds() + " have not sent their cached metadata");
+    }
+    return new RaftMembership.Resume(logIndex);
   }
 
-  private Optional<String> findEmptyMajorityReason(List<Integer> emptyVoterIds, long logVersion) {
-    ClusterMetadata cached = cache.getCurrent();
-    // Without any log, the group continues from the newest cache of all members.
-    if (logVersion == 0) {
-      return Optional.empty();
-    }
-    List<Integer> unprovenIds =
-        emptyVoterIds.stream()
-            .filter(id -> !distributor.hasProvenCache(id))
-            // An operator has already given up the former directory of a declared node.
-            .filter(
-                id ->
-                    !LostDisks.isDeclared(cached, id)
-                        && !lostDisks.hasUncommittedGeneration(cached, id))
-            .toList();
-    // All voters are empty until the first commit of their epoch.
-    if (cached.version() <= cached.voterEpoch()
-        || isAcceptedState(cached)
-        || !cached.hasVoterMajority(unprovenIds::contains)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        ("the voters %s have lost their metadata logs, which may hold changes after version %d."
-                + " Start the nodes on their latest data directories, or run accept-loss without --database, which"
-                + " undoes any later changes of databases, _security objects and members")
-            .formatted(unprovenIds, cached.version()));
+  private Optional<Loss> filterByEpoch(@Nullable Loss loss) {
+    return Optional.ofNullable(loss)
+        .filter(each -> each.voterEpoch() == cache.getCurrent().voterEpoch());
   }
 
-  private static boolean isAcceptedState(ClusterMetadata state) {
-    return Long.toString(state.version()).equals(state.properties().get(ACCEPTED_VERSION_PROPERTY));
+  /** Returns why a state may have been committed that no log and no cache has, or null. */
+  private static @Nullable Loss findUnseenLoss(
+      Evidence evidence, ClusterMetadata logState, List<Integer> statelessIds) {
+    ClusterMetadata cached = evidence.cached();
+    long publishedVersion = evidence.report().getPublishedVersion();
+    if (publishedVersion > logState.version()) {
+      return new Loss(
+          cached.voterEpoch(),
+          logState,
+          "The cluster once had metadata version %d, but the data directories have only version %d"
+              .formatted(publishedVersion, logState.version()));
+    }
+    if (!cached.hasVoterMajority(id -> !statelessIds.contains(id))) {
+      return new Loss(
+          cached.voterEpoch(),
+          logState,
+          "The voters %s have lost their metadata logs, which may hold changes after version %d"
+              .formatted(statelessIds, logState.version()));
+    }
+    return null;
   }
 
-  private static ClusterMetadata markAcceptedState(ClusterMetadata state) {
-    Map<String, String> properties = new TreeMap<>(state.properties());
-    properties.put(ACCEPTED_VERSION_PROPERTY, Long.toString(state.version()));
-    return new ClusterMetadata(
-        state.version(),
-        state.clusterId(),
-        state.voterEpoch(),
-        state.nodes(),
-        state.removedNodeIds(),
-        state.databases(),
-        Collections.unmodifiableMap(properties));
+  private static boolean includesState(ClusterMetadata logState, ClusterMetadata cached) {
+    return cached.version() == 0
+        || (logState.clusterId().equals(cached.clusterId())
+            && logState.getHistory().includesState(cached.getHistory()));
   }
 
-  private CompletableFuture<Boolean> serveAcceptance(boolean isDryRun) {
-    if (lossReason == null || isDryRun) {
-      return CompletableFuture.completedFuture(lossReason != null);
-    }
-    if (acceptance == null) {
-      acceptance = new CompletableFuture<>();
-    }
-    return acceptance;
-  }
-
-  /** Skips the lost versions, which were ids of databases. The next leader commits the result. */
-  private void applyAcceptance(
-      MetadataDistributor.CacheReport report, long lastLostVersion, boolean releasesEmptyVoters) {
-    CompletableFuture<Boolean> pending = acceptance;
-    if (pending == null) {
-      return;
-    }
-    if (!report.missingNodeIds().isEmpty()) {
-      acceptance = null;
-      pending.completeExceptionally(
-          DatabaseException.createConflict(
-              "The nodes %s may have the lost metadata. Start them, or declare them lost."
-                  .formatted(report.missingNodeIds())));
-      return;
-    }
-    LOGGER.warn(
-        "An operator accepted the loss of the metadata through version {}", lastLostVersion);
-    hasAbandonedHistory = true;
-    ClusterMetadata base = cache.getCurrent().version() > 0 ? cache.getCurrent() : newClusterState;
-    ClusterMetadata next = base.withVersion(lastLostVersion + 1);
-    cache.advanceTo(releasesEmptyVoters ? markAcceptedState(next) : next);
-  }
-
-  private Optional<String> clearLoss() {
-    CompletableFuture<Boolean> pending = acceptance;
-    lossReason = null;
-    acceptance = null;
-    if (pending != null) {
-      pending.complete(hasAbandonedHistory);
-    }
-    return Optional.empty();
+  private static Loss createIncompleteLogLoss(ClusterMetadata cached, ClusterMetadata logState) {
+    return new Loss(
+        cached.voterEpoch(),
+        logState,
+        "A node has cached metadata %s, but the voters' logs lead to %s"
+            .formatted(cached.getHistory().describeState(), logState.getHistory().describeState()));
   }
 }

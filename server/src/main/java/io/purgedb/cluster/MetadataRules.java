@@ -58,7 +58,9 @@ final class MetadataRules {
         Collections.unmodifiableSortedMap(nodesById),
         List.of(),
         Collections.emptySortedMap(),
-        Collections.emptySortedMap());
+        Collections.emptySortedMap(),
+        MetadataHistory.INITIAL_TIMELINES,
+        Map.of());
   }
 
   /**
@@ -87,6 +89,32 @@ final class MetadataRules {
   /** Returns the next version of {@code state} with the same content. */
   static ClusterMetadata incrementVersion(ClusterMetadata state) {
     return createNext(state, state.databases(), state.properties());
+  }
+
+  /**
+   * Returns {@code state} as if each index from after {@code forkVersion} were {@code
+   * versionOffset} versions newer.
+   */
+  static ClusterMetadata renumberIndexes(
+      ClusterMetadata state, long forkVersion, long versionOffset) {
+    ClusterMetadata next = state;
+    for (DatabaseInfo database : state.databases().values()) {
+      List<IndexDefinition> indexes =
+          database.indexes().stream()
+              .map(
+                  index ->
+                      index.id() / MAX_INDEX_COUNT > forkVersion
+                          ? copyIndex(
+                              index,
+                              index.id() + versionOffset * MAX_INDEX_COUNT,
+                              index.designDocumentId())
+                          : index)
+              .toList();
+      if (!indexes.equals(database.indexes())) {
+        next = updateDatabase(next, database, database.revsLimit(), indexes, database.properties());
+      }
+    }
+    return next.withVersion(state.version());
   }
 
   private static ClusterMetadata computeNext(
@@ -347,7 +375,9 @@ final class MetadataRules {
         state.nodes(),
         state.removedNodeIds(),
         databases,
-        properties);
+        properties,
+        state.timelines(),
+        state.voterTokens());
   }
 
   private static <V> SortedMap<String, V> replaceEntry(

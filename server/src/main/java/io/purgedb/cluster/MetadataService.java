@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's access to the cluster metadata. Thread-safe. Futures complete and listeners run on the
@@ -81,17 +82,20 @@ public interface MetadataService {
 
   VoterState getVoterState();
 
-  /** Returns why this node's voter waits for lost metadata, if it does. */
+  /** Returns why the metadata waits for a disk or for {@link #acceptLoss}, if this node knows. */
   default Optional<String> findLossReason() {
     return Optional.empty();
   }
 
   /**
-   * Lets the group continue from the newest remaining state. Call it on one node.
+   * Lets the group continue from the newest remaining state. Call it on one node. Fails with status
+   * 409 while a member that is not declared lost does not answer.
    *
-   * @return whether the group was waiting for lost metadata
+   * @param sourceNodeId the node whose history stays; with diverged nodes, null fails with status
+   *     409
+   * @return whether the group was waiting for lost metadata, or had diverged
    */
-  default CompletableFuture<Boolean> acceptLoss(boolean isDryRun) {
+  default CompletableFuture<Boolean> acceptLoss(@Nullable Integer sourceNodeId, boolean isDryRun) {
     return CompletableFuture.completedFuture(false);
   }
 
@@ -108,4 +112,12 @@ public interface MetadataService {
    * those that were declared lost and have no new data directory. It may include the local node.
    */
   Set<Integer> listFencedNodeIds();
+
+  /**
+   * Returns the members with another metadata history, in which a database id may name another
+   * database. They must exchange no document with this node, whose metadata reads fail meanwhile.
+   */
+  default Set<Integer> listDivergedNodeIds() {
+    return Set.of();
+  }
 }

@@ -8,18 +8,15 @@ import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
 import io.purgedb.cluster.MetadataCommand.FinishRestore;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
-import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.cluster.migration.LegacyMetadataFormat;
+import io.purgedb.cluster.raft.RaftLog;
 import io.purgedb.cluster.raft.ReplicatedState;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
 
 /**
  * The state that the voters replicate: the metadata, and the outcomes of the latest proposals.
@@ -30,18 +27,18 @@ import org.slf4j.LoggerFactory;
 final class MetadataStateMachine implements ReplicatedState {
   static final int MAX_OUTCOME_COUNT = 1024;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataStateMachine.class);
   private static final int NO_OPERATION = 0;
   private static final int INITIALIZE = 1;
-  private static final int PROPOSE_LEGACY = 2;
-  private static final int RESTORE = 3;
-  private static final int PROPOSE = 4;
+
+  /** The body is the id of the leader's timeline (8 bytes) and a proposal. */
+  private static final int PROPOSE = 5;
+
   private static final Outcome UNKNOWN_OUTCOME =
       Outcome.createFailure(
           DatabaseException.createUnavailable("The outcome of the metadata change is unknown."));
 
   private final ClusterMetadata initialState;
-  private final Supplier<ClusterMetadata> cachedState;
+  private final LongSupplier timelineIds;
   private final Runnable onChange;
 
   /** One entry for each of the latest versions, because a failed proposal takes a version too. */
@@ -50,23 +47,37 @@ final class MetadataStateMachine implements ReplicatedState {
   private ClusterMetadata state;
   private boolean needsSnapshot;
 
+  /** The timeline of the last term in which this node became the leader. */
+  private long leaderTimelineId;
+
   /**
    * Creates the state machine at version 0.
    *
    * @param initialState the state that this node proposes if it is the first leader: version 1, or
    *     the version that ended the previous voter epoch
-   * @param cachedState returns the newest committed state that this node has seen
+   * @param timelineIds returns random values
    */
-  MetadataStateMachine(
-      ClusterMetadata initialState, Supplier<ClusterMetadata> cachedState, Runnable onChange) {
+  MetadataStateMachine(ClusterMetadata initialState, LongSupplier timelineIds, Runnable onChange) {
     this.initialState = initialState;
-    this.cachedState = cachedState;
+    this.timelineIds = timelineIds;
     this.onChange = onChange;
     this.state = MetadataRules.createEmpty(0, "", initialState.nodes().values());
   }
 
-  static byte[] encodeOperation(MetadataProposal proposal) {
-    ByteBuf buffer = Unpooled.buffer().writeByte(PROPOSE);
+  /** Returns the state that {@code log} leads to if all of it commits. */
+  static ClusterMetadata replayLog(ClusterMetadata initialState, RaftLog log) {
+    MetadataStateMachine replay = new MetadataStateMachine(initialState, () -> 0, () -> {});
+    byte[] snapshot = log.snapshot();
+    if (snapshot != null) {
+      replay.installSnapshot(snapshot);
+    }
+    log.operations().forEach(replay::apply);
+    return replay.state;
+  }
+
+  /** Only this node may append the result, and only in its current term. */
+  byte[] encodeOperation(MetadataProposal proposal) {
+    ByteBuf buffer = Unpooled.buffer().writeByte(PROPOSE).writeLong(leaderTimelineId);
     MetadataProposal.write(buffer, proposal);
     return ByteBufUtil.getBytes(buffer);
   }
@@ -92,9 +103,12 @@ final class MetadataStateMachine implements ReplicatedState {
     switch (type) {
       case NO_OPERATION -> {}
       case INITIALIZE -> state = state.version() == 0 ? MetadataCodec.readState(buffer) : state;
-      case PROPOSE, PROPOSE_LEGACY ->
-          applyProposal(MetadataProposal.read(buffer), type == PROPOSE_LEGACY);
-      case RESTORE -> {
+      case PROPOSE -> applyInTimeline(buffer.readLong(), MetadataProposal.read(buffer));
+      case LegacyMetadataFormat.PROPOSE_UNTIL_0_3_0 ->
+          applyProposal(MetadataProposal.read(buffer), true);
+      case LegacyMetadataFormat.PROPOSE_0_4_0 ->
+          applyProposal(MetadataProposal.read(buffer), false);
+      case LegacyMetadataFormat.REPLACE_STATE -> {
         state = MetadataCodec.readState(buffer);
         outcomes.clear();
       }
@@ -138,68 +152,26 @@ final class MetadataStateMachine implements ReplicatedState {
   }
 
   @Override
-  public byte[] createNewTermOperation(List<byte[]> unappliedOperations) {
-    ByteBuf buffer = Unpooled.buffer();
-    ClusterMetadata restored = findStateToRestore(unappliedOperations);
-    if (restored != null) {
-      LOGGER.warn(
-          "The metadata log has lost committed changes; restoring them from the cache as version {}",
-          restored.version());
-      MetadataCodec.writeState(buffer.writeByte(RESTORE), restored);
-    } else if (state.version() == 0) {
-      MetadataCodec.writeState(buffer.writeByte(INITIALIZE), initialState);
-    } else {
-      buffer.writeByte(NO_OPERATION);
+  public byte[] createNewTermOperation() {
+    leaderTimelineId = timelineIds.getAsLong();
+    if (state.version() > 0) {
+      return createNoOperation();
     }
+    ByteBuf buffer = Unpooled.buffer();
+    MetadataCodec.writeState(buffer.writeByte(INITIALIZE), initialState);
     return ByteBufUtil.getBytes(buffer);
   }
 
-  @Override
-  public long computeVersion(byte @Nullable [] snapshot, List<byte[]> operations) {
-    MetadataStateMachine replay = new MetadataStateMachine(initialState, cachedState, () -> {});
-    if (snapshot != null) {
-      replay.installSnapshot(snapshot);
+  private void applyInTimeline(long timelineId, MetadataProposal proposal) {
+    MetadataHistory base = state.getHistory();
+    applyProposal(proposal, false);
+    if (state.version() > base.version() && timelineId != base.getStateId().timelineId()) {
+      state =
+          state.withHistory(
+              base.appendTimeline(
+                  new MetadataHistory.Timeline(
+                      timelineId, base.version(), state.version(), List.of())));
     }
-    operations.forEach(replay::apply);
-    return replay.state.version();
-  }
-
-  private boolean hasEvidenceOfCommit() {
-    return cachedState.get().version() > initialState.voterEpoch();
-  }
-
-  /**
-   * Returns the cached state under an unused version if the log does not lead to it, and otherwise
-   * null. That needs the loss of a majority of the voters' disks. Continuing from the log would
-   * reuse versions, which are the ids of databases and indexes.
-   */
-  private @Nullable ClusterMetadata findStateToRestore(List<byte[]> unappliedOperations) {
-    ClusterMetadata cached = cachedState.get();
-    if (!hasEvidenceOfCommit()
-        || cached.version() <= state.version()
-        || cached.voterEpoch() != initialState.voterEpoch()
-        || !cached.getVoterIds().equals(initialState.getVoterIds())) {
-      return null;
-    }
-    MetadataStateMachine replay = new MetadataStateMachine(initialState, cachedState, () -> {});
-    replay.state = state;
-    replay.outcomes.putAll(outcomes);
-    for (byte[] operation : unappliedOperations) {
-      replay.apply(operation);
-      if (replay.state.version() == cached.version() && hasEqualContent(replay.state, cached)) {
-        return null;
-      }
-    }
-    if (replay.state.version() > 0 && !replay.state.clusterId().equals(cached.clusterId())) {
-      return null;
-    }
-    return cached.withVersion(Math.max(cached.version(), replay.state.version()) + 1);
-  }
-
-  static boolean hasEqualContent(ClusterMetadata first, ClusterMetadata second) {
-    return Arrays.equals(
-        Codecs.encode(MetadataCodec::writeState, first),
-        Codecs.encode(MetadataCodec::writeState, second));
   }
 
   private void applyProposal(MetadataProposal proposal, boolean isLegacy) {

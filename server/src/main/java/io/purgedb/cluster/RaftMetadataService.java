@@ -1,6 +1,8 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.MetadataHistory.StateId;
 import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.cluster.raft.MachineToken;
 import io.purgedb.cluster.raft.RaftMembership;
 import io.purgedb.cluster.raft.RaftVoter;
 import io.purgedb.cluster.raft.VoterHost;
@@ -24,11 +26,16 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link MetadataService} of a node: its cache, its voter if it is one, and its client. */
 public final class RaftMetadataService implements MetadataService {
   /** The state that the caller of a read has already. */
-  private record KnownState(String clusterId, long version) {}
+  private record KnownState(String clusterId, StateId stateId) {
+    KnownState(ClusterMetadata state) {
+      this(state.clusterId(), state.getHistory().getStateId());
+    }
+  }
 
   private record Reply(Outcome outcome, ClusterMetadata state) {}
 
@@ -46,9 +53,11 @@ public final class RaftMetadataService implements MetadataService {
           new Codec<>(
               (buffer, known) -> {
                 Encoding.writeString(buffer, known.clusterId());
-                buffer.writeLong(known.version());
+                StateId.CODEC.writer().accept(buffer, known.stateId());
               },
-              buffer -> new KnownState(Encoding.readString(buffer), buffer.readLong())),
+              buffer ->
+                  new KnownState(
+                      Encoding.readString(buffer), StateId.CODEC.reader().apply(buffer))),
           Codecs.createOptional(MetadataCodec.STATE));
   private static final Method<MetadataProposal, Reply> PROPOSE =
       new Method<>(
@@ -74,19 +83,18 @@ public final class RaftMetadataService implements MetadataService {
   private final FreeSpaceProbe freeSpaceProbe;
   private final LeaderClient leader;
   private final MetadataLossGuard lossGuard;
+  private final DivergedNodes divergedNodes;
+  private final LossAcceptance lossAcceptance;
 
   private final Revocations revocations = new Revocations();
   private final VoterHost voterHost;
   private final VoterReplacement voterReplacement;
-  private final SingleFlight<String, Optional<ClusterMetadata>> readAttempts = new SingleFlight<>();
+  private final SingleFlight<String, ClusterMetadata> readAttempts = new SingleFlight<>();
   private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
   private final Semaphore commandPermits = new Semaphore(MAX_PENDING_COMMAND_COUNT);
   private final CompletableFuture<Void> firstPolls = new CompletableFuture<>();
   private volatile Group group;
   private long cleanedEpoch;
-
-  /** The epoch of this process's first linearizable read. Later epochs began while it ran. */
-  private long firstReadEpoch = Long.MAX_VALUE;
 
   /**
    * Loads the cache from {@code directory} and starts the service. Blocks for the disk, never for
@@ -94,7 +102,7 @@ public final class RaftMetadataService implements MetadataService {
    *
    * @param members all nodes, used only until the node has joined a cluster; {@link
    *     NodeInfo#isVoter} is ignored
-   * @param secureRandom the source of the cluster id and hash keys
+   * @param secureRandom the source of ids, tokens and hash keys
    */
   public static RaftMetadataService open(
       EventLoop loop,
@@ -137,19 +145,33 @@ public final class RaftMetadataService implements MetadataService {
 
     lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
     cache = new MetadataCache(loop, fileSystem, directory, localNodeId, nodes, lostDisks);
-    distributor = new MetadataDistributor(loop, rpc, cache, lostDisks);
+    divergedNodes = new DivergedNodes(cache, lostDisks, localNodeId);
+    MachineToken machineToken = new MachineToken(fileSystem.openMarker(directory), secureRandom);
+    distributor =
+        new MetadataDistributor(
+            loop, rpc, cache, lostDisks, divergedNodes, machineToken.getValue());
     freeSpaceProbe = new FreeSpaceProbe(loop, rpc, fileSystem, directory);
     leader =
         new LeaderClient(
             loop, rpc, () -> getCurrent().getVoterIds(), distributor::getRoundTripNanos);
-    voterHost = new VoterHost(loop, rpc, fileSystem, directory, new VoterMembership());
+    voterHost =
+        new VoterHost(loop, rpc, fileSystem, directory, machineToken, new VoterMembership());
     voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
     ClusterMetadata cached = cache.getCurrent();
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
     ClusterMetadata newClusterState = MetadataRules.createEmpty(1, clusterId, nodes);
-    lossGuard =
-        new MetadataLossGuard(
-            rpc, cache, lostDisks, distributor, newClusterState, this::attemptRead);
+    lossGuard = new MetadataLossGuard(cache);
+    lossAcceptance =
+        new LossAcceptance(
+            rpc,
+            cache,
+            lostDisks,
+            distributor,
+            lossGuard,
+            divergedNodes,
+            newClusterState,
+            secureRandom);
+    lossAcceptance.registerMethod();
     group = startGroup(cached.version() > 0 ? createInitialState(cached) : newClusterState);
     rpc.register(READ, this::serveRead);
     rpc.register(PROPOSE, this::serveProposal);
@@ -196,6 +218,7 @@ public final class RaftMetadataService implements MetadataService {
 
   /** A revocation waits only for the members, so other nodes get no lease. */
   private ClusterMetadata checkMembership(ClusterMetadata state) {
+    checkSingleHistory();
     if (!state.nodes().containsKey(localNodeId) || listFencedNodeIds().contains(localNodeId)) {
       throw DatabaseException.createUnavailable("Node " + localNodeId + " is not a member.");
     }
@@ -240,6 +263,7 @@ public final class RaftMetadataService implements MetadataService {
   public CompletableFuture<Boolean> declareLost(int nodeId) {
     return CompletableFuture.completedFuture(nodeId)
         .thenComposeAsync(_ -> lostDisks.addDeclaration(getCurrent(), nodeId), loop)
+        .thenRun(divergedNodes::removeEndedEntries)
         .thenApply(
             _ -> getVoterState() == VoterState.RECOVERING && group.voter().declareLost(nodeId));
   }
@@ -254,49 +278,88 @@ public final class RaftMetadataService implements MetadataService {
 
   @Override
   public Optional<String> findLossReason() {
-    return lossGuard.findLossReason();
+    return divergedNodes
+        .findReason()
+        .or(() -> lossGuard.findLoss().map(MetadataLossGuard.Loss::formatReason));
   }
 
   @Override
-  public CompletableFuture<Boolean> acceptLoss(boolean isDryRun) {
-    return CompletableFuture.completedFuture(lossGuard)
-        .thenComposeAsync(guard -> guard.acceptLoss(isDryRun), loop)
+  public Set<Integer> listDivergedNodeIds() {
+    return divergedNodes.listNodeIds();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> acceptLoss(@Nullable Integer sourceNodeId, boolean isDryRun) {
+    return CompletableFuture.completedFuture(lossAcceptance)
+        .thenComposeAsync(acceptance -> acceptance.acceptLoss(sourceNodeId, isDryRun), loop)
         .thenCompose(
             isAccepted ->
                 isAccepted && !isDryRun
-                    ? readLatest()
-                        .thenComposeAsync(_ -> distributor.broadcastState(), loop)
-                        .thenApply(_ -> true)
+                    ? readLatest().thenApply(_ -> true)
                     : CompletableFuture.completedFuture(isAccepted));
   }
 
-  private void validateCache() {
-    if (!cache.isValidated()) {
-      readFromLeader()
-          .whenComplete((_, _) -> loop.schedule(ACCESS_LEASE.toNanos(), this::validateCache));
+  private void checkSingleHistory() {
+    Optional<String> reason = divergedNodes.findReason();
+    if (reason.isPresent()) {
+      throw DatabaseException.createUnavailable(reason.get());
     }
+  }
+
+  /** A read also ends the report of a leader that lacked committed changes. */
+  private void validateCache() {
+    CompletableFuture<?> read =
+        cache.isValidated() && lossGuard.findLeaderLoss().isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : readFromLeader();
+    read.whenComplete((_, _) -> loop.schedule(ACCESS_LEASE.toNanos(), this::validateCache));
   }
 
   private final class VoterMembership implements RaftMembership {
     @Override
-    public CompletableFuture<Optional<String>> collectCaches(
-        Set<Integer> lostNodeIds, long logVersion, List<Integer> emptyVoterIds) {
-      // The collected state may name other voters, which must cancel the recovery before it ends.
-      return lossGuard
-          .collectCaches(lostNodeIds, logVersion, emptyVoterIds)
-          .whenCompleteAsync((_, _) -> followVoterEpoch(), loop);
+    public CompletableFuture<CommitEvidence> collectEvidence(Set<Integer> lostNodeIds) {
+      return distributor
+          .collectCaches(lostNodeIds)
+          // The collected state may name other voters, which must cancel the recovery before it
+          // ends.
+          .whenCompleteAsync((_, _) -> followVoterEpoch(), loop)
+          .thenCompose(
+              report ->
+                  findLeader(getCurrent().getVoterIds().size())
+                      .thenApply(
+                          hasLeader ->
+                              createEvidence(
+                                  new MetadataLossGuard.Evidence(
+                                      getCurrent(), report, hasLeader))));
     }
 
-    @Override
-    public boolean hasAbandonedHistory() {
-      return lossGuard.hasAbandonedHistory();
+    /** Returns whether one of the next {@code attemptCount} voters serves a read. */
+    private CompletableFuture<Boolean> findLeader(int attemptCount) {
+      return attemptCount == 0
+          ? CompletableFuture.completedFuture(false)
+          : attemptRead()
+              .thenApply(_ -> true)
+              .exceptionallyCompose(_ -> findLeader(attemptCount - 1));
+    }
+
+    private CommitEvidence createEvidence(MetadataLossGuard.Evidence evidence) {
+      return (logs, emptyVoterIds, lostVoterIds) ->
+          divergedNodes
+              .findReason()
+              .or(
+                  () ->
+                      lossGuard
+                          .findLeaderLoss()
+                          .filter(_ -> evidence.hasLeader())
+                          .map(MetadataLossGuard.Loss::formatReason))
+              .<Decision>map(Wait::new)
+              .orElseGet(() -> lossGuard.selectLog(evidence, logs, emptyVoterIds, lostVoterIds));
     }
 
     @Override
     public void restartVoter(long epoch) {
       cache.invalidateProof();
       restartGroup(epoch);
-      validateCache();
     }
 
     @Override
@@ -305,8 +368,8 @@ public final class RaftMetadataService implements MetadataService {
     }
 
     @Override
-    public boolean isDiskLost(int nodeId) {
-      return LostDisks.isDeclared(getCurrent(), nodeId);
+    public boolean acceptsMessagesFrom(int nodeId) {
+      return !LostDisks.isDeclared(getCurrent(), nodeId) && listDivergedNodeIds().isEmpty();
     }
   }
 
@@ -334,20 +397,38 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   private CompletableFuture<ClusterMetadata> readFromLeader() {
-    return leader
-        .retryUntilTimeout(() -> readAttempts.joinNextOperation("state", this::attemptRead))
-        .thenCompose(state -> cache.advanceTo(state.orElseGet(this::getCurrent)))
+    return CompletableFuture.completedFuture(null)
+        .thenRun(this::checkSingleHistory)
+        .thenCompose(
+            _ ->
+                leader.retryUntilTimeout(
+                    () -> readAttempts.joinNextOperation("state", this::attemptRead)))
+        .thenCompose(
+            latest -> {
+              checkSingleHistory();
+              Optional<MetadataLossGuard.Loss> loss = lossGuard.findLeaderLoss();
+              if (loss.isPresent()) {
+                throw DatabaseException.createUnavailable(loss.get().formatReason());
+              }
+              return cache.advanceTo(latest);
+            })
         .thenApply(
             state -> {
               cache.markValidated();
-              firstReadEpoch = Math.min(firstReadEpoch, state.voterEpoch());
               return state;
             });
   }
 
-  private CompletableFuture<Optional<ClusterMetadata>> attemptRead() {
-    ClusterMetadata current = getCurrent();
-    return leader.callLeader(READ, new KnownState(current.clusterId(), current.version()));
+  private CompletableFuture<ClusterMetadata> attemptRead() {
+    ClusterMetadata known = getCurrent();
+    return leader
+        .callLeader(READ, new KnownState(known))
+        .thenApply(
+            response -> {
+              ClusterMetadata latest = response.orElse(known);
+              lossGuard.checkLeaderState(known, latest);
+              return latest;
+            });
   }
 
   private CompletableFuture<ClusterMetadata> propose(
@@ -363,7 +444,6 @@ public final class RaftMetadataService implements MetadataService {
             reply ->
                 cache
                     .advanceTo(reply.state())
-                    .thenAccept(cached -> checkSameHistory(cached, reply.state()))
                     .thenRun(reply.outcome()::throwIfFailed)
                     .thenCompose(_ -> distributor.broadcastState())
                     .thenCompose(
@@ -371,17 +451,6 @@ public final class RaftMetadataService implements MetadataService {
                             revocations.awaitEffect(
                                 loop, command, latest, reply.state(), confirmedIds))
                     .thenApply(_ -> reply.state()));
-  }
-
-  /** A cache ignores a state of its own version, so a change in that state would apply nowhere. */
-  private static void checkSameHistory(ClusterMetadata cached, ClusterMetadata committed) {
-    if (cached.version() == committed.version()
-        && !MetadataStateMachine.hasEqualContent(cached, committed)) {
-      throw DatabaseException.createUnavailable(
-          "The cache and the leader have different metadata under version "
-              + cached.version()
-              + ". Repeat the request.");
-    }
   }
 
   private CompletableFuture<Optional<ClusterMetadata>> serveRead(KnownState known) {
@@ -392,8 +461,7 @@ public final class RaftMetadataService implements MetadataService {
             () -> {
               checkEpochIsCurrent(stateMachine);
               return Optional.of(stateMachine.getState())
-                  .filter(
-                      state -> !known.equals(new KnownState(state.clusterId(), state.version())));
+                  .filter(state -> !known.equals(new KnownState(state)));
             });
   }
 
@@ -402,7 +470,7 @@ public final class RaftMetadataService implements MetadataService {
     return group
         .voter()
         .replicate(
-            MetadataStateMachine.encodeOperation(proposal),
+            stateMachine.encodeOperation(proposal),
             () -> {
               checkEpochIsCurrent(stateMachine);
               return new Reply(stateMachine.getOutcome(proposal.id()), stateMachine.getState());
@@ -425,7 +493,7 @@ public final class RaftMetadataService implements MetadataService {
   /** Joins the group of the epoch of {@code initialState}. */
   private Group startGroup(ClusterMetadata initialState) throws IOException {
     MetadataStateMachine stateMachine =
-        new MetadataStateMachine(initialState, this::getCurrent, this::publishAppliedState);
+        new MetadataStateMachine(initialState, secureRandom::nextLong, this::publishAppliedState);
     List<Integer> voterIds = initialState.getVoterIds();
     boolean areVotersCommitted =
         getCurrent().version() > 0 && getCurrent().getVoterIds().equals(voterIds);
@@ -433,7 +501,11 @@ public final class RaftMetadataService implements MetadataService {
         initialState,
         stateMachine,
         voterHost.startEpoch(
-            initialState.voterEpoch(), voterIds, areVotersCommitted, stateMachine));
+            initialState.voterEpoch(),
+            voterIds,
+            areVotersCommitted,
+            initialState.voterTokens().getOrDefault(localNodeId, 0L),
+            stateMachine));
   }
 
   private void replaceGroup(ClusterMetadata initialState) {
@@ -459,9 +531,7 @@ public final class RaftMetadataService implements MetadataService {
         distributor.broadcastState();
       }
       replaceGroup(current);
-      if (group.getEpoch() > firstReadEpoch) {
-        group.voter().markFirstStart();
-      }
+
     } else if (!current.getVoterIds().equals(group.initialState().getVoterIds())) {
       // The node started without a cache, and its configured members selected other voters.
       group.voter().stopAndRun(() -> restartGroup(current.voterEpoch()));

@@ -34,7 +34,6 @@ final class TopologyRules {
   private final List<Integer> removedNodeIds;
   private final SortedMap<Long, DatabaseInfo> databases = new TreeMap<>();
   private Map<String, String> properties;
-  private long voterEpoch;
 
   TopologyRules(ClusterMetadata previous) {
     this(previous, previous.databases());
@@ -46,7 +45,7 @@ final class TopologyRules {
     nodes = new TreeMap<>(previous.nodes());
     removedNodeIds = new ArrayList<>(previous.removedNodeIds());
     properties = previous.properties();
-    voterEpoch = previous.voterEpoch();
+
     remainingDatabases.values().forEach(database -> databases.put(database.id(), database));
   }
 
@@ -99,16 +98,15 @@ final class TopologyRules {
   }
 
   ClusterMetadata setVoters(SetVoters command) {
-    if (command.expectedEpoch() != voterEpoch
+    if (command.expectedEpoch() != previous.voterEpoch()
         || command.voterIds().isEmpty()
         || !command.voterIds().stream().map(this::getNode).allMatch(NodeInfo::isActive)) {
       throw DatabaseException.createConflict(
           "The nodes or voters changed after the new voters were selected.");
     }
     nodes.replaceAll((nodeId, node) -> node.withVoterRole(command.voterIds().contains(nodeId)));
-    voterEpoch = version;
     removeDepartedNodes();
-    return buildState();
+    return buildState().withNewEpoch(command.machineTokens());
   }
 
   ClusterMetadata confirmErasure(int nodeId) {
@@ -249,10 +247,12 @@ final class TopologyRules {
     return new ClusterMetadata(
         version,
         previous.clusterId(),
-        voterEpoch,
+        previous.voterEpoch(),
         Collections.unmodifiableSortedMap(new TreeMap<>(nodes)),
         List.copyOf(removedNodeIds),
         Collections.unmodifiableSortedMap(databasesByName),
-        properties);
+        properties,
+        previous.timelines(),
+        previous.voterTokens());
   }
 }

@@ -6,6 +6,8 @@ import io.purgedb.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,24 +40,30 @@ final class VoterReplacement {
     if (!state.getVoterIds().contains(localNodeId) || !state.needsOtherVoters()) {
       return CompletableFuture.completedFuture(null);
     }
-    // The first start of a group needs all of its voters, so only nodes that answer are candidates.
+    // A voter without a recorded token waits for all others, so only nodes that answer are
+    // candidates.
     List<NodeInfo> activeNodes = state.getActiveNodes();
-    List<NodeInfo> candidates = new ArrayList<>();
+    Map<Integer, Long> machineTokens = new TreeMap<>();
     List<CompletableFuture<Boolean>> probes = new ArrayList<>();
     for (NodeInfo node : activeNodes) {
       probes.add(
           distributor
               .pushState(node.id(), state)
-              .handle((_, failure) -> failure == null && candidates.add(node)));
+              .thenAccept(token -> machineTokens.put(node.id(), token))
+              .handle((_, _) -> true));
     }
     int voterCount = Placement.getVoterCount(activeNodes.size());
     return Futures.collectAll(probes)
         .thenCompose(
-            _ ->
-                candidates.size() < voterCount
-                    ? CompletableFuture.completedFuture(state)
-                    : metadata.submit(
-                        new SetVoters(
-                            state.voterEpoch(), Placement.selectVoters(candidates, voterCount))));
+            _ -> {
+              if (machineTokens.size() < voterCount) {
+                return CompletableFuture.completedFuture(state);
+              }
+              List<Integer> voterIds =
+                  Placement.selectVoters(
+                      machineTokens.keySet().stream().map(state::getNode).toList(), voterCount);
+              machineTokens.keySet().retainAll(voterIds);
+              return metadata.submit(new SetVoters(state.voterEpoch(), voterIds, machineTokens));
+            });
   }
 }

@@ -55,6 +55,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -425,7 +426,9 @@ public final class Replication implements ChangeCursors {
   }
 
   private void updateFences() {
-    context.rpc().setFencedNodeIds(metadataService.listFencedNodeIds());
+    Set<Integer> nodeIds = new TreeSet<>(metadataService.listFencedNodeIds());
+    nodeIds.addAll(metadataService.listDivergedNodeIds());
+    context.rpc().setFencedNodeIds(nodeIds);
   }
 
   private void updateCopies(ClusterMetadata metadata) {

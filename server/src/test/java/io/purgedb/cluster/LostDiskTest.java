@@ -91,6 +91,7 @@ final class LostDiskTest {
     group.startAllNodes();
     group.scheduler.runFor(SETTLING_TIME);
 
+    assertThat(group.acceptLoss(0)).isTrue();
     assertThat(group.createDatabase(1, "second").databases()).containsOnlyKeys("first", "second");
     assertThat(group.services).allMatch(service -> service.listFencedNodeIds().isEmpty());
   }
@@ -163,6 +164,7 @@ final class LostDiskTest {
     group.replaceDisk(wipedId);
     IntStream.of(laggingId, wipedId, 3).forEach(group::startNode);
     declareLost(lostId);
+    assertThat(group.acceptLoss(wipedId)).isTrue();
     group.createDatabase(wipedId, "second");
 
     // The declared node answers polls and recoveries, and receives nothing that would stop it.
@@ -171,6 +173,10 @@ final class LostDiskTest {
     group.losePower(wipedId);
     group.losePower(laggingId);
     group.startAllNodes();
+    group.scheduler.runFor(SETTLING_TIME);
+    // Its log belongs to the abandoned voter epoch, so it completes no recovery.
+    IntStream.of(laggingId, wipedId)
+        .forEach(id -> group.scheduler.await(group.services[id].declareLost(lostId)));
     group.scheduler.runFor(SETTLING_TIME);
     group.createDatabase(wipedId, "third");
     group.killNode(lostId);

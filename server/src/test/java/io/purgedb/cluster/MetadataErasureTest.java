@@ -118,11 +118,11 @@ class MetadataErasureTest {
   @Test
   void failedOrRepeatedIndexCommandNeedsASnapshot() {
     ClusterMetadata state = new InMemoryMetadataService(1).getCurrent();
-    MetadataStateMachine stateMachine = new MetadataStateMachine(state, () -> state, () -> {});
-    stateMachine.apply(stateMachine.createNewTermOperation(List.of()));
+    MetadataStateMachine stateMachine = new MetadataStateMachine(state, () -> 1, () -> {});
+    stateMachine.apply(stateMachine.createNewTermOperation());
     MetadataCommand command = new MetadataCommand.SetIndexes(99, DESIGN_ID, List.of(), 0);
     byte[] operation =
-        MetadataStateMachine.encodeOperation(
+        stateMachine.encodeOperation(
             new MetadataProposal(
                 1,
                 stateMachine.getState().version(),

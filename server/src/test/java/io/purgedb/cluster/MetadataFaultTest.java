@@ -13,8 +13,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,7 @@ final class MetadataFaultTest {
   private final Map<Long, byte[]> statesByVersion = new HashMap<>();
   private final Map<Integer, SimulatedFileSystem.Snapshot> oldDisks = new HashMap<>();
   private final List<String> savedNames = new ArrayList<>();
+  private final Map<MetadataHistory.StateId, Set<String>> namesByStateId = new HashMap<>();
   private SimulatedMetadataGroup group;
   private SplittableRandom random;
   private long observedVersion;
@@ -153,6 +157,7 @@ final class MetadataFaultTest {
     group.scheduler.runFor(Duration.ofSeconds(1));
     IntStream.range(0, 3).forEach(id -> oldDisks.put(id, group.disks[id].createSnapshot()));
     IntStream.of(3, 4).forEach(id -> group.services[id].addListener(this::checkSingleHistory));
+    CompletableFuture<Boolean> acceptance = CompletableFuture.completedFuture(false);
     for (int step = 0; step < STEP_COUNT / 2; step++) {
       int faultType = random.nextInt(30);
       if (faultType == 0) {
@@ -168,6 +173,8 @@ final class MetadataFaultTest {
         group.network.isolate(random.nextInt(5));
       } else if (faultType < 6) {
         group.network.heal();
+      } else if (faultType < 9 && acceptance.isDone()) {
+        acceptance = group.services[3].acceptLoss(null, false);
       }
       startRequests(3 + random.nextInt(2), "name" + step);
       group.scheduler.runFor(Duration.ofMillis(random.nextLong(1L << random.nextInt(12))));
@@ -176,17 +183,86 @@ final class MetadataFaultTest {
     group.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(savedNames).isNotEmpty();
-    // A voter may have published a version that reached neither node 3 nor node 4.
-    boolean hasLostVersion =
-        Arrays.stream(group.services)
-            .allMatch(service -> service.getCurrent().version() < publishedVersion.get());
-    assertThat(group.scheduler.await(group.services[3].acceptLoss(/* isDryRun= */ true)))
-        .as("whether the voters wait for version %s", publishedVersion)
-        .isEqualTo(hasLostVersion);
-    if (hasLostVersion) {
-      assertThat(group.scheduler.await(group.services[3].acceptLoss(false))).isTrue();
+    // The group must either serve every published version, or report a loss and serve nothing.
+    if (group.scheduler.await(group.services[3].acceptLoss(null, /* isDryRun= */ true))) {
+      SimulatedMetadataGroup.assertUnavailable(() -> group.readLatest(3));
+      assertThat(group.acceptLoss(3)).isTrue();
     }
+    assertThat(group.readLatest(3).version()).isGreaterThanOrEqualTo(publishedVersion.get());
     assertThat(group.createDatabase(3, "last").properties().keySet()).containsAll(savedNames);
+  }
+
+  /** Any nodes reboot on any former directories, so acknowledged commands may be abandoned. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void onlyAnOperatorAbandonsAStateWhileAnyNodesAreRolledBack(long seed) {
+    int nodeCount = 4;
+    group = new SimulatedMetadataGroup(seed, nodeCount);
+    random = group.scheduler.createRandom();
+    List<List<SimulatedFileSystem.Snapshot>> backups = new ArrayList<>();
+    IntStream.range(0, nodeCount).forEach(this::startNodeWithAncestryCheck);
+    group.readLatest(0);
+    for (int step = 0; step < STEP_COUNT / 2; step++) {
+      int faultType = backups.isEmpty() ? 0 : random.nextInt(40);
+      if (faultType < 2) {
+        backups.add(Arrays.stream(group.disks).map(SimulatedFileSystem::createSnapshot).toList());
+      } else if (faultType < 4) {
+        List<SimulatedFileSystem.Snapshot> backup = backups.get(random.nextInt(backups.size()));
+        for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+          if (faultType == 2 || random.nextBoolean()) {
+            group.losePower(nodeId);
+            group.disks[nodeId].restore(backup.get(nodeId));
+            startNodeWithAncestryCheck(nodeId);
+          }
+        }
+      } else if (faultType == 4) {
+        group.services[0].acceptLoss(random.nextInt(nodeCount), false);
+      }
+      group.services[random.nextInt(nodeCount)].submit(
+          new SetClusterProperty("name" + step, null, "1"));
+      group.scheduler.runFor(Duration.ofMillis(random.nextLong(1L << random.nextInt(13))));
+    }
+    group.scheduler.runFor(Duration.ofSeconds(30));
+
+    IntStream.range(0, nodeCount)
+        .filter(id -> group.services[id].findLossReason().isPresent())
+        .findFirst()
+        .ifPresent(
+            id ->
+                assertThat(group.scheduler.await(group.services[0].acceptLoss(id, false)))
+                    .isTrue());
+    ClusterMetadata expected = group.createDatabase(0, "last");
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      assertThat(group.readLatest(nodeId)).usingRecursiveComparison().isEqualTo(expected);
+      assertThat(group.services[nodeId].findLossReason()).isEmpty();
+    }
+  }
+
+  /** Checks the content, so it does not depend on the ancestry that a state claims. */
+  private void startNodeWithAncestryCheck(int nodeId) {
+    group.startNode(nodeId);
+    AtomicReference<ClusterMetadata> last =
+        new AtomicReference<>(group.services[nodeId].getCurrent());
+    group.services[nodeId].addListener(
+        state -> {
+          ClusterMetadata previous = last.getAndSet(state);
+          Set<String> names = state.properties().keySet();
+          if (state.voterEpoch() == previous.voterEpoch()
+              && !names.containsAll(previous.properties().keySet())) {
+            group.scheduler.fail(
+                new AssertionError(
+                    "version "
+                        + state.version()
+                        + " lacks a command of version "
+                        + previous.version()));
+          }
+          if (!namesByStateId
+              .computeIfAbsent(state.getHistory().getStateId(), _ -> names)
+              .equals(names)) {
+            group.scheduler.fail(
+                new AssertionError("two states are " + state.getHistory().describeState()));
+          }
+        });
   }
 
   private void injectFault(int nodeId, List<Integer> faultyDiskIds) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -63,14 +62,14 @@ final class MetadataHistoryTest {
   private void assertAcceptedLossIsFinal(List<SimulatedFileSystem.Snapshot> unmounted) {
     long lostId = group.services[2].getCurrent().version() + 1;
 
-    assertThat(group.scheduler.await(group.services[2].acceptLoss(false))).isTrue();
+    assertThat(group.acceptLoss(2)).isTrue();
     assertThat(group.createDatabase(2, "third").databases().get("third").id())
         .isGreaterThan(lostId);
     restartOnDisks(unmounted);
 
     assertThat(group.createDatabase(0, "fourth").databases())
         .containsOnlyKeys("first", "third", "fourth");
-    assertThat(group.scheduler.await(group.services[2].acceptLoss(false))).isFalse();
+    assertThat(group.acceptLoss(2)).isFalse();
   }
 
   @ParameterizedTest
@@ -101,24 +100,27 @@ final class MetadataHistoryTest {
     IntStream.range(0, 4).forEach(group::replaceDisk);
     startNodes(0, 1, 2, 3);
 
-    assertThat(group.scheduler.await(group.services[3].acceptLoss(false))).isTrue();
+    assertThat(group.acceptLoss(3)).isTrue();
 
     assertThat(group.createDatabase(2, "second").databases()).containsOnlyKeys("first", "second");
   }
 
   @Test
-  void votersThatWereDeclaredLostRejoinOnEmptyDirectories() {
+  void votersThatWereDeclaredLostRejoinOnEmptyDirectoriesOnceTheLossIsAccepted() {
     group.createDatabase(0, "first");
     IntStream.of(0, 1).forEach(group::killNode);
     IntStream.of(0, 1).forEach(id -> group.scheduler.await(group.services[2].declareLost(id)));
     IntStream.of(0, 1).forEach(group::replaceDisk);
     startNodes(0, 1);
+    assertUnavailable(() -> group.readLatest(2));
+
+    assertThat(group.acceptLoss(2)).isTrue();
 
     assertThat(group.createDatabase(2, "second").databases()).containsOnlyKeys("first", "second");
   }
 
   @Test
-  void expectedFailureDatabaseSurvivesFailedMountsOfAllVotersWithAStaleNonVoter() {
+  void databaseSurvivesFailedMountsOfAllVotersWithAStaleNonVoter() {
     group = startGroup(4);
     group.createDatabase(3, "first");
     group.killNode(3);
@@ -128,12 +130,37 @@ final class MetadataHistoryTest {
         IntStream.range(0, 3).mapToObj(id -> group.disks[id].createSnapshot()).toList();
     restartOnDisks(List.of(createEmptyDisk(), createEmptyDisk(), createEmptyDisk()));
     startNodes(3);
-    group.createDatabase(3, "third");
+    assertUnavailable(() -> group.createDatabase(3, "third"));
 
     restartOnDisks(unmounted);
 
-    ClusterMetadata state = group.readLatest(0);
-    KnownBugs.expectFailure("N381", () -> assertThat(state.databases()).containsKey("second"));
+    assertThat(group.readLatest(3).databases()).containsOnlyKeys("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupWaitsWithOneEmptyVoterAndOneThatIsDeclaredLost(boolean isLossAccepted) {
+    group.createDatabase(0, "first");
+    group.killNode(2);
+    group.createDatabase(0, "second");
+    IntStream.of(0, 1).forEach(group::losePower);
+    SimulatedFileSystem.Snapshot unmounted = group.disks[0].createSnapshot();
+    restartOnDisks(List.of(createEmptyDisk()));
+    startNodes(2);
+    IntStream.of(0, 2).forEach(id -> group.scheduler.await(group.services[id].declareLost(1)));
+
+    assertUnavailable(() -> group.createDatabase(2, "refused"));
+    assertThat(group.services[0].findLossReason().orElseThrow()).contains("voters [0, 1]");
+
+    if (isLossAccepted) {
+      assertThat(group.acceptLoss(2)).isTrue();
+    } else {
+      restartOnDisks(List.of(unmounted));
+      group.scheduler.await(group.services[0].declareLost(1));
+    }
+    assertThat(group.createDatabase(2, "third").databases())
+        .containsOnlyKeys(
+            isLossAccepted ? List.of("first", "third") : List.of("first", "second", "third"));
   }
 
   @Test
@@ -142,7 +169,7 @@ final class MetadataHistoryTest {
     restartOnDisks(List.of(createEmptyDisk(), createEmptyDisk(), createEmptyDisk()));
     assertUnavailable(() -> group.readLatest(0));
 
-    assertThat(group.scheduler.await(group.services[1].acceptLoss(false))).isTrue();
+    assertThat(group.acceptLoss(1)).isTrue();
 
     assertThat(group.createDatabase(2, "second").databases()).containsOnlyKeys("second");
   }

@@ -7,6 +7,7 @@ import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
+import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.KnownBugs;
 import java.util.List;
@@ -89,17 +90,17 @@ final class MetadataLimitsTest {
   @Test
   void logEntryOfRelease030KeepsItsOutcomeAndItsIndexesCanBeRemoved() {
     ClusterMetadata state = metadata.getCurrent();
-    MetadataStateMachine machine = new MetadataStateMachine(state, () -> state, () -> {});
-    machine.apply(machine.createNewTermOperation(List.of()));
+    MetadataStateMachine machine = new MetadataStateMachine(state, () -> 1, () -> {});
+    machine.apply(machine.createNewTermOperation());
     long version = machine.getState().version();
     byte[] operation =
-        MetadataStateMachine.encodeOperation(
+        Codecs.encode(
+            (buffer, proposal) -> MetadataProposal.write(buffer.writeByte(2), proposal),
             new MetadataProposal(1, version, new byte[16], createIndexes("d", 700, "i", "f")));
-    operation[0] = 2;
 
     machine.apply(operation);
     machine.apply(
-        MetadataStateMachine.encodeOperation(
+        machine.encodeOperation(
             new MetadataProposal(2, version, new byte[16], createIndexes("d", 600, "i", "f"))));
 
     assertThat(machine.getOutcome(1)).isEqualTo(Outcome.SUCCESS);

@@ -9,6 +9,7 @@ import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,32 +21,22 @@ final class MetadataStateMachineTest {
 
   @BeforeEach
   void createDatabase() {
-    machine.apply(machine.createNewTermOperation(List.of()));
+    machine.apply(machine.createNewTermOperation());
     submitCommand(new CreateDatabase("patients", 8));
     databaseId = getDatabase().id();
   }
 
   @Test
-  void newLeaderRestoresCachedStateOnlyIfItsLogDoesNotLeadToIt() {
-    byte[] snapshot = machine.createSnapshot();
-    byte[] committed =
-        MetadataStateMachine.encodeOperation(createProposal(new CreateDatabase("saved", 8)));
-    byte[] uncommitted =
-        MetadataStateMachine.encodeOperation(createProposal(new CreateDatabase("unsaved", 8)));
-    machine.apply(committed);
-    ClusterMetadata cached = machine.getState();
+  void onlyTheFirstCommandOfATermStartsATimeline() {
+    MetadataHistory first = machine.getState().getHistory();
+    machine.apply(machine.createNewTermOperation());
+    assertThat(machine.getState().getHistory()).isEqualTo(first);
 
-    for (List<byte[]> log : List.of(List.of(committed), List.of(uncommitted), List.<byte[]>of())) {
-      MetadataStateMachine leader = new MetadataStateMachine(cached, () -> cached, () -> {});
-      leader.installSnapshot(snapshot);
-      byte[] newTermOperation = leader.createNewTermOperation(log);
-      log.forEach(leader::apply);
-      leader.apply(newTermOperation);
+    submitCommand(new SetRevsLimit(databaseId, 5));
+    submitCommand(new SetRevsLimit(databaseId, 6));
 
-      assertThat(leader.getState().databases()).containsOnlyKeys("patients", "saved");
-      assertThat(leader.getState().version())
-          .isEqualTo(cached.version() + (log.contains(committed) ? 0 : 1));
-    }
+    assertThat(machine.getState().timelines()).hasSize(first.timelines().size() + 1);
+    assertThat(machine.getState().timelines().getLast().baseVersion()).isEqualTo(first.version());
   }
 
   @Test
@@ -116,13 +107,13 @@ final class MetadataStateMachineTest {
   void retryAfterSnapshotRepeatsOutcomeWithoutEffect() {
     MetadataProposal failed = createProposal(new CreateDatabase("patients", 8));
     MetadataProposal succeeded = createProposal(new DeleteDatabase("patients"));
-    machine.apply(MetadataStateMachine.encodeOperation(failed));
-    machine.apply(MetadataStateMachine.encodeOperation(succeeded));
+    machine.apply(machine.encodeOperation(failed));
+    machine.apply(machine.encodeOperation(succeeded));
     MetadataStateMachine restored = createMachine();
     restored.installSnapshot(machine.createSnapshot());
 
-    restored.apply(MetadataStateMachine.encodeOperation(succeeded));
-    restored.apply(MetadataStateMachine.encodeOperation(failed));
+    restored.apply(machine.encodeOperation(succeeded));
+    restored.apply(machine.encodeOperation(failed));
 
     assertThat(restored.getOutcome(succeeded.id())).isEqualTo(Outcome.SUCCESS);
     assertThat(restored.getOutcome(failed.id()).status()).isEqualTo(412);
@@ -132,12 +123,12 @@ final class MetadataStateMachineTest {
   @Test
   void retryOfForgottenProposalHasNoEffect() {
     MetadataProposal proposal = createProposal(new SetRevsLimit(databaseId, 1));
-    machine.apply(MetadataStateMachine.encodeOperation(proposal));
+    machine.apply(machine.encodeOperation(proposal));
     for (int count = 0; count < MetadataStateMachine.MAX_OUTCOME_COUNT; count++) {
       submitCommand(new SetRevsLimit(databaseId, 2));
     }
 
-    machine.apply(MetadataStateMachine.encodeOperation(proposal));
+    machine.apply(machine.encodeOperation(proposal));
 
     assertThat(machine.getOutcome(proposal.id()).status()).isEqualTo(503);
     assertThat(getDatabase().revsLimit()).isEqualTo(2);
@@ -145,9 +136,7 @@ final class MetadataStateMachineTest {
 
   private static MetadataStateMachine createMachine() {
     return new MetadataStateMachine(
-        new InMemoryMetadataService(3).getCurrent(),
-        () -> MetadataRules.createEmpty(0, "", List.of()),
-        () -> {});
+        new InMemoryMetadataService(3).getCurrent(), new SplittableRandom(1)::nextLong, () -> {});
   }
 
   private static IndexDefinition createIndex(String name, String field) {
@@ -170,7 +159,7 @@ final class MetadataStateMachineTest {
 
   private Outcome applyCommand(MetadataCommand command) {
     MetadataProposal proposal = createProposal(command);
-    machine.apply(MetadataStateMachine.encodeOperation(proposal));
+    machine.apply(machine.encodeOperation(proposal));
     return machine.getOutcome(proposal.id());
   }
 

@@ -202,7 +202,7 @@ final class RaftMetadataServiceTest {
 
     group.startNode(0);
 
-    assertContinues(group.readLatest(0), previous);
+    assertContinuesOnlyAfterAcceptance(group, previous);
   }
 
   @Test
@@ -214,7 +214,7 @@ final class RaftMetadataServiceTest {
 
     group.startAllNodes();
 
-    assertContinues(group.readLatest(0), previous);
+    assertContinuesOnlyAfterAcceptance(group, previous);
   }
 
   @Test
@@ -266,6 +266,8 @@ final class RaftMetadataServiceTest {
     group.network.heal();
 
     assertThat(group.scheduler.await(group.services[wipedId].declareLost(lostId))).isTrue();
+    assertUnavailable(() -> group.readLatest(laggingId));
+    assertThat(group.acceptLoss(laggingId)).isTrue();
     ClusterMetadata state = group.createDatabase(laggingId, "third");
 
     assertThat(state.databases()).containsOnlyKeys("first", "second", "third");
@@ -339,8 +341,16 @@ final class RaftMetadataServiceTest {
     assertThat(group.disks[0].getOperationCount()).isEqualTo(operationCount);
   }
 
-  private static void assertContinues(ClusterMetadata state, ClusterMetadata previous) {
+  private static void assertContinuesOnlyAfterAcceptance(
+      SimulatedMetadataGroup group, ClusterMetadata previous) {
+    assertUnavailable(() -> group.readLatest(0));
+    assertThat(group.acceptLoss(0)).isTrue();
+    ClusterMetadata state = group.readLatest(0);
+    assertThat(state.getHistory().includesState(previous.getHistory())).isTrue();
     assertThat(state.version()).isGreaterThan(previous.version());
-    assertThat(state).usingRecursiveComparison().ignoringFields("version").isEqualTo(previous);
+    assertThat(state)
+        .usingRecursiveComparison()
+        .ignoringFields("version", "voterEpoch", "timelines", "voterTokens")
+        .isEqualTo(previous);
   }
 }

@@ -91,6 +91,10 @@ final class SimulatedMetadataGroup {
     return scheduler.await(services[nodeId].readLatest());
   }
 
+  boolean acceptLoss(int nodeId) {
+    return scheduler.await(services[nodeId].acceptLoss(null, false));
+  }
+
   static SimulatedMetadataGroup startGroup(int nodeCount) {
     SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, nodeCount);
     group.startAllNodes();

@@ -27,6 +27,8 @@ final class StaleCacheTest {
 
     assertUnavailable(() -> group.createDatabase(0, "third"));
     group.startNode(5);
+    assertUnavailable(() -> group.createDatabase(0, "third"));
+    assertThat(group.acceptLoss(0)).isTrue();
     ClusterMetadata state = group.createDatabase(0, "third");
 
     assertThat(state.databases().get("second")).usingRecursiveComparison().isEqualTo(second);
@@ -42,7 +44,7 @@ final class StaleCacheTest {
       assertThat(group.scheduler.await(group.services[voterId].declareLost(5))).isTrue();
     }
     assertUnavailable(() -> group.createDatabase(0, "refused"));
-    assertThat(group.scheduler.await(group.services[0].acceptLoss(false))).isTrue();
+    assertThat(group.scheduler.await(group.services[0].acceptLoss(null, false))).isTrue();
 
     assertThat(group.createDatabase(0, "third").databases()).containsOnlyKeys("first", "third");
   }

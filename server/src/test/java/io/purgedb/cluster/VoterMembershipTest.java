@@ -1,13 +1,14 @@
 package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
-import io.purgedb.testing.KnownBugs;
+import io.purgedb.cluster.raft.MachineToken;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,7 +92,7 @@ final class VoterMembershipTest {
     group.createDatabase(0, "first");
     group.scheduler.runFor(Duration.ofSeconds(5));
     group.killNode(failedId);
-    group.services[0].submit(new MetadataCommand.SetVoters(0, List.of(1, 3, 4)));
+    group.services[0].submit(createVoterChange(group));
     group.scheduler.runFor(Duration.ofSeconds(20));
 
     assertThat(group.createDatabase(0, "second").getVoterIds()).containsExactly(1, 3, 4);
@@ -103,44 +104,74 @@ final class VoterMembershipTest {
   }
 
   @Test
-  void expectedFailureVoterChangeCompletesWithOneFailedAndOneRestartedVoter() {
+  void voterChangeCompletesWithOneFailedAndOneRestartedVoter() {
     SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(5);
     group.createDatabase(0, "first");
     group.scheduler.runFor(Duration.ofSeconds(5));
     group.killNode(3);
     group.killNode(4);
-    group.services[0].submit(new MetadataCommand.SetVoters(0, List.of(1, 3, 4)));
+    group.services[0].submit(createVoterChange(group));
     group.scheduler.runFor(Duration.ofSeconds(5));
     group.startNode(3);
     group.scheduler.runFor(Duration.ofSeconds(60));
 
-    Throwable failure = catchThrowable(() -> group.createDatabase(0, "second"));
+    assertThat(group.createDatabase(0, "second").getVoterIds()).containsExactly(1, 3, 4);
 
-    KnownBugs.expectFailure("K17", () -> assertThat(failure).isNull());
     group.startNode(4);
     group.scheduler.runFor(Duration.ofSeconds(20));
     assertThat(group.createDatabase(0, "third").getVoterIds()).containsExactly(1, 3, 4);
   }
 
   /** To the nodes 1 and 3, this looks like the test above, but a command was committed. */
-  @Test
-  void restartedVoterThatJoinedFromAnotherMachineFormsNoMajority() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedVoterThatJoinedFromAnotherDirectoryFormsNoMajority(boolean isSameMachine) {
     SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(5);
     group.createDatabase(0, "first");
     group.scheduler.runFor(Duration.ofSeconds(5));
     group.killNode(3);
     SimulatedFileSystem formerMachine = group.disks[3];
-    group.replaceDisk(3);
+    SimulatedFileSystem.Snapshot formerDirectory = formerMachine.createSnapshot();
+    if (!isSameMachine) {
+      group.replaceDisk(3);
+    }
     group.startNode(3);
     group.network.isolate(1);
     group.scheduler.runFor(Duration.ofSeconds(10));
-    group.services[0].submit(new MetadataCommand.SetVoters(0, List.of(1, 3, 4)));
+    group.services[0].submit(createVoterChange(group));
     group.scheduler.runFor(Duration.ofSeconds(20));
     group.network.isolate(0);
     group.network.isolate(2);
     group.createDatabase(4, "second");
     group.killNode(3);
     group.killNode(4);
+    group.disks[3] = formerMachine;
+    formerMachine.restore(formerDirectory);
+    group.scheduler.runFor(Duration.ofSeconds(1));
+    group.network.heal();
+    group.startNode(3);
+    group.scheduler.runFor(Duration.ofSeconds(30));
+
+    SimulatedMetadataGroup.assertUnavailable(() -> group.readLatest(0));
+    group.startNode(4);
+    group.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(group.readLatest(0).databases()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void machineOfTheTokenFormsNoMajorityAfterItsNodeHasVotedFromAnother() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(5);
+    group.createDatabase(0, "first");
+    group.killNode(3);
+    group.services[0].submit(createVoterChange(group));
+    SimulatedFileSystem formerMachine = group.disks[3];
+    group.replaceDisk(3);
+    group.startNode(3);
+    group.scheduler.runFor(Duration.ofSeconds(20));
+    IntStream.range(0, 3).forEach(group.network::isolate);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    group.createDatabase(4, "second");
+    IntStream.of(3, 4).forEach(group::killNode);
     group.disks[3] = formerMachine;
     group.scheduler.runFor(Duration.ofSeconds(1));
     group.network.heal();
@@ -151,6 +182,30 @@ final class VoterMembershipTest {
     group.startNode(4);
     group.scheduler.runFor(Duration.ofSeconds(20));
     assertThat(group.readLatest(0).databases()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void replacementOfALostVoterRecordsTheTokensOfTheNewVoters() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(5);
+    group.submit(1, new ChangeNodes(List.of(), List.of(0, 2), true));
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(group.readLatest(1).voterTokens())
+        .isEqualTo(createVoterChange(group).machineTokens());
+  }
+
+  /** Returns the command that a probe of the current machines leads to. */
+  private static MetadataCommand.SetVoters createVoterChange(SimulatedMetadataGroup group) {
+    Map<Integer, Long> tokens = new TreeMap<>();
+    for (int id : List.of(1, 3, 4)) {
+      tokens.put(
+          id,
+          new MachineToken(
+                  group.disks[id].openMarker(SimulatedMetadataGroup.DIRECTORY),
+                  group.scheduler.createRandom())
+              .getValue());
+    }
+    return new MetadataCommand.SetVoters(0, List.copyOf(tokens.keySet()), tokens);
   }
 
   private static SimulatedMetadataGroup startGroupAndAddZone() {

@@ -63,6 +63,12 @@ record RaftImage(
     return getLastEntry() == null;
   }
 
+  RaftLog getLog() {
+    return new RaftLog(
+        snapshot == null ? null : (byte[]) snapshot.getOperation(),
+        entries.stream().map(entry -> (byte[]) entry.getOperation()).toList());
+  }
+
   List<Integer> getVoterIds() {
     RaftGroupMembersView members =
         snapshot == null ? initialMembers : snapshot.getGroupMembersView();

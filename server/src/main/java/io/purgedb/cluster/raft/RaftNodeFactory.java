@@ -73,19 +73,16 @@ final class RaftNodeFactory {
   /** Stops the node if {@code state} throws, which MicroRaft would only log. */
   private static final class StateAdapter implements StateMachine {
     private final EventLoop loop;
-    private final VoterStore store;
     private final ReplicatedState state;
-    private long appliedIndex;
 
-    StateAdapter(EventLoop loop, VoterStore store, ReplicatedState state) {
+    StateAdapter(EventLoop loop, ReplicatedState state) {
       this.loop = loop;
-      this.store = store;
       this.state = state;
     }
 
     @Override
     public Object runOperation(long commitIndex, Object operation) {
-      appliedIndex = commitIndex;
+
       runOrHalt(() -> state.apply((byte[]) operation));
       return commitIndex;
     }
@@ -97,17 +94,13 @@ final class RaftNodeFactory {
 
     @Override
     public void installSnapshot(long commitIndex, List<Object> chunks) {
-      appliedIndex = commitIndex;
+
       runOrHalt(() -> state.installSnapshot((byte[]) chunks.getFirst()));
     }
 
     @Override
     public Object getNewTermOperation() {
-      return state.createNewTermOperation(
-          store.getImage().entries().stream()
-              .filter(entry -> entry.getIndex() > appliedIndex)
-              .map(entry -> (byte[]) entry.getOperation())
-              .toList());
+      return state.createNewTermOperation();
     }
 
     private void runOrHalt(Runnable task) {
@@ -131,7 +124,7 @@ final class RaftNodeFactory {
             .setConfig(CONFIG)
             .setExecutor(new LoopExecutor(loop, store))
             .setTransport(transport)
-            .setStateMachine(new StateAdapter(loop, store, state))
+            .setStateMachine(new StateAdapter(loop, state))
             .setStore(store)
             .setRaftNodeReportListener(RaftNodeFactory::logLeadership)
             .setClock(createMonotonicClock(loop))

@@ -36,12 +36,19 @@ public final class RaftVoter {
   private static final long DELIVER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 128;
 
+  /** Its counter is 0, so that every recovery, on any machine, supersedes it. */
+  private static final long FIRST_INCARNATION = 1;
+
   private final EventLoop loop;
   private final Rpc rpc;
   private final ReplicatedState state;
   private final RaftMembership membership;
   private final VoterStore store;
   private final long epoch;
+
+  /** Whether this node needs no recovery; see {@link MachineToken#permitsFirstStart}. */
+  private final boolean isFirstStart;
+
   private final RaftMessageGuard guard = new RaftMessageGuard();
   private final SingleFlight<RaftNodeImpl, Ordered<Object>> leadershipChecks = new SingleFlight<>();
   private final SlowLeaderDetector slowLeaderDetector;
@@ -51,13 +58,13 @@ public final class RaftVoter {
   private int pendingOperationCount;
   private boolean isPaddingLog;
   private boolean isStopped;
-  private boolean isFirstStart;
 
   RaftVoter(
       EventLoop loop,
       Rpc rpc,
       VoterStore store,
       long epoch,
+      boolean isFirstStart,
       ReplicatedState state,
       RaftMembership membership) {
     this.membership = membership;
@@ -65,6 +72,7 @@ public final class RaftVoter {
     this.rpc = rpc;
     this.store = store;
     this.epoch = epoch;
+    this.isFirstStart = isFirstStart;
     this.state = state;
     slowLeaderDetector = new SlowLeaderDetector(rpc::isDown, loop.getNanos());
   }
@@ -87,14 +95,6 @@ public final class RaftVoter {
     }
   }
 
-  /**
-   * States that this node has never voted in this epoch, on any disk, so that it needs no recovery.
-   * Call it in the task that created the voter.
-   */
-  public void markFirstStart() {
-    isFirstStart = true;
-  }
-
   /** Joins the group if this node is a voter. */
   void start() {
     if (isStopped) {
@@ -103,10 +103,8 @@ public final class RaftVoter {
     if (store.wasProvenAtOpen()) {
       startNode();
     } else if (isFirstStart && isVoter()) {
-      // The counter of this incarnation is 0, so that every recovery supersedes it.
-      long incarnation = loop.getRandom().nextLong(1, 1L << Integer.SIZE);
-      store.recordIncarnation(rpc.getLocalNodeId(), incarnation);
-      store.adoptImage(store.getImage(), incarnation);
+      store.recordIncarnation(rpc.getLocalNodeId(), FIRST_INCARNATION);
+      store.adoptImage(store.getImage(), FIRST_INCARNATION);
       store.runWhenDurable(this::startNode);
     } else if (isVoter()) {
       recovery =

@@ -64,11 +64,18 @@ public final class VoterHost {
   private final FileSystem fileSystem;
   private final Path directory;
   private final RaftMembership membership;
+  private final MachineToken machineToken;
   private @Nullable RaftVoter voter;
   private long epoch;
 
   public VoterHost(
-      EventLoop loop, Rpc rpc, FileSystem fileSystem, Path directory, RaftMembership membership) {
+      EventLoop loop,
+      Rpc rpc,
+      FileSystem fileSystem,
+      Path directory,
+      MachineToken machineToken,
+      RaftMembership membership) {
+    this.machineToken = machineToken;
     this.membership = membership;
     this.loop = loop;
     this.rpc = rpc;
@@ -77,7 +84,7 @@ public final class VoterHost {
     rpc.register(
         DELIVER,
         (nodeId, sent, _) ->
-            membership.isDiskLost(nodeId)
+            !membership.acceptsMessagesFrom(nodeId)
                 ? CompletableFuture.completedFuture(0L)
                 : getVoter(sent.epoch()).receiveMessage(nodeId, sent));
     rpc.register(
@@ -92,22 +99,35 @@ public final class VoterHost {
    *
    * @param voterIds the voters, if the directory names none
    * @param areVotersCommitted whether to erase a file that contradicts {@code voterIds}
+   * @param voterToken the {@link MachineToken} that the epoch records for this node, or 0
    */
   public RaftVoter startEpoch(
-      long newEpoch, List<Integer> voterIds, boolean areVotersCommitted, ReplicatedState state)
+      long newEpoch,
+      List<Integer> voterIds,
+      boolean areVotersCommitted,
+      long voterToken,
+      ReplicatedState state)
       throws IOException {
     if (voter != null) {
       voter.stop();
     }
     epoch = newEpoch;
-    VoterStore store = new VoterStore(loop, fileSystem, directory, getFileName(), voterIds);
+    VoterStore store = openStore(newEpoch, voterIds);
     if (areVotersCommitted
         && !(voterIds.contains(rpc.getLocalNodeId())
             && voterIds.equals(store.getImage().getVoterIds()))) {
       eraseFiles(getFileName()::equals);
-      store = new VoterStore(loop, fileSystem, directory, getFileName(), voterIds);
+      store = openStore(newEpoch, voterIds);
     }
-    voter = new RaftVoter(loop, rpc, store, newEpoch, state, membership);
+    voter =
+        new RaftVoter(
+            loop,
+            rpc,
+            store,
+            newEpoch,
+            machineToken.permitsFirstStart(newEpoch, voterToken),
+            state,
+            membership);
     loop.execute(voter::start);
     return voter;
   }
@@ -124,6 +144,16 @@ public final class VoterHost {
                           && Long.parseLong(name.substring(5)) < currentEpoch));
           return true;
         });
+  }
+
+  private VoterStore openStore(long storeEpoch, List<Integer> voterIds) throws IOException {
+    return new VoterStore(
+        loop,
+        fileSystem,
+        directory,
+        getFileName(),
+        voterIds,
+        () -> machineToken.recordEpoch(storeEpoch));
   }
 
   private void eraseFiles(Predicate<String> baseNameFilter) throws IOException {

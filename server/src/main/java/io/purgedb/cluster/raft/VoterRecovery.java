@@ -1,9 +1,9 @@
 package io.purgedb.cluster.raft;
 
-import io.microraft.model.log.SnapshotChunk;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * the first start of a cluster is a cold start with empty logs.
  *
  * <p>The logs may all be older than a node's cache. A group that continued from them would reuse
- * versions, so the recovery also waits for the caches of all members, unless a leader is serving.
+ * versions, so {@link RaftMembership.CommitEvidence} decides whether a log is complete.
  *
  * <p>Each voter records the new incarnation before it answers. An incarnation is a counter above 32
  * random bits, so two copies of a directory never take the same one.
@@ -86,19 +85,23 @@ final class VoterRecovery {
       images.clear();
     }
     images.put(rpc.getLocalNodeId(), store.getImage());
+    requestImages(getMissingVoterIds(), this::collectEvidence);
+  }
+
+  /**
+   * Runs {@code nextStep} after the calls if every voter has answered once, and otherwise retries.
+   */
+  private void requestImages(Collection<Integer> voterIds, Runnable nextStep) {
     VoterHost.ImageRequest request = new VoterHost.ImageRequest(epoch, incarnation);
-    // An empty voter may since have recovered, or returned to its former directory.
     CompletableFuture<?>[] calls =
-        Stream.concat(
-                getMissingVoterIds().stream(),
-                getEmptyVoterIds().stream()
-                    .filter(id -> id != rpc.getLocalNodeId() && rpc.isResponsive(id)))
+        voterIds.stream()
             .map(
                 voterId ->
                     rpc.call(voterId, VoterHost.FETCH_IMAGE, request, CALL_TIMEOUT_NANOS)
                         .thenAccept(response -> addImage(voterId, response)))
             .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.allOf(calls).whenComplete((_, _) -> loop.execute(this::mergeImages));
+    CompletableFuture.allOf(calls)
+        .whenComplete((_, _) -> loop.execute(() -> checkImages(nextStep)));
   }
 
   /**
@@ -127,7 +130,7 @@ final class VoterRecovery {
     }
   }
 
-  private void mergeImages() {
+  private void checkImages(Runnable nextStep) {
     if (isCanceled.getAsBoolean()) {
       return;
     }
@@ -147,34 +150,41 @@ final class VoterRecovery {
       scheduleRetry("the voters are configured with different member lists");
       return;
     }
-    SnapshotChunk snapshot = best.snapshot();
-    long logVersion =
-        state.computeVersion(
-            snapshot == null ? null : (byte[]) snapshot.getOperation(),
-            best.entries().stream().map(entry -> (byte[]) entry.getOperation()).toList());
-    membership
-        .collectCaches(Set.copyOf(lostNodeIds), logVersion, getEmptyVoterIds())
-        .thenAcceptAsync(
-            waitReason -> {
-              if (waitReason.isEmpty()) {
-                finishRecovery(best);
-              } else {
+    nextStep.run();
+  }
 
-                scheduleRetry(waitReason.get());
-              }
-            },
+  /** Only a log that is fetched after the evidence was collected must include it. */
+  private void collectEvidence() {
+    membership
+        .collectEvidence(Set.copyOf(lostNodeIds))
+        .thenAcceptAsync(
+            evidence ->
+                requestImages(
+                    images.keySet().stream()
+                        .filter(id -> id != rpc.getLocalNodeId() && rpc.isResponsive(id))
+                        .toList(),
+                    () -> selectImage(evidence)),
             loop);
   }
 
-  private void finishRecovery(RaftImage best) {
-    if (!isCanceled.getAsBoolean()) {
-      int term = images.values().stream().mapToInt(RaftImage::term).max().orElseThrow();
-      int gap =
-          lostVoterIds.isEmpty() && !membership.hasAbandonedHistory() ? 0 : LOST_VOTER_TERM_GAP;
-      store.adoptImage(
-          best.withTerm(term + gap, new VoterEndpoint(rpc.getLocalNodeId())), incarnation);
-      store.runWhenDurable(onRecovered);
+  private void selectImage(RaftMembership.CommitEvidence evidence) {
+    List<RaftImage> candidates =
+        images.values().stream().sorted(RaftImage.LOG_ORDER.reversed()).toList();
+    switch (evidence.selectLog(
+        candidates.stream().map(RaftImage::getLog).toList(),
+        getEmptyVoterIds(),
+        getVoterIds().stream().filter(id -> !images.containsKey(id)).toList())) {
+      case RaftMembership.Resume(int logIndex) -> finishRecovery(candidates.get(logIndex));
+      case RaftMembership.Wait(String reason) -> scheduleRetry(reason);
     }
+  }
+
+  private void finishRecovery(RaftImage selected) {
+    int term = images.values().stream().mapToInt(RaftImage::term).max().orElseThrow();
+    int gap = lostVoterIds.isEmpty() ? 0 : LOST_VOTER_TERM_GAP;
+    store.adoptImage(
+        selected.withTerm(term + gap, new VoterEndpoint(rpc.getLocalNodeId())), incarnation);
+    store.runWhenDurable(onRecovered);
   }
 
   private List<Integer> getMissingVoterIds() {

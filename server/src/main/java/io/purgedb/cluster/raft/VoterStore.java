@@ -52,17 +52,24 @@ final class VoterStore implements RaftStore {
 
   private final StateFile<Stored> file;
   private final Marker marker;
+  private final Runnable onDurableState;
   private final boolean wasProvenAtOpen;
   private Stored stored;
 
-  /** Reads the state, or starts from an empty log with {@code voterIds} as the voters. Blocks. */
+  /**
+   * Reads the state, or starts from an empty log with {@code voterIds} as the voters. Blocks.
+   *
+   * @param onDurableState runs before a durable state can be revealed
+   */
   VoterStore(
       EventLoop loop,
       FileSystem fileSystem,
       Path directory,
       String fileName,
-      List<Integer> voterIds)
+      List<Integer> voterIds,
+      Runnable onDurableState)
       throws IOException {
+    this.onDurableState = onDurableState;
 
     file = new StateFile<>(loop, fileSystem, directory, fileName, CODEC);
     marker = fileSystem.openMarker(directory);
@@ -205,5 +212,6 @@ final class VoterStore implements RaftStore {
     // In this order, a crash between the two cannot prove a file of the previous incarnation.
     marker.set(INCARNATION_FIELD, durable.incarnation());
     marker.set(SEQUENCE_FIELD, durable.sequence());
+    onDurableState.run();
   }
 }

@@ -225,13 +225,30 @@ public final class AdminService {
   public CompletableFuture<AcceptedLoss> acceptLoss(@Nullable String database, boolean isDryRun) {
     checkDatabase(database);
     return (database == null
-            ? metadata.acceptLoss(isDryRun)
+            ? metadata.acceptLoss(null, isDryRun)
             : CompletableFuture.completedFuture(false))
         .thenCompose(
             hasLostMetadata ->
                 hasLostMetadata
                     ? CompletableFuture.completedFuture(AcceptedLoss.OF_METADATA)
                     : acceptShardLosses(database, isDryRun));
+  }
+
+  /**
+   * Abandons every metadata history except that of {@code sourceNodeId}, and no shard's loss. Fails
+   * with status 409 if that node knows of no other history and no loss.
+   */
+  public CompletableFuture<AcceptedLoss> selectMetadata(int sourceNodeId, boolean isDryRun) {
+    return metadata
+        .acceptLoss(sourceNodeId, isDryRun)
+        .thenApply(
+            isAccepted -> {
+              if (!isAccepted) {
+                throw DatabaseException.createConflict(
+                    "Node " + sourceNodeId + " reports no lost or diverged metadata.");
+              }
+              return AcceptedLoss.OF_METADATA;
+            });
   }
 
   private CompletableFuture<AcceptedLoss> acceptShardLosses(

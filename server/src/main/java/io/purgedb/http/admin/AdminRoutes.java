@@ -128,10 +128,18 @@ public final class AdminRoutes {
   }
 
   private CompletableFuture<AcceptedLoss> acceptLoss(Request request) {
-    checkParameterNames(request, List.of("database", "dry_run"));
+    checkParameterNames(request, List.of("database", "metadata_from", "dry_run"));
     Parameters parameters = request.getParameters();
-    return service.acceptLoss(
-        parameters.findString("database"), parameters.getBoolean("dry_run", false));
+    String database = parameters.findString("database");
+    Integer sourceNodeId = findInteger(parameters, "metadata_from");
+    boolean isDryRun = parameters.getBoolean("dry_run", false);
+    if (database != null && sourceNodeId != null) {
+      throw DatabaseException.createBadRequest(
+          "`database` and `metadata_from` exclude each other.");
+    }
+    return sourceNodeId == null
+        ? service.acceptLoss(database, isDryRun)
+        : service.selectMetadata(sourceNodeId, isDryRun);
   }
 
   /** A misspelled or repeated parameter must not change the scope of a request. */

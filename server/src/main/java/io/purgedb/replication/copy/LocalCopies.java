@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataHistory;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.StoreIdentity;
@@ -25,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A missing copy has lost state if the metadata names another store of this worker; see {@link
  * StoreIdentity}. All copies have if the store lacks the position that a {@link
  * StorePositionRecorder} committed. Database ids are unique only within one history of one cluster,
- * so the node stops if the store has applied the metadata of another.
+ * so the node stops if the store has applied the metadata of another, unless {@code accept-loss}
+ * has abandoned that history.
  */
 public final class LocalCopies {
   private static final String ATTRIBUTE = "placement";
@@ -192,7 +195,7 @@ public final class LocalCopies {
    * Creates, updates and drops copies as {@code metadata} places them.
    *
    * @return false, without a change, if the store has already applied a later version, or belongs
-   *     to another cluster
+   *     to another cluster or history
    */
   public boolean applyMetadata(ClusterMetadata metadata) {
     byte[] savedClusterId = store.getAttribute(CLUSTER_ATTRIBUTE);
@@ -204,11 +207,27 @@ public final class LocalCopies {
     if (metadata.version() < appliedVersion) {
       return false;
     }
+    MetadataHistory history = metadata.getHistory();
+    MetadataHistory appliedHistory = AppliedHistory.readHistory(store, appliedVersion);
+    boolean isHistoryAbandoned = history.abandonsState(appliedHistory);
+    long commonVersion = history.findCommonVersion(appliedHistory);
+    if (isHistoryAbandoned && commonVersion != MetadataHistory.NO_COMMON_VERSION) {
+      // The remaining history may have given these ids to other databases.
+      dropCopies(shard -> shard.databaseId() > commonVersion);
+    } else if (!history.includesState(appliedHistory)) {
+      haltOnMetadataMismatch(appliedHistory.describeState(), history.describeState());
+      return false;
+    }
+    AppliedHistory.writeHistory(store, history);
     clusterId = metadata.clusterId();
     if (savedClusterId == null) {
       store.setAttribute(CLUSTER_ATTRIBUTE, clusterId.getBytes(UTF_8));
     }
-    long otherStoreVersion = computeOtherStoreVersion(metadata);
+    // An abandoned history may have deleted or moved any copy.
+    long otherStoreVersion =
+        Math.max(
+            computeOtherStoreVersion(metadata),
+            isHistoryAbandoned ? history.findLastAcceptedVersion() : 0);
     boolean hasOtherStore = identity.hasOtherStore(metadata);
     if (!hasOtherStore) {
       otherStoreHorizon = UNKNOWN_HORIZON;
@@ -251,12 +270,7 @@ public final class LocalCopies {
             new ReplicaSet(shard, nodeIds, metadata.nodes(), heldCopy, rpc, loop.getNanos()));
       }
     }
-    for (ShardStore shardStore : List.copyOf(store.getShards())) {
-      ShardId shard = shardStore.getShard();
-      if (!nextCopies.containsKey(shard) && shard.databaseId() <= metadata.version()) {
-        dropCopy(shard);
-      }
-    }
+    dropCopies(shard -> !nextCopies.containsKey(shard) && shard.databaseId() <= metadata.version());
     copies = nextCopies;
     if (isRolledBack) {
       copies.values().forEach(ShardCopy::recordLoss);
@@ -325,6 +339,14 @@ public final class LocalCopies {
     store.dropShard(shard);
   }
 
+  private void dropCopies(Predicate<ShardId> isDropped) {
+    store.getShards().stream()
+        .map(ShardStore::getShard)
+        .filter(isDropped)
+        .toList()
+        .forEach(this::dropCopy);
+  }
+
   /** Returns the members that the operator declared lost. */
   public List<Integer> getLostNodeIds() {
     return lostNodeIds;
@@ -384,7 +406,7 @@ public final class LocalCopies {
           stored == null
               && !hasOtherStore
               && hasHorizon()
-              && database.id() > horizon
+              && database.id() > Math.max(horizon, otherStoreVersion)
               && assignment.generation() == 0
               && assignment.kind() == CopyRole.Kind.HOLDER;
       if (isFresh || stored != null) {

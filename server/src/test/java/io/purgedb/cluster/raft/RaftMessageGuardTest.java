@@ -173,7 +173,7 @@ final class RaftMessageGuardTest {
     SimulatedFileSystem fileSystem = new SimulatedFileSystem(scheduler.createRandom());
     Path directory = Path.of("/metadata");
     fileSystem.createDirectories(directory);
-    store = new VoterStore(loop, fileSystem, directory, "raft", image.getVoterIds());
+    store = new VoterStore(loop, fileSystem, directory, "raft", image.getVoterIds(), () -> {});
     store.adoptImage(image, 1);
     Transport transport =
         new Transport() {
@@ -247,13 +247,8 @@ final class RaftMessageGuardTest {
     }
 
     @Override
-    public byte[] createNewTermOperation(List<byte[]> unappliedOperations) {
+    public byte[] createNewTermOperation() {
       return new byte[0];
-    }
-
-    @Override
-    public long computeVersion(byte[] snapshot, List<byte[]> operations) {
-      return 0;
     }
   }
 }

@@ -225,7 +225,15 @@ class OperatorMistakeTest {
     scenario.first.crashProcess();
     scenario.first.metadata.rollBack(
         new ClusterMetadata(
-            state.version(), "other", 0, state.nodes(), List.of(), new TreeMap<>(), Map.of()));
+            state.version(),
+            "other",
+            0,
+            state.nodes(),
+            List.of(),
+            new TreeMap<>(),
+            Map.of(),
+            state.timelines(),
+            Map.of()));
 
     assertThat(startUntilHalt(scenario.first)).hasMessageContaining("has cluster id other");
 
@@ -247,7 +255,9 @@ class OperatorMistakeTest {
             state.nodes(),
             List.of(),
             state.databases(),
-            state.properties()));
+            state.properties(),
+            state.timelines(),
+            Map.of()));
     scenario.startNode(scenario.first);
     scenario.runForSeconds(1);
     scenario.first.cutPower();
