@@ -19,7 +19,7 @@ public record SourceMutation(String name, String testName, List<Patch> patches) 
         Stream.of(RemovedRule.values())
             .map(rule -> new SourceMutation(rule.name(), rule.testName, rule.patches))
             .toList();
-    return Stream.of(removedRules).flatMap(List::stream).toList();
+    return Stream.of(removedRules, RuleSyncMutations.MUTATIONS).flatMap(List::stream).toList();
   }
 
   @Override

@@ -326,14 +326,16 @@ class MoveTest {
   }
 
   @SeededTest
-  void targetReportsNoLossAfterItsMoveEndsDuringAnUnconfirmedExpiry(long seed) {
+  void targetReportsNoLossAfterItsMoveEndsDuringAReseed(long seed) {
     KnownRevision revision = recoverTargetWithoutSource(seed);
     scenario.network.isolate(scenario.third.id);
     scenario.expireCheckpoint(scenario.second, "peer/0");
-    scenario.scheduler.runUntil(() -> listAwaitedNodeIds().contains(scenario.third.id));
-    scenario.scheduler.runUntil(() -> !listAwaitedNodeIds().contains(scenario.second.id));
+    scenario.scheduler.runUntil(
+        () -> !Scenario.getPurgeLog(scenario.second).findCheckpoint("peer/0").isExpired());
+    scenario.network.block(target.id, scenario.second.id);
     advanceMove();
     scenario.runForSeconds(1);
+    assertThat(getTargetStatus().state()).isEqualTo(CopyStatus.State.RESEEDING);
     scenario.network.heal();
     scenario.scheduler.runUntil(() -> getCopy(target).isServing());
 
