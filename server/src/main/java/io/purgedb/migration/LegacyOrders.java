@@ -77,7 +77,7 @@ public final class LegacyOrders {
         outcome.put("error", SELECTOR_ERROR);
       }
     }
-    outcome.put("is_cancelled", outcome.hasNonNull("error"));
+    outcome.put("has_no_rule", outcome.hasNonNull("error"));
     return MAPPER.writeValueAsBytes(request);
   }
 
@@ -97,7 +97,7 @@ public final class LegacyOrders {
     ObjectNode outcome = converted.putObject("outcome");
     copyMembers(receipt, outcome, "target_count", "matched_count", "purged_count");
     copyMembers(receipt, outcome, "target_digest", "late_purge_digests", "error");
-    outcome.put("is_cancelled", receipt.hasNonNull("error"));
+    outcome.put("has_no_rule", !receipt.required("state").stringValue().equals("running"));
     ObjectNode phase = converted.putObject("phase");
     // An order with an error was stored as saved until its audit ended, and then as failed.
     switch (receipt.required("state").stringValue()) {

@@ -264,7 +264,7 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
     return records.updateRecord(
         decision.orderId(),
         order ->
-            order.isRunning() && !decision.outcome().isCancelled()
+            order.isRunning() && !decision.outcome().hasNoRule()
                 ? order
                     .withOutcome(decision.outcome().withPurgedCount(order.outcome().purgedCount()))
                     .withPhase(new OrderRecord.Decided())

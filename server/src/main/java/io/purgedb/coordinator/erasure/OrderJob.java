@@ -6,6 +6,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.Futures;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,7 @@ final class OrderJob
     if (order.phase() instanceof OrderRecord.Erased) {
       return Effect.CLOSE_ORDER;
     }
-    return order.submission().kind() != Receipt.Kind.IDS && !order.outcome().isCancelled()
+    return order.submission().kind() != Receipt.Kind.IDS && !order.outcome().hasNoRule()
         ? Effect.ENFORCE_RULE
         : Effect.AUDIT_FILES;
   }
@@ -133,7 +134,9 @@ final class OrderJob
               .enforceRule(records.database(), order.getRuleId())
               .thenApply(isEnforced -> isEnforced ? Result.RULE_ENFORCED : Result.COPY_UNAVAILABLE);
       case ERASE_SELECTOR ->
-          resources.eraseSelector(records.database(), order).thenApply(_ -> Result.SELECTOR_ERASED);
+          resources
+              .mergeSelector(records.database(), order, new RuleSelector.Erased())
+              .thenApply(_ -> Result.SELECTOR_ERASED);
       case AWAIT_COPIES ->
           scheduler.getAudit(records).awaitCopies(order).thenApply(_ -> Result.COPIES_AVAILABLE);
       case AUDIT_FILES ->
@@ -180,9 +183,13 @@ final class OrderJob
                         : records.readRecord(orderId).thenCompose(this::failIfRunning));
   }
 
+  /** The file may have had the order's rule and some of its covers, so the order may stand. */
   private CompletableFuture<Event> failIfRunning(OrderRecord order) {
     return order.isRunning()
-        ? finishPurges(order, order.outcome().withError(LOST_REQUEST_ERROR, false))
+        ? resources
+            .mergeSelector(records.database(), order, new RuleSelector.None())
+            .thenCompose(
+                _ -> finishPurges(order, order.outcome().withError(LOST_REQUEST_ERROR, false)))
         : completedFuture(new Reloaded(order));
   }
 

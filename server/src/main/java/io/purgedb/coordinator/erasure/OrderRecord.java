@@ -37,7 +37,7 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
   /**
    * What the order purges. {@link Receipt} describes the components.
    *
-   * @param isCancelled whether the order's rule is known to have no effect
+   * @param hasNoRule whether the order was cancelled, or was saved before orders had rules
    */
   record Outcome(
       long targetCount,
@@ -46,17 +46,17 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
       @Nullable String targetDigest,
       @Nullable List<String> latePurgeDigests,
       @Nullable String error,
-      boolean isCancelled) {
+      boolean hasNoRule) {
     Outcome withPurgedCount(long count) {
       return new Outcome(
-          targetCount, matchedCount, count, targetDigest, latePurgeDigests, error, isCancelled);
+          targetCount, matchedCount, count, targetDigest, latePurgeDigests, error, hasNoRule);
     }
 
     /** Returns the final outcome, in which {@code addedCount} further matches are purged too. */
     Outcome withAllPurged(long addedCount, @Nullable String digest) {
       long count = targetCount + addedCount;
       return new Outcome(
-          count, matchedCount + addedCount, count, digest, latePurgeDigests, error, isCancelled);
+          count, matchedCount + addedCount, count, digest, latePurgeDigests, error, hasNoRule);
     }
 
     Outcome withError(String reason, boolean cancelsRule) {
@@ -127,7 +127,7 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
 
   /** Returns whether the order refuses writes, or will once it is saved. */
   boolean isStanding() {
-    return submission.isStanding && release == null && !outcome.isCancelled;
+    return submission.isStanding && release == null && !outcome.hasNoRule;
   }
 
   OrderRecord withPhase(Phase newPhase) {
@@ -148,7 +148,7 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
         submission,
         finalOutcome,
         new Saved(time, List.of(), List.of()),
-        submission.isStanding || finalOutcome.isCancelled
+        submission.isStanding || finalOutcome.hasNoRule
             ? null
             : new Release(submission.user, time));
   }

@@ -54,6 +54,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   private static final int PAGE_SIZE = 256;
   private static final MonotonicDocument.Format<OrderRecord> RECORD_FORMAT =
       new MonotonicDocument.Format<>(
+          AdminJson.MAPPER.constructType(OrderRecord.class),
           body -> AdminJson.MAPPER.readValue(LegacyOrders.upgradeRecord(body), OrderRecord.class),
           OrderRecord::mergeRecords);
 
@@ -251,7 +252,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Has no effect if the document was purged. Different bodies become conflicts. */
   private CompletableFuture<?> createOpenDocument(String orderId, String suffix, Object body) {
-    Content content = MonotonicDocument.createContent(body);
+    Content content = new Content(false, AdminJson.MAPPER.writeValueAsBytes(body), new byte[0]);
     DocumentKey hash = DocumentKey.compute(database.hashKey(), content.body());
     List<Revision> path = List.of(new Revision(1, hash.high(), hash.low()));
     return documents

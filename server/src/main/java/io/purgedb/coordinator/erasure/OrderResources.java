@@ -36,9 +36,10 @@ record OrderResources(
     return applyRule(database, order, RulePhase.RELEASED, new RuleSelector.None());
   }
 
-  /** Erases the selector of a {@code leaves_only} order that every copy has enforced. */
-  CompletableFuture<?> eraseSelector(DatabaseInfo database, OrderRecord order) {
-    return applyRule(database, order, RulePhase.ENFORCED, new RuleSelector.Erased());
+  /** Merges {@code selector} into the enforced rule of {@code order}, or creates that rule. */
+  CompletableFuture<?> mergeSelector(
+      DatabaseInfo database, OrderRecord order, RuleSelector selector) {
+    return applyRule(database, order, RulePhase.ENFORCED, selector);
   }
 
   private CompletableFuture<?> applyRule(

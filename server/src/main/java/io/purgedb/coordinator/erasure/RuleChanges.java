@@ -33,7 +33,7 @@ final class RuleChanges {
     for (OrderRequest request : requests) {
       OrderRecord order = request.order();
       BatchState.Decision decision = Objects.requireNonNull(decisionsByOrderId.get(order.getId()));
-      if (decision.outcome().isCancelled()) {
+      if (decision.outcome().hasNoRule()) {
         decidedRules.add(new Rule(order.getRuleId(), RulePhase.CANCELLED, new RuleSelector.None()));
         continue;
       }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
 
 /**
  * A hidden document whose value only grows. A write with an unknown outcome may remain as a
@@ -35,10 +36,10 @@ public record MonotonicDocument<T>(
   /**
    * The type of a value.
    *
-   * @param parser reads the JSON that {@link AdminJson} wrote
+   * @param parser reads the JSON that {@link AdminJson} wrote for {@code type}
    * @param merger returns the least upper bound of two values
    */
-  public record Format<T>(Function<byte[], T> parser, BinaryOperator<T> merger) {
+  public record Format<T>(JavaType type, Function<byte[], T> parser, BinaryOperator<T> merger) {
     /** {@code document} must have the bodies of all its leaves. */
     public Optional<T> parseValue(Document document) {
       return parseLeaves(document).values().stream().reduce(merger);
@@ -86,8 +87,9 @@ public record MonotonicDocument<T>(
             });
   }
 
-  public static Content createContent(Object value) {
-    return new Content(false, AdminJson.MAPPER.writeValueAsBytes(value), new byte[0]);
+  private Content createContent(T value) {
+    return new Content(
+        false, AdminJson.MAPPER.writerFor(format.type).writeValueAsBytes(value), new byte[0]);
   }
 
   /** If one leaf has the whole value, deletes the others, which count toward the size limit. */

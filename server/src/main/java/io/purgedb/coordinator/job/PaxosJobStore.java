@@ -48,7 +48,9 @@ public final class PaxosJobStore<S> implements JobStore<S> {
             database,
             NAME_PREFIX + name + "/token",
             new MonotonicDocument.Format<>(
-                body -> AdminJson.MAPPER.readValue(body, Long.class), Long::max));
+                AdminJson.MAPPER.constructType(Long.class),
+                body -> AdminJson.MAPPER.readValue(body, Long.class),
+                Long::max));
     JavaType proposalType =
         AdminJson.MAPPER.getTypeFactory().constructParametricType(Proposal.class, stateType);
     highestProposal =
@@ -57,6 +59,7 @@ public final class PaxosJobStore<S> implements JobStore<S> {
             database,
             NAME_PREFIX + name + "/state",
             new MonotonicDocument.Format<>(
+                proposalType,
                 body -> AdminJson.MAPPER.readValue(body, proposalType),
                 BinaryOperator.maxBy(
                     Comparator.<Proposal<S>>comparingLong(Proposal::fencingToken)
