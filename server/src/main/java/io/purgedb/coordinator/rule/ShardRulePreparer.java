@@ -205,16 +205,14 @@ public final class ShardRulePreparer implements RulePreparer {
           .thenCompose(_ -> listViolations());
     }
 
-    /** Selects the peer that first completes a round with the scanned copy. */
+    /** Selects the peer that is first current with the scanned copy. */
     private CompletableFuture<Void> selectPeer() {
       CompletableFuture<Integer> firstIndex = new CompletableFuture<>();
       Futures.awaitAll(
               IntStream.range(0, nodeIds.size())
                   .filter(index -> index != copyIndex)
                   .mapToObj(
-                      index ->
-                          runStep(index, List.of(), copyIndex)
-                              .thenRun(() -> firstIndex.complete(index)))
+                      index -> exchangeChanges(index).thenRun(() -> firstIndex.complete(index)))
                   .toList())
           .handle(
               (_, failure) ->
@@ -222,6 +220,11 @@ public final class ShardRulePreparer implements RulePreparer {
                       ? firstIndex.complete(PrepareReplica.NO_PEER)
                       : firstIndex.completeExceptionally(failure));
       return firstIndex.thenAccept(index -> peerIndex = index);
+    }
+
+    private CompletableFuture<Void> exchangeChanges(int index) {
+      return CompletableFuture.allOf(
+          runStep(index, List.of(), copyIndex), runStep(copyIndex, List.of(), index));
     }
 
     /**
