@@ -10,11 +10,9 @@ import java.util.stream.LongStream;
  *
  * @param hashes one word for each sampled ancestor, newest first
  * @param sharedHashes likewise, for the ancestors that it shares with another or a purged branch
- * @param sparedAncestor shows that a branch from this history precedes no purged revision
  */
-public record AncestorSamples(long[] hashes, long[] sharedHashes, SparedAncestor sparedAncestor) {
-  static final AncestorSamples EMPTY =
-      new AncestorSamples(new long[0], new long[0], SparedAncestor.NONE);
+public record AncestorSamples(long[] hashes, long[] sharedHashes) {
+  static final AncestorSamples EMPTY = new AncestorSamples(new long[0], new long[0]);
 
   private static final int MAX_SAMPLE_COUNT = 64;
   private static final int MAX_SHARED_COUNT = 1000;
@@ -40,18 +38,7 @@ public record AncestorSamples(long[] hashes, long[] sharedHashes, SparedAncestor
     return new AncestorSamples(
         prependHashes(periodic, hashes, MAX_SAMPLE_COUNT),
         prependHashes(
-            shared, sharedHashes, Math.min(MAX_SAMPLE_COUNT + coverCount, MAX_SHARED_COUNT)),
-        sparedAncestor);
-  }
-
-  boolean hasSparedAncestor() {
-    return !sparedAncestor.equals(SparedAncestor.NONE);
-  }
-
-  AncestorSamples withSparedAncestor(SparedAncestor ancestor) {
-    return ancestor.equals(sparedAncestor)
-        ? this
-        : new AncestorSamples(hashes, sharedHashes, ancestor);
+            shared, sharedHashes, Math.min(MAX_SAMPLE_COUNT + coverCount, MAX_SHARED_COUNT)));
   }
 
   private static long[] prependHashes(List<Revision> revisions, long[] stored, int maxCount) {
@@ -79,9 +66,6 @@ public record AncestorSamples(long[] hashes, long[] sharedHashes, SparedAncestor
     for (long sample : sharedHashes) {
       result = Hashing.mix(result, ~sample);
     }
-    return hasSparedAncestor()
-        ? Hashing.mix(
-            Hashing.mix(result, sparedAncestor.generation()), sparedAncestor.purgeDigest())
-        : result;
+    return result;
   }
 }

@@ -21,6 +21,10 @@ public record Content(boolean isDeleted, byte[] body, byte[] attachments) {
     return new Content(isDeleted, body, Attachment.encodeAll(newAttachments));
   }
 
+  boolean isEmptyTombstone() {
+    return isDeleted && getSizeBytes() <= TOMBSTONE.getSizeBytes();
+  }
+
   public int getSizeBytes() {
     return body.length + attachments.length;
   }

@@ -1,9 +1,11 @@
 package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
+import io.purgedb.model.PurgeMarker.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param purgedGeneration the highest generation of the wholly purged trees
  * @param exactCovers sorted and distinct in {@link ExactCover#ORDER}; none is in a closed epoch
  * @param legacyRevisions the revisions that formats 1 and 2 covered exactly, sorted and distinct
+ * @param markers sorted and distinct; none is in a closed epoch
  * @param orderIds the erasure orders that have the document as a target, sorted and distinct
+ * @param timelines the part of the ended epochs that other databases ended
  */
 public record Covers(
     long watermark,
@@ -27,7 +31,9 @@ public record Covers(
     int purgedGeneration,
     List<ExactCover> exactCovers,
     List<Revision> legacyRevisions,
-    List<RuleId> orderIds) {
+    List<PurgeMarker> markers,
+    List<RuleId> orderIds,
+    ForeignTimelines timelines) {
   public static final Covers NONE = new Covers(0, List.of());
 
   /** Bounds the generation of a new root, so that clients can still name its descendants. */
@@ -35,7 +41,34 @@ public record Covers(
 
   /** Creates covers with the components of formats 1 and 2. */
   public Covers(long watermark, List<Revision> legacyRevisions) {
-    this(watermark, 0, 0, List.of(), legacyRevisions, List.of());
+    this(
+        watermark,
+        0,
+        0,
+        List.of(),
+        legacyRevisions,
+        List.of(),
+        List.of(),
+        ForeignTimelines.createVector(
+            Timelines.LEGACY, watermark == 0 ? 0 : (int) (watermark >>> 32) + 1));
+  }
+
+  /** Creates covers without markers, orders and foreign timelines. */
+  Covers(
+      long watermark,
+      int pendingEpochCount,
+      int purgedGeneration,
+      List<ExactCover> exactCovers,
+      List<Revision> legacyRevisions) {
+    this(
+        watermark,
+        pendingEpochCount,
+        purgedGeneration,
+        exactCovers,
+        legacyRevisions,
+        List.of(),
+        List.of(),
+        ForeignTimelines.NONE);
   }
 
   static long toPosition(int epoch, int generation) {
@@ -45,41 +78,55 @@ public record Covers(
   /** Returns covers that close {@code lastEpoch} and all earlier epochs. */
   static Covers createClosed(int lastEpoch, int purgedGeneration) {
     return new Covers(
-        toPosition(lastEpoch, Integer.MAX_VALUE),
-        0,
-        purgedGeneration,
-        List.of(),
-        List.of(),
-        List.of());
+        toPosition(lastEpoch, Integer.MAX_VALUE), 0, purgedGeneration, List.of(), List.of());
   }
 
   /** Returns covers that close {@code lastEpoch} and all earlier epochs in the name of an order. */
   public static Covers createClosed(int lastEpoch, int purgedGeneration, RuleId orderId) {
-    return createClosed(lastEpoch, purgedGeneration).withOrderIds(List.of(orderId));
-  }
-
-  Covers withOrderIds(List<RuleId> newOrderIds) {
-    return new Covers(
-        watermark, pendingEpochCount, purgedGeneration, exactCovers, legacyRevisions, newOrderIds);
+    return createClosed(lastEpoch, purgedGeneration)
+        .withExtensions(List.of(), List.of(orderId), ForeignTimelines.NONE);
   }
 
   /** Returns covers that cover nothing, and give new roots the epoch after {@code lastEpoch}. */
   static Covers createPending(int lastEpoch, int purgedGeneration) {
-    return new Covers(
-        0, Math.addExact(lastEpoch, 1), purgedGeneration, List.of(), List.of(), List.of());
+    return new Covers(0, Math.addExact(lastEpoch, 1), purgedGeneration, List.of(), List.of());
   }
 
   static Covers createExact(List<ExactCover> exactCovers) {
-    return new Covers(0, 0, 0, mergeExactCovers(exactCovers, List.of(), 0), List.of(), List.of());
+    return new Covers(0, 0, 0, mergeExactCovers(exactCovers, List.of(), 0), List.of());
+  }
+
+  static Covers createMarkers(List<PurgeMarker> markers) {
+    return markers.isEmpty()
+        ? NONE
+        : NONE.withExtensions(mergeSorted(List.of(), markers), List.of(), ForeignTimelines.NONE);
+  }
+
+  Covers withExtensions(
+      List<PurgeMarker> newMarkers, List<RuleId> newOrderIds, ForeignTimelines newTimelines) {
+    return new Covers(
+        watermark,
+        pendingEpochCount,
+        purgedGeneration,
+        exactCovers,
+        legacyRevisions,
+        newMarkers,
+        newOrderIds,
+        newTimelines);
+  }
+
+  /** Adds facts about epochs that these covers have ended already. */
+  Covers addTimelines(ForeignTimelines added) {
+    return withExtensions(markers, orderIds, timelines.merge(added));
   }
 
   public boolean isEmpty() {
     return watermark == 0 && pendingEpochCount == 0 && orderIds.isEmpty() && getExactCount() == 0;
   }
 
-  /** Returns the number of individually covered revisions. */
+  /** Returns the number of individually covered revisions and of markers. */
   public int getExactCount() {
-    return exactCovers.size() + legacyRevisions.size();
+    return exactCovers.size() + legacyRevisions.size() + markers.size();
   }
 
   /**
@@ -91,16 +138,22 @@ public record Covers(
       return true;
     }
     for (ExactCover cover : exactCovers) {
-      int distance = leaf.revision().generation() - cover.keyedHash().generation();
-      if (cover.kind() == Kind.SUBTREE
-          && distance > 0
-          && distance <= leaf.getAncestorCount()
-          && ExactCover.computeKeyedHash(id, leaf.getAncestor(distance)).equals(cover.keyedHash())
-          && !hasStemBoundary(id, leaf.getPath(distance))) {
+      if (isInSubtree(id, leaf, cover)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code cover} includes {@code leaf} as a descendant of its revision. */
+  boolean isInSubtree(byte[] id, Leaf leaf, ExactCover cover) {
+    if (cover.kind() != Kind.SUBTREE) {
+      return false;
+    }
+    int distance = leaf.findDistance(id, cover.keyedHash());
+    return distance > 0
+        && leaf.getPath(distance).stream()
+            .noneMatch(revision -> hasMarker(Type.STEM_BOUNDARY, id, revision));
   }
 
   /**
@@ -115,7 +168,8 @@ public record Covers(
         exactCovers.stream()
             .filter(cover -> cover.hasKnownEpoch() || cover.kind() != Kind.SUBTREE)
             .toList();
-    return !new Covers(watermark, 0, 0, others, legacyRevisions, List.of()).covers(id, leaf);
+    return !new Covers(watermark, 0, 0, others, legacyRevisions, markers, orderIds, timelines)
+        .covers(id, leaf);
   }
 
   /** Returns whether no edit may store {@code revision}. */
@@ -123,13 +177,46 @@ public record Covers(
     return toPosition(epoch, revision.generation()) <= watermark || coversExactly(id, revision);
   }
 
-  private boolean hasStemBoundary(byte[] id, List<Revision> path) {
-    byte[] boundaryKey = ExactCover.toBoundaryKey(id);
-    return path.stream().anyMatch(revision -> findExactCover(boundaryKey, revision) != null);
+  /** Returns whether {@code revision} of the document {@code id} has a marker of {@code type}. */
+  boolean hasMarker(Type type, byte[] id, Revision revision) {
+    PurgeMarker first = findNextMarker(new Revision(revision.generation(), 0, 0), type);
+    if (first != null && first.keyedHash().generation() == revision.generation()) {
+      Revision keyedHash = ExactCover.computeKeyedHash(id, revision);
+      PurgeMarker next = findNextMarker(keyedHash, type);
+      if (next != null && next.getTag() == type.tag && next.keyedHash().equals(keyedHash)) {
+        return true;
+      }
+    }
+    return !exactCovers.isEmpty() && LegacyCovers.hasMarker(this, type, id, revision);
+  }
+
+  /** Returns the first marker that is not below those with {@code keyedHash} and {@code type}. */
+  private @Nullable PurgeMarker findNextMarker(Revision keyedHash, Type type) {
+    int index =
+        -Collections.binarySearch(markers, new PurgeMarker.RevisionMarker(keyedHash, -1, type)) - 1;
+    return index < markers.size() ? markers.get(index) : null;
+  }
+
+  /** Returns the highest generation of a {@link Type#STEM_BOUNDARY}, or 0. */
+  int findBoundaryGeneration() {
+    return listMarkedGenerations(Type.STEM_BOUNDARY).max().orElse(0);
+  }
+
+  private IntStream listMarkedGenerations(Type type) {
+    return markers.stream()
+        .filter(marker -> marker.getTag() == type.tag)
+        .mapToInt(marker -> marker.keyedHash().generation());
+  }
+
+  /** Returns the covers of the revisions that a purge named and the quorum did not hold. */
+  List<ExactCover> listUnknownRevisions() {
+    return exactCovers.stream()
+        .filter(cover -> !cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED))
+        .toList();
   }
 
   boolean coversExactly(byte[] id, Revision revision) {
-    return findExactCover(id, revision) != null || hasLegacyCover(revision);
+    return findExactCover(id, revision) != null || LegacyCovers.coversRevision(this, revision);
   }
 
   /** As {@link #coversExactly}, without the {@link ExactCover#isProvisional provisional} covers. */
@@ -139,12 +226,7 @@ public record Covers(
         return true;
       }
     }
-    return hasLegacyCover(revision);
-  }
-
-  private boolean hasLegacyCover(Revision revision) {
-    return findExactCover(ExactCover.LEGACY_KEY, revision) != null
-        || Collections.binarySearch(legacyRevisions, revision) >= 0;
+    return LegacyCovers.coversRevision(this, revision);
   }
 
   /**
@@ -186,9 +268,11 @@ public record Covers(
     return -Collections.binarySearch(exactCovers, lowerBound, ExactCover.ORDER) - 1;
   }
 
+  /** Returns whether a revision below {@code generation} is covered exactly, or omitted. */
   boolean hasExactCoverBelow(int generation) {
     return (!exactCovers.isEmpty() && exactCovers.getFirst().keyedHash().generation() < generation)
-        || (!legacyRevisions.isEmpty() && legacyRevisions.getFirst().generation() < generation);
+        || (!legacyRevisions.isEmpty() && legacyRevisions.getFirst().generation() < generation)
+        || listMarkedGenerations(Type.OMISSION).anyMatch(omitted -> omitted < generation);
   }
 
   /** Returns whether {@code exactCovers} has {@code cover}, of whatever kind. */
@@ -222,7 +306,12 @@ public record Covers(
     if (other.isEmpty() || equals(other)) {
       return this;
     }
+    ForeignTimelines mergedTimelines = timelines.merge(other.timelines);
     long mergedWatermark = Math.max(watermark, other.watermark);
+    if (timelines.isConcurrentWith(other.timelines)) {
+      int lastEpoch = mergedTimelines.sumEpochCounts() - 1;
+      mergedWatermark = Math.max(mergedWatermark, toPosition(lastEpoch, Integer.MAX_VALUE));
+    }
     int epochCount = Math.max(pendingEpochCount, other.pendingEpochCount);
     Covers merged =
         new Covers(
@@ -231,14 +320,24 @@ public record Covers(
             Math.max(purgedGeneration, other.purgedGeneration),
             mergeExactCovers(exactCovers, other.exactCovers, mergedWatermark),
             mergeSorted(legacyRevisions, other.legacyRevisions),
-            mergeSorted(orderIds, other.orderIds));
+            mergeMarkers(markers, other.markers, mergedWatermark),
+            mergeSorted(orderIds, other.orderIds),
+            mergedTimelines);
     return merged.equals(this) ? this : merged;
   }
 
-  private static <T extends Comparable<T>> List<T> mergeSorted(List<T> first, List<T> second) {
+  static <T extends Comparable<T>> List<T> mergeSorted(List<T> first, List<T> second) {
     return second.isEmpty()
         ? first
         : Stream.concat(first.stream(), second.stream()).sorted().distinct().toList();
+  }
+
+  private static List<PurgeMarker> mergeMarkers(
+      List<PurgeMarker> first, List<PurgeMarker> second, long watermark) {
+    List<PurgeMarker> merged = mergeSorted(first, second);
+    return merged.isEmpty()
+        ? merged
+        : merged.stream().filter(marker -> !isEpochClosed(marker.epoch(), watermark)).toList();
   }
 
   private static List<ExactCover> mergeExactCovers(
@@ -268,17 +367,7 @@ public record Covers(
    * @param id the key of the hashes; empty if the document has no leaf and therefore no stored id
    */
   public Covers hashLegacyRevisions(byte[] id) {
-    if (legacyRevisions.isEmpty()) {
-      return this;
-    }
-    Kind kind = id.length == 0 ? Kind.LEGACY : Kind.ANCESTOR;
-    List<ExactCover> hashed = new ArrayList<>();
-    for (Revision revision : legacyRevisions) {
-      hashed.add(ExactCover.create(id, revision, ExactCover.UNKNOWN_EPOCH, kind));
-    }
-    return new Covers(
-            watermark, pendingEpochCount, purgedGeneration, exactCovers, List.of(), orderIds)
-        .merge(createExact(hashed));
+    return legacyRevisions.isEmpty() ? this : LegacyCovers.hashRevisions(this, id);
   }
 
   /**
@@ -302,7 +391,7 @@ public record Covers(
     return pendingEpochCount == 0 ? this : merge(createClosed(pendingEpochCount - 1, 0));
   }
 
-  /** Data files hold digests, so the covers of formats 1 and 2 must keep their result. */
+  /** Data files hold digests, so the covers of formats 1 to 4 must keep their result. */
   long mixInto(long hash) {
     long result = Hashing.mix(hash, watermark);
     for (Revision revision : legacyRevisions) {
@@ -315,9 +404,22 @@ public record Covers(
       result = Hashing.mix(result, cover.keyedHash());
       result = Hashing.mix(result, CoversCodec.packEpochAndKind(cover));
     }
+    return LegacyCovers.isRepresentable(this) ? result : mixExtensions(result);
+  }
+
+  private long mixExtensions(long hash) {
+    long result = Hashing.mix(hash, markers.size());
+    for (PurgeMarker marker : markers) {
+      result =
+          Hashing.mix(
+              marker.keyedHash().mixInto(result), toPosition(marker.epoch(), marker.getTag()));
+      if (marker instanceof PurgeMarker.HistoryGap gap) {
+        result = Hashing.mix(result, gap.endGeneration());
+      }
+    }
     for (RuleId orderId : orderIds) {
       result = orderId.mixInto(result);
     }
-    return result;
+    return timelines.mixInto(result);
   }
 }

@@ -18,17 +18,11 @@ import java.util.List;
  * forms of {@link Encoding}. Data files hold them, so a change needs a new format version.
  */
 public final class DocumentCodec {
-  /** Precedes a leaf's {@link FenceHistory} unless that is empty. No content starts with it. */
-  private static final int FENCE_HISTORY_TAG = 2;
+  /** The optional fields of a leaf precede its content, whose first byte is below this tag. */
+  private static final int MIN_FIELD_TAG = 2;
 
   /** Precedes a leaf's {@link Leaf#contentStamp} unless that is 0. */
   private static final int CONTENT_STAMP_TAG = 3;
-
-  /** Precedes a leaf's {@link AncestorSamples} unless there are none. */
-  private static final int SAMPLES_TAG = 4;
-
-  /** Precedes a leaf's {@link SparedAncestor} unless there is none. */
-  private static final int SPARED_ANCESTOR_TAG = 5;
 
   /** Precedes a leaf's {@link Leaf#exemptions} unless there are none. */
   private static final int EXEMPTIONS_TAG = 6;
@@ -134,20 +128,9 @@ public final class DocumentCodec {
     writeVarLong(buffer, leaf.version());
     writeLongs(buffer, leaf.recentHashes());
     writeArchive(buffer, leaf.archive());
-    if (leaf.fences().runs().length > 0) {
-      leaf.fences().write(buffer.writeByte(FENCE_HISTORY_TAG));
-    }
+    LineageCodec.writeFields(buffer, leaf.lineage());
     if (leaf.contentStamp() != 0) {
       buffer.writeByte(CONTENT_STAMP_TAG).writeLong(leaf.contentStamp());
-    }
-    if (!leaf.samples().isEmpty()) {
-      writeLongs(buffer.writeByte(SAMPLES_TAG), leaf.samples().hashes());
-      writeLongs(buffer, leaf.samples().sharedHashes());
-    }
-    if (leaf.samples().hasSparedAncestor()) {
-      SparedAncestor spared = leaf.samples().sparedAncestor();
-      writeVarLong(buffer.writeByte(SPARED_ANCESTOR_TAG), spared.generation());
-      buffer.writeLong(spared.purgeDigest());
     }
     if (!leaf.exemptions().isEmpty()) {
       writeList(buffer.writeByte(EXEMPTIONS_TAG), leaf.exemptions(), Exemption::writeExemption);
@@ -164,31 +147,18 @@ public final class DocumentCodec {
     long version = readVarLong(buffer);
     long[] recentHashes = readLongs(buffer);
     Archive archive = readArchive(buffer);
-    FenceHistory fences =
-        buffer.getByte(buffer.readerIndex()) == FENCE_HISTORY_TAG
-            ? FenceHistory.read(buffer.skipBytes(1))
-            : FenceHistory.EMPTY;
-    long contentStamp =
-        buffer.getByte(buffer.readerIndex()) == CONTENT_STAMP_TAG
-            ? buffer.skipBytes(1).readLong()
-            : 0;
-    AncestorSamples samples =
-        buffer.getByte(buffer.readerIndex()) == SAMPLES_TAG
-            ? new AncestorSamples(
-                readLongs(buffer.skipBytes(1)), readLongs(buffer), SparedAncestor.NONE)
-            : AncestorSamples.EMPTY;
-    if (buffer.getByte(buffer.readerIndex()) == SPARED_ANCESTOR_TAG) {
-      samples =
-          samples.withSparedAncestor(
-              new SparedAncestor(readVarInt(buffer.skipBytes(1)), buffer.readLong()));
-    }
-    List<Exemption> exemptions =
-        buffer.getByte(buffer.readerIndex()) == EXEMPTIONS_TAG
-            ? readList(buffer.skipBytes(1), Exemption::readExemption)
-            : List.of();
-    boolean isPending = buffer.getByte(buffer.readerIndex()) == PENDING_TAG;
-    if (isPending) {
-      buffer.skipBytes(1);
+    Lineage lineage = Lineage.LEGACY;
+    long contentStamp = 0;
+    List<Exemption> exemptions = List.of();
+    boolean isPending = false;
+    while (buffer.getByte(buffer.readerIndex()) >= MIN_FIELD_TAG) {
+      int tag = buffer.readByte();
+      switch (tag) {
+        case CONTENT_STAMP_TAG -> contentStamp = buffer.readLong();
+        case EXEMPTIONS_TAG -> exemptions = readList(buffer, Exemption::readExemption);
+        case PENDING_TAG -> isPending = true;
+        default -> lineage = LineageCodec.readField(buffer, tag, lineage);
+      }
     }
     return new Leaf(
         revision,
@@ -196,10 +166,9 @@ public final class DocumentCodec {
         version,
         recentHashes,
         archive,
-        fences,
         readContent(buffer),
         contentStamp,
-        samples,
+        lineage,
         exemptions,
         isPending);
   }

@@ -1,8 +1,8 @@
 package io.purgedb.model;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -16,10 +16,7 @@ final class DocumentMerger {
           .thenComparingInt(Leaf::getAncestorCount)
           .thenComparingLong(leaf -> leaf.archive().version())
           .thenComparingLong(leaf -> leaf.archive().id())
-          .thenComparing(leaf -> leaf.samples().hashes(), Arrays::compare)
-          .thenComparing(leaf -> leaf.samples().sharedHashes(), Arrays::compare)
-          .thenComparingInt(leaf -> -leaf.samples().sparedAncestor().generation())
-          .thenComparingLong(leaf -> leaf.samples().sparedAncestor().purgeDigest());
+          .thenComparing(Leaf::lineage, Lineage.PREFERENCE_ORDER);
 
   private DocumentMerger() {}
 
@@ -50,7 +47,7 @@ final class DocumentMerger {
         candidates.add(
             preferred
                 .withVersion(Math.max(leaf.version(), twin.version()))
-                .withFences(leaf.fences().merge(twin.fences())));
+                .withLineage(preferred.lineage().merge(leaf.lineage()).merge(twin.lineage())));
       }
     }
     for (Leaf leaf : second.leaves()) {
@@ -87,7 +84,13 @@ final class DocumentMerger {
       long version,
       long stemVersion) {
     Covers extended = covers.getExactCount() > 0 ? coverAncestors(id, leaves, covers) : covers;
-    leaves.removeIf(leaf -> extended.covers(id, leaf));
+    for (Iterator<Leaf> iterator = leaves.iterator(); iterator.hasNext(); ) {
+      Leaf leaf = iterator.next();
+      if (extended.covers(id, leaf)) {
+        iterator.remove();
+        extended = Timelines.recordRemoval(extended, leaf);
+      }
+    }
     return Document.create(key, id, leaves, extended, version, stemVersion);
   }
 
@@ -101,8 +104,7 @@ final class DocumentMerger {
         int coveredDistance = findCoveredDistance(id, leaf, covers);
         // A leaf below a stem boundary may be an ancestor of a leaf that the purge spared.
         boolean mayBeSpared =
-            coveredDistance > 0
-                && leaf.revision().generation() < StemmedAncestors.findBoundaryGeneration(covers);
+            coveredDistance > 0 && leaf.revision().generation() < covers.findBoundaryGeneration();
         ancestors.addPath(leaf, mayBeSpared ? coveredDistance : 0);
       }
     }
@@ -126,9 +128,19 @@ final class DocumentMerger {
       byte[] id, Leaf leaf, Document other, Covers covers, List<Leaf> candidates) {
     if (leaf.version() > other.stemVersion()
         || covers.covers(id, leaf)
-        || other.leaves().stream().anyMatch(otherLeaf -> isStrictAncestor(otherLeaf, leaf))) {
+        || other.leaves().stream().anyMatch(otherLeaf -> isReplacementOf(otherLeaf, leaf))) {
       candidates.add(leaf.withVersion(Math.max(leaf.version(), other.version())));
     }
+  }
+
+  /**
+   * Returns whether {@code leaf} must remain because {@code otherLeaf} may leave. A leaf with an
+   * unseen fork may have returned after its descendant was stemmed, so it revives none.
+   */
+  private static boolean isReplacementOf(Leaf otherLeaf, Leaf leaf) {
+    return isStrictAncestor(otherLeaf, leaf)
+        ? !otherLeaf.lineage().fork().isUnseen()
+        : leaf.lineage().fork().isUnseen() && isStrictAncestor(leaf, otherLeaf);
   }
 
   /** {@code candidates} is in descending order of generation. */

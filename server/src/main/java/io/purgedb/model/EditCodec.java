@@ -75,7 +75,6 @@ public final class EditCodec {
         writeVarLong(buffer, addLeaf.epoch());
         writeContent(buffer, addLeaf.content());
         writeVarLong(buffer, addLeaf.revsLimit());
-        writeVarLong(buffer, addLeaf.fenceNumber());
         writeVarLong(buffer, addLeaf.contentStamp());
         Encoding.writeList(buffer, addLeaf.exemptions(), Exemption::writeExemption);
       }
@@ -94,7 +93,6 @@ public final class EditCodec {
               readRevisions(buffer),
               readVarInt(buffer),
               readContent(buffer),
-              readVarInt(buffer),
               readVarInt(buffer),
               readVarLong(buffer),
               Encoding.readList(buffer, Exemption::readExemption));

@@ -97,14 +97,20 @@ public final class EditRules {
     }
     // A local document is not replicated, and clients see its generation as a write count.
     int generation =
-        Document.isLocalId(update.id()) ? 1 : StemmedAncestors.computeRootGeneration(document);
+        Document.isLocalId(update.id()) ? 1 : AncestryBound.computeRootGeneration(document);
+    return computeRoot(document, update.id(), epoch, generation, update.content());
+  }
+
+  /** Returns an uncovered revision for a new root of the document {@code id}. */
+  static Revision computeRoot(
+      Document document, byte[] id, int epoch, int generation, Content content) {
     int counter = 0;
     Revision root;
     do {
       root =
-          Revision.compute(document.key(), epoch, null, update.content(), counter++)
+          Revision.compute(document.key(), epoch, null, content, counter++)
               .withGeneration(generation);
-    } while (document.covers().coversExactly(update.id(), root));
+    } while (document.covers().coversExactly(id, root));
     return root;
   }
 
@@ -124,7 +130,7 @@ public final class EditRules {
     Leaf relatedLeaf = attachedLeaf;
     int baseIndex = newCount;
     for (Leaf leaf : attachedLeaf == null ? document.leaves() : List.<Leaf>of()) {
-      int sampleIndex = leaf.samples().findFirstIndex(path);
+      int sampleIndex = leaf.lineage().samples().findFirstIndex(path);
       if (sampleIndex < baseIndex) {
         relatedLeaf = leaf;
         baseIndex = sampleIndex;
@@ -137,13 +143,18 @@ public final class EditRules {
             : relatedLeaf != null
                 ? hasNamedCover(document, path)
                 : mayDescendFromPurged(document, path);
+    // The deletion of a leaf, which resolves a conflict, can return no purged content.
+    boolean deletesLeaf =
+        attachedLeaf != null
+            && attachedLeaf.revision().equals(path.get(newCount))
+            && edit.content().isEmptyTombstone();
     if (hasPurgedBase
-        || StemmedAncestors.mayPrecedePurge(document, path, attachedLeaf, newCount)
+        || (!deletesLeaf && AncestryBound.mayPrecedePurge(document, path, attachedLeaf, newCount))
         || path.subList(0, Math.max(baseIndex, 1)).stream()
             .anyMatch(
                 revision ->
                     covers.covers(edit.id(), epoch, revision)
-                        || RestoreMerge.hasOmissionMarker(covers, edit.id(), revision))) {
+                        || covers.hasMarker(PurgeMarker.Type.OMISSION, edit.id(), revision))) {
       return createPurgedRefusal();
     }
     int pathLength =

@@ -2,7 +2,6 @@ package io.purgedb.model;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.Comparator;
 
 /**
@@ -28,51 +27,12 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
   /** The epoch of a revision that the quorum did not hold. No watermark reaches it. */
   static final int UNKNOWN_EPOCH = Integer.MAX_VALUE;
 
-  /** The key of the hash of a {@link Kind#LEGACY} cover. */
-  static final byte[] LEGACY_KEY = {};
-
   /** Covers that differ only in their kind are equal in this order. */
   static final Comparator<ExactCover> ORDER =
       Comparator.comparing(ExactCover::keyedHash).thenComparingInt(ExactCover::epoch);
 
   static ExactCover create(byte[] id, Revision revision, int epoch, Kind kind) {
     return new ExactCover(computeKeyedHash(id, revision), epoch, kind);
-  }
-
-  /**
-   * Returns the hash key of a <em>stem boundary</em>, an entry that covers no revision. It marks
-   * the oldest known ancestor of a leaf that a purge spared, and exempts that revision and its
-   * descendants from the {@link Kind#SUBTREE} covers of its ancestors.
-   */
-  static byte[] toBoundaryKey(byte[] id) {
-    return appendByte(id, 0xFF);
-  }
-
-  /** Returns the hash key of the abandonment markers of {@link UnresolvedPurges}. */
-  static byte[] toAbandonmentKey(byte[] id) {
-    return appendByte(id, 0xFE);
-  }
-
-  /** Returns the hash key of the markers that announce a subtree cover. */
-  static byte[] toIntentKey(byte[] id) {
-    return appendByte(id, 0xFD);
-  }
-
-  /** Returns the hash key of the markers of {@link RestoreMerge#suppressLeaves}. */
-  static byte[] toOmissionKey(byte[] id) {
-    return appendByte(id, 0xF8);
-  }
-
-  /** Returns the hash key of the markers of named revisions whose last descendant was purged. */
-  static byte[] toEmptySubtreeKey(byte[] id) {
-    return appendByte(id, 0xF6);
-  }
-
-  /** UTF-8 never contains {@code suffix}, so the result differs from every id. */
-  private static byte[] appendByte(byte[] id, int suffix) {
-    byte[] key = Arrays.copyOf(id, id.length + 1);
-    key[id.length] = (byte) suffix;
-    return key;
   }
 
   /** Returns the generation of {@code revision} with the truncated SHA-256 of it and {@code id}. */

@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /**
  * The fence numbers of the edits that stored a leaf and its ancestors. A fence number is a logical
- * timestamp that each selector order raises, so it tells whether an edit preceded an order.
+ * timestamp that each selector order of formats 1 to 4 raised, so it tells whether an edit preceded
+ * such an order.
  *
  * @param runs two words for each run of generations with one number, newest first: the number, and
  *     the run's first generation. Earlier generations have the number 0
@@ -16,8 +17,10 @@ import java.util.Arrays;
 public record FenceHistory(int[] runs) {
   public static final FenceHistory EMPTY = new FenceHistory(new int[0]);
 
-  /** Beyond these, one more run gives all earlier ones the lowest of their numbers. */
-  static final int MAX_RUN_COUNT = 16;
+  /** The number of every edit in format 5 or later, which follows all orders that had one. */
+  private static final int FINAL_NUMBER = Integer.MAX_VALUE;
+
+  static final FenceHistory AFTER_UPGRADE = new FenceHistory(new int[] {FINAL_NUMBER, 1});
 
   /** Returns the number of the leaf itself. */
   public int getLatestNumber() {
@@ -30,24 +33,16 @@ public record FenceHistory(int[] runs) {
     return offset == runs.length ? 0 : runs[offset];
   }
 
-  /**
-   * Returns the history of a branch whose revisions from {@code generation} on have {@code number}.
-   */
-  FenceHistory createBranch(int generation, int number) {
+  /** Returns the history of a branch whose revisions from {@code generation} on are new. */
+  FenceHistory createBranch(int generation) {
     int offset = findRunOffset(generation - 1);
-    if (getNumber(generation - 1) == number) {
+    if (getNumber(generation - 1) == FINAL_NUMBER) {
       return offset == 0 ? this : new FenceHistory(Arrays.copyOfRange(runs, offset, runs.length));
     }
     int[] extended = new int[runs.length - offset + 2];
-    extended[0] = number;
+    extended[0] = FINAL_NUMBER;
     extended[1] = generation;
     System.arraycopy(runs, offset, extended, 2, extended.length - 2);
-    int oldestOffset = 2 * MAX_RUN_COUNT;
-    if (extended.length > oldestOffset + 2) {
-      extended[oldestOffset] = Math.min(extended[oldestOffset], extended[oldestOffset + 2]);
-      extended[oldestOffset + 1] = extended[oldestOffset + 3];
-      extended = Arrays.copyOf(extended, oldestOffset + 2);
-    }
     return new FenceHistory(extended);
   }
 

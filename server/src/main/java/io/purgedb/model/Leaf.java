@@ -21,10 +21,9 @@ public record Leaf(
     long version,
     long[] recentHashes,
     Archive archive,
-    FenceHistory fences,
     Content content,
     long contentStamp,
-    AncestorSamples samples,
+    Lineage lineage,
     List<Exemption> exemptions,
     boolean isPending) {
   /** Creates a leaf that precedes every selector order. */
@@ -41,10 +40,9 @@ public record Leaf(
         version,
         recentHashes,
         archive,
-        FenceHistory.EMPTY,
         content,
         0,
-        AncestorSamples.EMPTY,
+        Lineage.LEGACY,
         List.of(),
         false);
   }
@@ -55,6 +53,29 @@ public record Leaf(
 
   public int getAncestorCount() {
     return recentHashes.length / 2 + archive.revisionCount();
+  }
+
+  public FenceHistory fences() {
+    return lineage.legacyFields().fences();
+  }
+
+  /** Returns the generation at which the history starts. It needs no loaded archive. */
+  int getOldestGeneration() {
+    return revision.generation() - getAncestorCount();
+  }
+
+  Revision getOldestRevision() {
+    return getAncestor(getAncestorCount());
+  }
+
+  /** Returns the distance of the revision with {@code keyedHash} under {@code id}, or -1. */
+  int findDistance(byte[] id, Revision keyedHash) {
+    int distance = revision.generation() - keyedHash.generation();
+    return distance >= 0
+            && distance <= getAncestorCount()
+            && ExactCover.computeKeyedHash(id, getAncestor(distance)).equals(keyedHash)
+        ? distance
+        : -1;
   }
 
   /** Returns the ancestor at {@code distance}: 0 is the leaf itself and 1 is its parent. */
@@ -84,8 +105,7 @@ public record Leaf(
    * candidate}.
    */
   boolean mayDescendFrom(Revision candidate) {
-    return contains(candidate)
-        || revision.generation() - getAncestorCount() > candidate.generation();
+    return contains(candidate) || getOldestGeneration() > candidate.generation();
   }
 
   /** Returns this revision and its known ancestors, newest first, at most {@code maxCount}. */
@@ -106,14 +126,14 @@ public record Leaf(
     if (contentStamp != 0) {
       result = Hashing.mix(result, contentStamp);
     }
-    result = samples.mixInto(result);
+    result = lineage.mixInto(result);
     for (Exemption exemption : exemptions) {
       result = Hashing.mix(exemption.ruleId().mixInto(result), exemption.generation());
     }
     if (isPending) {
       result = Hashing.mix(result, 1);
     }
-    return fences.mixInto(Hashing.mix(Hashing.mix(result, archive.id()), archive.version()));
+    return fences().mixInto(Hashing.mix(Hashing.mix(result, archive.id()), archive.version()));
   }
 
   public Leaf withArchive(Archive newArchive) {
@@ -123,25 +143,31 @@ public record Leaf(
         version,
         recentHashes,
         newArchive,
-        fences,
         content,
         contentStamp,
-        samples,
+        lineage,
         exemptions,
         isPending);
   }
 
   public Leaf withFences(FenceHistory newFences) {
+    return withLineage(lineage.withLegacyFields(lineage.legacyFields().withFences(newFences)));
+  }
+
+  Leaf withUnseenFork() {
+    return withLineage(lineage.withFork(lineage.fork().withUnseen(true)));
+  }
+
+  Leaf withLineage(Lineage newLineage) {
     return new Leaf(
         revision,
         epoch,
         version,
         recentHashes,
         archive,
-        newFences,
         content,
         contentStamp,
-        samples,
+        newLineage,
         exemptions,
         isPending);
   }
@@ -153,10 +179,9 @@ public record Leaf(
         version,
         recentHashes,
         archive,
-        fences,
         content,
         contentStamp,
-        samples,
+        lineage,
         newExemptions,
         isPending);
   }
@@ -168,10 +193,9 @@ public record Leaf(
         version,
         recentHashes,
         archive,
-        fences,
         content,
         contentStamp,
-        samples,
+        lineage,
         exemptions,
         newIsPending);
   }
@@ -183,10 +207,9 @@ public record Leaf(
         newVersion,
         recentHashes,
         archive,
-        fences,
         content,
         contentStamp,
-        samples,
+        lineage,
         exemptions,
         isPending);
   }
@@ -198,10 +221,9 @@ public record Leaf(
         version,
         recentHashes,
         archive,
-        fences,
         other.content,
         other.contentStamp,
-        samples,
+        lineage,
         exemptions,
         isPending);
   }

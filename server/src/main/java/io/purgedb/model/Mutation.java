@@ -41,7 +41,6 @@ public sealed interface Mutation {
    *
    * @param path the new revision, then its ancestors, down to the newest one that the tree holds,
    *     or further if they extend its history
-   * @param fenceNumber see {@link FenceHistory}
    * @param contentStamp see {@link Leaf}
    * @param exemptions all those of the new leaf, inherited ones included
    */
@@ -51,7 +50,6 @@ public sealed interface Mutation {
       int epoch,
       Content content,
       int revsLimit,
-      int fenceNumber,
       long contentStamp,
       List<Exemption> exemptions)
       implements Mutation {
@@ -61,20 +59,15 @@ public sealed interface Mutation {
     private static final int MAX_ARCHIVE_INTERVAL = 32;
 
     public AddLeaf(byte[] id, List<Revision> path, int epoch, Content content, int revsLimit) {
-      this(id, path, epoch, content, revsLimit, 0, 0, List.of());
-    }
-
-    public AddLeaf withFenceNumber(int number) {
-      return new AddLeaf(id, path, epoch, content, revsLimit, number, contentStamp, exemptions);
+      this(id, path, epoch, content, revsLimit, 0, List.of());
     }
 
     public AddLeaf withContentStamp(long stamp) {
-      return new AddLeaf(id, path, epoch, content, revsLimit, fenceNumber, stamp, exemptions);
+      return new AddLeaf(id, path, epoch, content, revsLimit, stamp, exemptions);
     }
 
     public AddLeaf withExemptions(List<Exemption> newExemptions) {
-      return new AddLeaf(
-          id, path, epoch, content, revsLimit, fenceNumber, contentStamp, newExemptions);
+      return new AddLeaf(id, path, epoch, content, revsLimit, contentStamp, newExemptions);
     }
 
     @Override
@@ -105,15 +98,7 @@ public sealed interface Mutation {
             toAncestorHashes(extendPath(path.size() == 1 ? null : document.findDescendant(oldest)));
       }
       Junction junction = findJunction(document);
-      AncestorSamples samples =
-          junction == null
-              ? AncestorSamples.EMPTY
-              : junction
-                  .leaf()
-                  .samples()
-                  .withSparedAncestor(
-                      StemmedAncestors.computeSparedAncestor(
-                          document, junction.leaf(), junction.revision()));
+      Lineage lineage = computeLineage(document, junction);
       long version = document.version() + 1;
       long stemVersion = document.stemVersion();
       if (isArchiveDue(recentHashes.length / 2, archive, version)) {
@@ -123,12 +108,15 @@ public sealed interface Mutation {
         if (hashes.length > retainedLength) {
           if (document.leaves().size() > 1 || !document.covers().isEmpty()) {
             List<Revision> stemmed = listAncestors(hashes, (int) retainedLength);
-            samples =
-                samples.addAncestors(
-                    stemmed,
-                    selectShared(document, stemmed),
-                    revsLimit,
-                    document.covers().getExactCount());
+            lineage =
+                lineage.withSamples(
+                    lineage
+                        .samples()
+                        .addAncestors(
+                            stemmed,
+                            selectShared(document, stemmed),
+                            revsLimit,
+                            document.covers().getExactCount()));
           }
           hashes = Arrays.copyOf(hashes, (int) retainedLength);
           stemVersion = Math.max(stemVersion, archive.version());
@@ -138,20 +126,22 @@ public sealed interface Mutation {
       }
       List<Leaf> leaves = new ArrayList<>(document.leaves());
       leaves.removeIf(this::replacesLeaf);
-      FenceHistory fences = computeFences(junction);
-      leaves.add(
+      Leaf added =
           new Leaf(
               path.getFirst(),
               epoch,
               version,
               recentHashes,
               archive,
-              fences,
               content,
               contentStamp,
-              samples,
+              lineage,
               exemptions,
-              false));
+              false);
+      if (junction == null) {
+        leaves.replaceAll(leaf -> AncestryBound.markUnseenFork(leaf, added));
+      }
+      leaves.add(added);
       return Document.create(document.key(), id, leaves, document.covers(), version, stemVersion);
     }
 
@@ -176,20 +166,14 @@ public sealed interface Mutation {
       return null;
     }
 
-    /** Ancestors that {@code path} adds to a stored history may have preceded every order. */
-    private FenceHistory computeFences(@Nullable Junction junction) {
+    private Lineage computeLineage(Document document, @Nullable Junction junction) {
       if (junction == null) {
-        return FenceHistory.EMPTY.createBranch(1, fenceNumber);
+        return Lineage.OWN.withFork(AncestryBound.computeRootFork(document, this));
       }
       Leaf leaf = junction.leaf();
-      int oldestGeneration = leaf.revision().generation() - leaf.getAncestorCount();
-      FenceHistory fences =
-          path.getLast().generation() < oldestGeneration
-              ? leaf.fences().dropGenerationsBelow(oldestGeneration)
-              : leaf.fences();
-      return junction.revision().equals(path.getFirst())
-          ? fences
-          : fences.createBranch(junction.revision().generation() + 1, fenceNumber);
+      return leaf.lineage()
+          .withFork(AncestryBound.computeBranchFork(document, this, leaf, junction.revision()))
+          .withLegacyFields(LegacyLeafFields.computeForBranch(this, leaf, junction.revision()));
     }
 
     /** Returns the new leaf's ancestors from {@code startOffset} of their {@code hashes} on. */

@@ -1,6 +1,9 @@
 package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
+import io.purgedb.model.PurgeMarker.HistoryGap;
+import io.purgedb.model.PurgeMarker.Origin;
+import io.purgedb.model.PurgeMarker.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -44,7 +47,7 @@ public final class PurgeRules {
       covers =
           covers
               .merge(computeStemBoundaries(remaining, subtrees))
-              .merge(UnknownPurgeMarkers.computePurgeMarkers(document, covers))
+              .merge(computeGapsOfUnknownRevisions(document, covers))
               .merge(UnresolvedPurges.computeIntentMarkers(purge.id(), subtrees))
               .merge(UnresolvedPurges.computeMarkers(remaining))
               .merge(computeEmptySubtreeMarkers(document, remaining));
@@ -136,7 +139,7 @@ public final class PurgeRules {
         && cover.kind() == Kind.NAMED
         && cover.hasKnownEpoch()
         && !isSubtreeAnnounced(document.covers(), id, cover)
-        && !hasEmptySubtreeMarker(document.covers(), id, cover)
+        && !document.covers().hasMarker(Type.EMPTY_SUBTREE, id, cover.keyedHash())
         && document.findDescendant(revision) == null;
   }
 
@@ -145,7 +148,6 @@ public final class PurgeRules {
    * but none in {@code remaining}. A repetition of that purge then covers its subtree.
    */
   private static Covers computeEmptySubtreeMarkers(Document previous, Document remaining) {
-    byte[] markerKey = ExactCover.toEmptySubtreeKey(previous.id());
     Set<Integer> namedGenerations =
         previous.covers().exactCovers().stream()
             .filter(cover -> cover.kind() == Kind.NAMED)
@@ -161,21 +163,20 @@ public final class PurgeRules {
             .filter(revision -> namedGenerations.contains(revision.generation()))
             .distinct()
             .toList();
-    List<ExactCover> markers = new ArrayList<>();
+    List<ExactCover> subtrees = new ArrayList<>();
+    List<PurgeMarker> markers = new ArrayList<>();
     for (Revision revision : candidates) {
       ExactCover cover = previous.covers().findExactCover(previous.id(), revision);
       if (cover != null
           && cover.kind() == Kind.NAMED
           && cover.hasKnownEpoch()
           && remaining.findDescendant(revision) == null) {
-        markers.add(ExactCover.create(markerKey, cover.keyedHash(), cover.epoch(), Kind.ANCESTOR));
+        subtrees.add(cover);
+        markers.add(
+            Type.EMPTY_SUBTREE.createMarker(previous.id(), cover.keyedHash(), cover.epoch()));
       }
     }
-    return Covers.createExact(markers).merge(computeStemBoundaries(remaining, markers));
-  }
-
-  static boolean hasEmptySubtreeMarker(Covers covers, byte[] id, ExactCover cover) {
-    return covers.findExactCover(ExactCover.toEmptySubtreeKey(id), cover.keyedHash()) != null;
+    return Covers.createMarkers(markers).merge(computeStemBoundaries(remaining, subtrees));
   }
 
   /** Returns whether a first phase announced the removal of the descendants of {@code cover}. */
@@ -194,22 +195,20 @@ public final class PurgeRules {
             .mapToInt(subtree -> subtree.keyedHash().generation())
             .min()
             .orElse(Integer.MAX_VALUE);
-    List<ExactCover> boundaries = new ArrayList<>();
-    for (Leaf leaf : remaining.leaves()) {
-      Revision oldest = leaf.getAncestor(leaf.getAncestorCount());
-      if (oldest.generation() > lowestGeneration) {
-        boundaries.add(
-            ExactCover.create(
-                ExactCover.toBoundaryKey(remaining.id()), oldest, leaf.epoch(), Kind.ANCESTOR));
-        boundaries.add(StemmedAncestors.createBoundaryMarker(oldest.generation(), leaf.epoch()));
-      }
-    }
-    return Covers.createExact(boundaries);
+    return Covers.createMarkers(
+        remaining.leaves().stream()
+            .filter(leaf -> leaf.getOldestGeneration() > lowestGeneration)
+            .map(
+                leaf ->
+                    Type.STEM_BOUNDARY.createMarker(
+                        remaining.id(), leaf.getOldestRevision(), leaf.epoch()))
+            .toList());
   }
 
   private static Covers computeExactCovers(Document document, Edit.Purge purge) {
     byte[] id = purge.id();
     List<ExactCover> exactCovers = new ArrayList<>();
+    List<PurgeMarker> gaps = new ArrayList<>();
     AncestorCollector ancestors = new AncestorCollector(id, document.covers(), exactCovers);
     for (Revision revision : purge.revisions()) {
       Leaf descendant = document.findDescendant(revision);
@@ -218,10 +217,7 @@ public final class PurgeRules {
         exactCovers.add(ExactCover.create(id, revision, descendant.epoch(), Kind.NAMED));
         ancestors.addPath(
             descendant, descendant.revision().generation() - revision.generation() + 1);
-        ExactCover marker = StemmedAncestors.computeTruncationMarker(document, descendant);
-        if (marker != null) {
-          exactCovers.add(marker);
-        }
+        gaps.addAll(AncestryBound.computeGap(document, descendant).markers());
       } else if (stored != null) {
         // A restored cover of format 1 or 2 has no epoch, and must not become provisional.
         exactCovers.add(stored.hasKnownEpoch() ? stored.withKind(Kind.NAMED) : stored);
@@ -229,17 +225,34 @@ public final class PurgeRules {
         exactCovers.add(ExactCover.create(id, revision, ExactCover.UNKNOWN_EPOCH, Kind.NAMED));
       }
     }
-    return Covers.createExact(exactCovers);
+    return Covers.createExact(exactCovers).merge(Covers.createMarkers(gaps));
+  }
+
+  /** A repeated purge adds no gap for a revision that the gap of an earlier purge reaches. */
+  private static Covers computeGapsOfUnknownRevisions(Document document, Covers added) {
+    if (document.isLocal()) {
+      return Covers.NONE;
+    }
+    int endGeneration =
+        AncestryBound.listGapsAbove(document, 0).stream()
+            .filter(gap -> gap.origin() != Origin.RESTORE)
+            .mapToInt(HistoryGap::endGeneration)
+            .max()
+            .orElse(0);
+    List<ExactCover> unknownCovers =
+        added.listUnknownRevisions().stream()
+            .filter(
+                cover ->
+                    cover.keyedHash().generation() > endGeneration
+                        || !document.covers().hasExactCover(cover))
+            .toList();
+    return AncestryBound.computeGapsOfUnknownRevisions(document, unknownCovers, Origin.PURGE);
   }
 
   private static boolean exceedsUnknownRevisionLimit(Covers stored, Covers added) {
     return stored.getExactCount() + added.getExactCount() > MAX_UNKNOWN_REVISION_COUNT
-        && countUnknownRevisions(stored.merge(added))
-            > Math.max(MAX_UNKNOWN_REVISION_COUNT, countUnknownRevisions(stored));
-  }
-
-  private static long countUnknownRevisions(Covers covers) {
-    return UnknownPurgeMarkers.listUnknownPurges(covers).size();
+        && stored.merge(added).listUnknownRevisions().size()
+            > Math.max(MAX_UNKNOWN_REVISION_COUNT, stored.listUnknownRevisions().size());
   }
 
   /** Returns whether no open epoch can hold {@code revision}, as when a purge is repeated. */

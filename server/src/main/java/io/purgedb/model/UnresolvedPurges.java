@@ -1,8 +1,10 @@
 package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
+import io.purgedb.model.PurgeMarker.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If a state has the first phase and a leaf that the second would cover, either the leaf was
  * saved and the second phase never started, or the leaf is unsaved and the third copy may hold the
  * second phase. Two copies cannot tell which, so the leaf is <em>unresolved</em>, and no edit may
- * rely on it. Once every copy holds the leaf, none has or accepts that second phase. An
- * <em>abandonment marker</em>, an exact cover that matches no revision, records this.
+ * rely on it. Once every copy holds the leaf, none has or accepts that second phase. An {@link
+ * Type#ABANDONMENT} marker records this.
  */
 public final class UnresolvedPurges {
   private UnresolvedPurges() {}
@@ -32,13 +34,10 @@ public final class UnresolvedPurges {
    * from the purge of a non-leaf, which has no second phase. A provisional cover needs none.
    */
   static Covers computeIntentMarkers(byte[] id, List<ExactCover> subtrees) {
-    byte[] intentKey = ExactCover.toIntentKey(id);
-    return Covers.createExact(
+    return Covers.createMarkers(
         subtrees.stream()
             .filter(ExactCover::hasKnownEpoch)
-            .map(
-                cover ->
-                    ExactCover.create(intentKey, cover.keyedHash(), cover.epoch(), Kind.ANCESTOR))
+            .map(cover -> Type.SUBTREE_INTENT.createMarker(id, cover.keyedHash(), cover.epoch()))
             .toList());
   }
 
@@ -48,7 +47,7 @@ public final class UnresolvedPurges {
   }
 
   static boolean hasIntentMarker(Covers covers, byte[] id, ExactCover cover) {
-    return covers.findExactCover(ExactCover.toIntentKey(id), cover.keyedHash()) != null;
+    return covers.hasMarker(Type.SUBTREE_INTENT, id, cover.keyedHash());
   }
 
   /** Returns whether {@code document} has an unresolved leaf that {@code edit} does not purge. */
@@ -68,16 +67,15 @@ public final class UnresolvedPurges {
    * copy holds that state, or with a first phase whose remaining leaves were resolved before it.
    */
   public static Covers computeMarkers(Document document) {
-    byte[] markerKey = ExactCover.toAbandonmentKey(document.id());
-    List<ExactCover> markers = new ArrayList<>();
+    List<PurgeMarker> markers = new ArrayList<>();
     for (Leaf leaf : listUnresolvedLeaves(document)) {
-      markers.add(ExactCover.create(markerKey, leaf.revision(), leaf.epoch(), Kind.ANCESTOR));
+      markers.add(Type.ABANDONMENT.createMarker(document.id(), leaf.revision(), leaf.epoch()));
       if (leaf.epoch() < document.covers().pendingEpochCount()) {
         Revision summary = summarizePurges(document.covers(), leaf.epoch());
-        markers.add(ExactCover.create(markerKey, summary, leaf.epoch(), Kind.ANCESTOR));
+        markers.add(Type.ABANDONMENT.createMarker(document.id(), summary, leaf.epoch()));
       }
     }
-    return Covers.createExact(markers);
+    return Covers.createMarkers(markers);
   }
 
   /**
@@ -89,7 +87,7 @@ public final class UnresolvedPurges {
     for (Leaf leaf : confirmed.leaves()) {
       covers.add(ExactCover.create(confirmed.id(), leaf.revision(), leaf.epoch(), Kind.NAMED));
     }
-    return Covers.createExact(covers);
+    return Covers.createExact(covers).merge(Covers.createMarkers(confirmed.covers().markers()));
   }
 
   /**
@@ -104,8 +102,10 @@ public final class UnresolvedPurges {
   public static boolean mayBeAbandoned(Document current, Document next, Covers expectedCovers) {
     boolean hasLaterCover =
         current.covers().exactCovers().stream()
-            .filter(cover -> cover.includesKind(Kind.NAMED) || current.stemVersion() > 0)
-            .anyMatch(cover -> !expectedCovers.hasExactCover(cover));
+                .filter(cover -> cover.includesKind(Kind.NAMED) || current.stemVersion() > 0)
+                .anyMatch(cover -> !expectedCovers.hasExactCover(cover))
+            || (current.stemVersion() > 0
+                && !Set.copyOf(expectedCovers.markers()).containsAll(current.covers().markers()));
     return next.leaves().size() != current.leaves().size()
         || (hasLaterCover && !next.covers().equals(current.covers()));
   }
@@ -139,9 +139,7 @@ public final class UnresolvedPurges {
   private static boolean isEpochUnresolved(Document document, int epoch) {
     Covers covers = document.covers();
     return epoch < covers.pendingEpochCount()
-        && covers.findExactCover(
-                ExactCover.toAbandonmentKey(document.id()), summarizePurges(covers, epoch))
-            == null;
+        && !covers.hasMarker(Type.ABANDONMENT, document.id(), summarizePurges(covers, epoch));
   }
 
   /** Hashes the named revisions of {@code epoch}, so that its next purge voids its marker. */
@@ -163,10 +161,9 @@ public final class UnresolvedPurges {
    */
   private static @Nullable Revision findNamedAncestor(Document document, Leaf leaf) {
     Covers covers = document.covers();
-    byte[] markerKey = ExactCover.toAbandonmentKey(document.id());
     for (int distance = 0; distance <= leaf.getAncestorCount(); distance++) {
       Revision revision = leaf.getAncestor(distance);
-      if (covers.findExactCover(markerKey, revision) != null
+      if (covers.hasMarker(Type.ABANDONMENT, document.id(), revision)
           && !covers.removesRevision(document.id(), revision)) {
         return null;
       }

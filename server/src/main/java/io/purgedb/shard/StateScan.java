@@ -3,14 +3,13 @@ package io.purgedb.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
-import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
-import io.purgedb.model.UnknownPurgeMarkers;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
@@ -168,18 +167,6 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
                     projectStates(documents, scope)));
   }
 
-  /**
-   * Returns the covers of {@code document}. An exact cover cannot name an ancestor that was stemmed
-   * from the purged leaf's history, so the entry keeps the stem version, which drops such a leaf.
-   */
-  private static Document createRegistryEntry(Document document) {
-    Document entry = document.toRegistryEntry();
-    Covers covers = entry.covers().merge(UnknownPurgeMarkers.computeRegistryMarkers(document));
-    long stemVersion = covers.getExactCount() > 0 ? document.stemVersion() : entry.stemVersion();
-    long version = Math.max(entry.version(), stemVersion);
-    return new Document(entry.key(), entry.id(), List.of(), covers, version, stemVersion);
-  }
-
   private static boolean isCandidate(ShardStore copy, int ordinal, Scope scope) {
     int mask =
         switch (scope) {
@@ -187,7 +174,10 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
           case REGISTRY, REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
           case ERASURE_RECORDS -> ShardStore.IS_LOCAL;
         };
-    return (copy.getFlags(ordinal) & mask) != 0 && !ChunkTable.isChunk(copy, ordinal);
+    int flags = copy.getFlags(ordinal);
+    return (flags & mask) != 0
+        && (flags & ShardStore.IS_RULE) == 0
+        && !ChunkTable.isChunk(copy, ordinal);
   }
 
   /** Returns the parts of {@code documents} that are in {@code scope}. */
@@ -215,7 +205,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
             || RegistryRecords.isPermanent(document)
             || (scope != Scope.REGISTRY && HiddenIds.isHidden(document.id()))
         ? document
-        : createRegistryEntry(document);
+        : RestoreMerge.createRegistryEntry(document);
   }
 
   private static void writeCursor(ByteBuf buffer, Cursor cursor) {

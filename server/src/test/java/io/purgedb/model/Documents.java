@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Builds states of one document for the model tests. */
@@ -78,6 +79,14 @@ final class Documents {
     ByteBuf buffer = Unpooled.buffer();
     DocumentCodec.writeDocument(buffer, document);
     return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Returns {@code document} as format 4 stored it, with {@code fenceRuns} in each leaf. */
+  static Document toLegacyLeaves(Document document, int... fenceRuns) {
+    List<Leaf> leaves = new ArrayList<>(document.leaves());
+    leaves.replaceAll(
+        leaf -> leaf.withLineage(Lineage.LEGACY).withFences(new FenceHistory(fenceRuns)));
+    return document.withLeaves(leaves);
   }
 
   /** Returns {@code document} as storage loads it when the full history is not requested. */

@@ -162,17 +162,13 @@ class EditRulesTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 6})
   void joinedAncestorsDoNotTakeTheFenceNumberOfALaterLeaf(int newestGeneration) {
-    Document document = applyEdits(ABSENT, createChain(2, 1));
+    Document document = Documents.toLegacyLeaves(applyEdits(ABSENT, createChain(2, 1)));
     for (Edit edit : List.of(createChain(5, 4), createChain(newestGeneration, 1))) {
-      Verdict.Admitted verdict = (Verdict.Admitted) EditRules.evaluate(document, edit, REVS_LIMIT);
-      document =
-          ((Mutation.AddLeaf) verdict.mutation())
-              .withFenceNumber(7)
-              .applyTo(document)
-              .merge(document);
+      document = applyEdits(document, edit).merge(document);
     }
     assertThat(document.computeSupersessionNumber(createRevision(1, 1))).isZero();
-    assertThat(document.computeSupersessionNumber(createRevision(4, 1))).isEqualTo(7);
+    assertThat(document.computeSupersessionNumber(createRevision(4, 1)))
+        .isEqualTo(Integer.MAX_VALUE);
   }
 
   @Test

@@ -8,49 +8,35 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FenceHistoryTest {
-  private static final Document ABSENT = Document.createAbsent(new DocumentKey(1, 2));
+  private final Document updated = Documents.updateWinner(Documents.ABSENT, 4, 1000);
 
   @Test
-  void encodedHistoryRetainsTheLatestRunsAndUnderstatesEarlierOnes() {
-    int lastGeneration = FenceHistory.MAX_RUN_COUNT + 4;
-    Document document = ABSENT;
-    for (int generation = 1; generation <= lastGeneration; generation++) {
-      document = addLeaf(document, generation, 1000 * generation);
-    }
-    ByteBuf buffer = Unpooled.buffer();
-    DocumentCodec.writeDocument(buffer, document);
+  void editAfterTheUpgradeRetainsTheStoredNumbersAndFollowsEveryOrder() {
+    Document document =
+        Documents.updateWinner(Documents.toLegacyLeaves(updated, 9, 4, 7, 3), 2, 1000);
+    ByteBuf buffer = Unpooled.wrappedBuffer(Documents.encodeDocument(document));
 
     Document decoded = DocumentCodec.readDocument(buffer, document.key());
 
     assertThat(decoded.computeDigest()).isEqualTo(document.computeDigest());
-    for (int generation = 1; generation < lastGeneration; generation++) {
-      assertThat(decoded.computeSupersessionNumber(createRevision(generation)))
-          .isEqualTo(generation < 4 ? 1000 : 1000 * (generation + 1));
-    }
+    assertThat(List.of(2, 3, 4, 5, 6))
+        .map(decoded.getWinner().fences()::getNumber)
+        .containsExactly(0, 7, 9, Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  @Test
+  void creationAfterTheUpgradeFollowsEveryOrder() {
+    assertThat(updated.computeSupersessionNumber(null)).isEqualTo(Integer.MAX_VALUE);
   }
 
   @Test
   void revisionThatWasStoredTwiceConvergesToTheLaterNumber() {
-    Document earlier = addLeaf(ABSENT, 1, 0);
-    Document later = addLeaf(ABSENT, 1, 7);
+    Document earlier = Documents.toLegacyLeaves(updated);
+    Document later = Documents.toLegacyLeaves(updated, 7, 1);
 
     assertThat(later.computeDigest())
         .isNotEqualTo(earlier.computeDigest())
         .isEqualTo(earlier.merge(later).computeDigest())
         .isEqualTo(later.merge(earlier).computeDigest());
-  }
-
-  private static Document addLeaf(Document document, int generation, int fenceNumber) {
-    List<Revision> path =
-        generation == 1
-            ? List.of(createRevision(1))
-            : List.of(createRevision(generation), createRevision(generation - 1));
-    return new Mutation.AddLeaf(
-            new byte[] {'a'}, path, 0, Content.TOMBSTONE, 1000, fenceNumber, 0, List.of())
-        .applyTo(document);
-  }
-
-  private static Revision createRevision(int generation) {
-    return new Revision(generation, 0, generation);
   }
 }

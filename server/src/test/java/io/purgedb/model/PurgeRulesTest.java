@@ -240,7 +240,8 @@ class PurgeRulesTest {
   void readsAndSkipsEveryFormOfCovers() {
     ByteBuf formatTwo =
         Unpooled.wrappedBuffer(HexFormat.of().parseHex("01ffffffff0700" + "030200"));
-    assertThat(DocumentCodec.readCovers(formatTwo)).isEqualTo(Covers.createClosed(1, 0));
+    assertThat(DocumentCodec.readCovers(formatTwo))
+        .isEqualTo(LegacyCovers.upgradeCovers(Covers.createClosed(1, 0)));
     assertThat(DocumentCodec.readCovers(formatTwo).watermark()).isEqualTo(Covers.toPosition(3, 2));
 
     Covers legacy = new Covers(Covers.toPosition(0, 1), List.of(sibling));

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.purgedb.shard.StateScan;
 import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,13 +117,13 @@ final class RandomPurgeHistoryTest {
   }
 
   @Test
-  void expectedFailureCoversOfAnEarlierReleaseHideNoStemmedAncestor() {
+  void coversOfAnEarlierReleaseHideNoStemmedAncestor() {
     Revision ancestor = purgeAdjacentHistories();
     removeMarkers();
 
     Verdict verdict = evaluatePush(ancestor);
 
-    KnownBugs.expectFailure("N190", () -> assertThat(verdict).isInstanceOf(Verdict.Refused.class));
+    assertThat(verdict).isInstanceOf(Verdict.Refused.class);
   }
 
   @Test
@@ -312,8 +313,8 @@ final class RandomPurgeHistoryTest {
     Document older = state;
     Revision ancestor = appendRevisions(root, 5);
     Revision purged = appendRevisions(ancestor, 1);
-    Revision leaf = appendRevisions(purged, 60);
     Revision conflict = appendRevisions(root, 1);
+    Revision leaf = appendRevisions(purged, 60);
     Document later = state;
     state = older;
     purgeRevisions(List.of(purged));
@@ -345,7 +346,7 @@ final class RandomPurgeHistoryTest {
   }
 
   @Test
-  void expectedFailureRestoreByAnEarlierReleaseAdmitsNoAncestorOfAPurgedStemmedRevision() {
+  void restoreByAnEarlierReleaseAdmitsNoAncestorOfAPurgedStemmedRevision() {
     Revision conflict = appendRevisions(resetDocument(0), 1);
     Document older = state;
     Revision ancestor = purgeStemmedRevision(true);
@@ -354,7 +355,7 @@ final class RandomPurgeHistoryTest {
 
     Verdict verdict = evaluatePush(ancestor);
 
-    KnownBugs.expectFailure("N293", () -> assertThat(verdict).isInstanceOf(Verdict.Refused.class));
+    assertThat(verdict).isInstanceOf(Verdict.Refused.class);
   }
 
   @Test
@@ -537,13 +538,17 @@ final class RandomPurgeHistoryTest {
             .toList());
   }
 
-  /** As {@link #removeMarkers}, but retains the stem boundaries, which 0.3.0 stored too. */
+  /** As {@link #removeMarkers}, but with the stem boundaries, which 0.3.0 stored as covers. */
   private void removeGenerationMarkers() {
-    replaceCovers(
-        state.covers().exactCovers().stream()
-            .filter(cover -> cover.keyedHash().hashHigh() != 0)
-            .filter(cover -> !UnknownPurgeMarkers.isMarker(cover))
-            .toList());
+    byte[] boundaryKey = Arrays.copyOf(ID, ID.length + 1);
+    boundaryKey[ID.length] = (byte) 0xFF;
+    List<ExactCover> covers = new ArrayList<>(state.covers().exactCovers());
+    for (Revision revision : revisions) {
+      if (state.covers().hasMarker(PurgeMarker.Type.STEM_BOUNDARY, ID, revision)) {
+        covers.add(ExactCover.create(boundaryKey, revision, 0, ExactCover.Kind.ANCESTOR));
+      }
+    }
+    replaceCovers(covers);
   }
 
   private void replaceCovers(List<ExactCover> covers) {
@@ -552,7 +557,7 @@ final class RandomPurgeHistoryTest {
             state.key(),
             ID,
             state.leaves(),
-            Covers.createExact(covers),
+            LegacyCovers.upgradeCovers(Covers.createExact(covers)),
             state.version(),
             state.stemVersion());
   }

@@ -301,7 +301,11 @@ class VerificationTest {
             leaf.version(),
             leaf.recentHashes(),
             leaf.archive(),
-            QueryCluster.createContent(body));
+            QueryCluster.createContent(body),
+            leaf.contentStamp(),
+            leaf.lineage(),
+            leaf.exemptions(),
+            leaf.isPending());
     return new Document(
         document.key(),
         document.id(),

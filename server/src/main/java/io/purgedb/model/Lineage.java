@@ -1,0 +1,64 @@
+package io.purgedb.model;
+
+import java.util.Arrays;
+import java.util.Comparator;
+
+/**
+ * The facts about a leaf's ancestry that its history does not show. A descendant inherits them.
+ *
+ * @param timeline the one of the {@link Timelines} on which the tree was created
+ * @param legacyFields see {@link LegacyLeafFields}
+ */
+public record Lineage(
+    long timeline, ForkState fork, AncestorSamples samples, LegacyLeafFields legacyFields) {
+  /** The lineage of a tree that this database created, while it has nothing else to record. */
+  static final Lineage OWN =
+      new Lineage(Timelines.OWN, ForkState.SEEN, AncestorSamples.EMPTY, LegacyLeafFields.ABSENT);
+
+  /** The lineage of a leaf whose record has no optional field. */
+  static final Lineage LEGACY =
+      new Lineage(Timelines.LEGACY, ForkState.SEEN, AncestorSamples.EMPTY, LegacyLeafFields.ZERO);
+
+  /** Compares the components that {@link #merge} takes from the preferred instance. */
+  static final Comparator<Lineage> PREFERENCE_ORDER =
+      Comparator.<Lineage, long[]>comparing(lineage -> lineage.samples.hashes(), Arrays::compare)
+          .thenComparing(lineage -> lineage.samples.sharedHashes(), Arrays::compare)
+          .thenComparingInt(lineage -> lineage.legacyFields.sparedGeneration())
+          .thenComparingLong(lineage -> lineage.legacyFields.sparedDigest())
+          .thenComparingLong(Lineage::timeline)
+          .thenComparingInt(lineage -> lineage.fork.gapCount())
+          .thenComparingInt(lineage -> -lineage.fork.provenGeneration());
+
+  /** Merges the lineage of another instance of the revision into this, the preferred one. */
+  Lineage merge(Lineage other) {
+    return equals(other)
+        ? this
+        : new Lineage(
+            timeline,
+            fork.merge(other.fork),
+            samples,
+            legacyFields.withFences(legacyFields.fences().merge(other.legacyFields.fences())));
+  }
+
+  Lineage withTimeline(long newTimeline) {
+    return new Lineage(newTimeline, fork, samples, legacyFields);
+  }
+
+  Lineage withFork(ForkState newFork) {
+    return newFork.equals(fork) ? this : new Lineage(timeline, newFork, samples, legacyFields);
+  }
+
+  Lineage withSamples(AncestorSamples newSamples) {
+    return new Lineage(timeline, fork, newSamples, legacyFields);
+  }
+
+  Lineage withLegacyFields(LegacyLeafFields newFields) {
+    return newFields.equals(legacyFields) ? this : new Lineage(timeline, fork, samples, newFields);
+  }
+
+  /** Data files hold digests, so the components that format 4 lacks count only if they are set. */
+  long mixInto(long hash) {
+    long result = legacyFields.mixSparedAncestor(samples.mixInto(hash));
+    return fork.mixInto(timeline == Timelines.LEGACY ? result : Hashing.mix(result, timeline));
+  }
+}

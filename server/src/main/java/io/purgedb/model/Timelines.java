@@ -1,0 +1,109 @@
+package io.purgedb.model;
+
+import java.util.List;
+
+/**
+ * Orders the purges and creations of a document between databases.
+ *
+ * <p>A <em>timeline</em> identifies a database from its creation or restore on. The covers count
+ * the epochs that each timeline ended, and the root epoch is the sum of these counts. A merge that
+ * raises any count therefore ends the epoch of every leaf whose creation did not know that purge. A
+ * <em>life</em> is the set of trees that one timeline created in one epoch.
+ *
+ * <p>A database does not store its own timeline: that count is the remainder of the root epoch.
+ */
+public final class Timelines {
+  /** Stands for the timeline of the database that holds a state. */
+  static final long OWN = 0;
+
+  /** The common timeline of everything that formats 1 to 4 stored. */
+  static final long LEGACY = 1;
+
+  private Timelines() {}
+
+  /**
+   * Returns {@code state} in the form for a file or another database. Idempotent.
+   *
+   * @param timeline that of the database which holds {@code state}; neither 0 nor 1
+   */
+  public static Document exportState(Document state, long timeline) {
+    if (timeline == OWN || timeline == LEGACY) {
+      throw new IllegalArgumentException("timeline " + timeline + " is reserved");
+    }
+    List<Leaf> leaves =
+        state.leaves().stream()
+            .map(
+                leaf ->
+                    leaf.lineage().timeline() == OWN
+                        ? leaf.withLineage(leaf.lineage().withTimeline(timeline))
+                        : leaf)
+            .toList();
+    Covers covers =
+        state
+            .covers()
+            .addTimelines(ForeignTimelines.createVector(timeline, countOwnEpochs(state.covers())));
+    return new Document(
+        state.key(), state.id(), leaves, covers, state.version(), state.stemVersion());
+  }
+
+  /** Returns {@code state} with its own epochs on the timeline of formats 1 to 4. */
+  public static Document toLegacyState(Document state) {
+    Covers covers = state.covers();
+    int epochCount = covers.timelines().getEpochCount(LEGACY) + countOwnEpochs(covers);
+    return state.applyCovers(
+        covers.addTimelines(ForeignTimelines.createVector(LEGACY, epochCount)));
+  }
+
+  /** Merges covers of which one may have its own purges, and the other new foreign ones. */
+  static Covers mergeCovers(Covers first, Covers second) {
+    Covers merged = first.merge(second);
+    int epochCount =
+        Math.addExact(
+            merged.timelines().sumEpochCounts(),
+            Math.max(countOwnEpochs(first), countOwnEpochs(second)));
+    return epochCount > merged.getRootEpoch()
+        ? merged.merge(Covers.createClosed(epochCount - 1, 0))
+        : merged;
+  }
+
+  /** Returns {@code covers} with the life of {@code removed}, if it is foreign and ended here. */
+  static Covers recordRemoval(Covers covers, Leaf removed) {
+    long timeline = removed.lineage().timeline();
+    return timeline != OWN
+            && timeline != LEGACY
+            && removed.epoch() < covers.getRootEpoch()
+            && countOwnEpochs(covers) > 0
+        ? covers.addTimelines(ForeignTimelines.createRemovedLife(removed))
+        : covers;
+  }
+
+  /**
+   * Returns whether {@code leaf} may have been created after the purges that end its epoch. It was
+   * not if its own timeline purged it, or if a purge on another timeline found it.
+   *
+   * @param holder the state that has {@code leaf}
+   * @param merged includes the covers of {@code holder}, and closes the epoch of {@code leaf}
+   */
+  static boolean isConflict(Document holder, Leaf leaf, Covers merged) {
+    Covers known = holder.covers();
+    long timeline = leaf.lineage().timeline();
+    int addedCount = merged.getRootEpoch() - known.getRootEpoch();
+    if (addedCount == 0 || merged.timelines().hasRemovedLife(leaf)) {
+      return false;
+    }
+    boolean hasOnlyLegacyPurges = countAddedEpochs(known, merged, LEGACY) == addedCount;
+    return timeline == LEGACY || hasOnlyLegacyPurges
+        ? LegacyCovers.isConflict(holder, leaf, merged, hasOnlyLegacyPurges)
+        : countAddedEpochs(known, merged, timeline) == 0;
+  }
+
+  private static int countAddedEpochs(Covers known, Covers merged, long timeline) {
+    return timeline == OWN
+        ? countOwnEpochs(merged) - countOwnEpochs(known)
+        : merged.timelines().getEpochCount(timeline) - known.timelines().getEpochCount(timeline);
+  }
+
+  private static int countOwnEpochs(Covers covers) {
+    return covers.getRootEpoch() - covers.timelines().sumEpochCounts();
+  }
+}
