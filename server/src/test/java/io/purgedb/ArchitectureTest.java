@@ -34,6 +34,8 @@ class ArchitectureTest {
           "node",
           "metrics",
           "http",
+          "pipeline",
+          "users",
           "coordinator",
           "shard",
           "replication",
@@ -47,6 +49,8 @@ class ArchitectureTest {
           "model");
 
   private static final String[] PROTOCOL_PACKAGES = {
+    "io.purgedb.pipeline..",
+    "io.purgedb.migration..",
     "io.purgedb.coordinator..",
     "io.purgedb.shard..",
     "io.purgedb.replication..",

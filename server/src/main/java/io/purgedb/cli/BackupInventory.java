@@ -1,10 +1,10 @@
 package io.purgedb.cli;
 
 import io.purgedb.coordinator.suppression.ErasedIds;
-import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RestoreMerge;
+import io.purgedb.users.UserDocuments;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

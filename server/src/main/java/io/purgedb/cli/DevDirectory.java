@@ -2,7 +2,6 @@ package io.purgedb.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfig.Admin;
@@ -15,6 +14,7 @@ import io.purgedb.node.Tuning;
 import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.users.PasswordHash;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

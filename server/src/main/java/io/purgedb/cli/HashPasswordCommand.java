@@ -2,8 +2,8 @@ package io.purgedb.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.node.ConfigException;
+import io.purgedb.users.PasswordHash;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;

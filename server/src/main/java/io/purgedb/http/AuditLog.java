@@ -3,8 +3,8 @@ package io.purgedb.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.http.auth.Account;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.users.Account;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -9,11 +9,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
-import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.users.Account;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -96,11 +96,11 @@ public final class Request {
         : "";
   }
 
-  /**
-   * Returns {@code documents} with the caller's rights, for edits whose ids are not in the path.
-   */
-  public DocumentService restrict(DocumentService documents) {
-    return isAdmin ? documents : new MemberDocuments(documents);
+  public EditCaller getEditCaller() {
+    Account account = caller.account();
+    return account == null
+        ? new EditCaller(null, List.of(), isAdmin)
+        : new EditCaller(account.name(), account.roles(), isAdmin);
   }
 
   public Parameters getParameters() {

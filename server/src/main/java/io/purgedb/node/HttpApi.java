@@ -12,7 +12,6 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.suppression.PurgeTimeRecorder;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.DatabaseRoutes;
@@ -23,13 +22,10 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.ServerRoutes;
 import io.purgedb.http.admin.AdminRoutes;
 import io.purgedb.http.admin.StatusPageRoutes;
-import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.HashQueue;
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.UserDirectory;
-import io.purgedb.http.auth.UserWriter;
 import io.purgedb.http.backup.BackupRoutes;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.erasure.ErasureRoutes;
@@ -41,9 +37,12 @@ import io.purgedb.http.security.SecurityRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
+import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.Replication;
 import io.purgedb.runtime.linux.BootClock;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.users.Account;
+import io.purgedb.users.PasswordHash;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -74,24 +73,18 @@ final class HttpApi {
         new DocumentCoordinator(
             workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
     AttachmentService attachments =
-        new AttachmentService(
-            new PurgeTimeRecorder(
-                loops.getFirst(), workers.getFirst().getErasureWorker().createGuard(coordinator)),
-            coordinator,
-            AttachmentService.Sizes.DEFAULT);
-    DocumentService documents =
-        new UserWriter(attachments, PasswordHash.DEFAULT_ITERATION_COUNT, UserDirectory.LEASE);
-    Authenticator authenticator = createAuthenticator(config, metadata, documents);
+        new AttachmentService(coordinator, coordinator, AttachmentService.Sizes.DEFAULT);
+    Authenticator authenticator = createAuthenticator(config, metadata, coordinator);
     QueryService queries =
         new QueryService(
-            workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
+            workers.stream().map(Worker::getQueryWorker).toList(), coordinator, metadata);
+    EditPipeline pipeline =
+        EditPipeline.createForNode(loops.getFirst(), coordinator, queries, attachments);
     RouteTable routes = new RouteTable();
     new ServerRoutes(metadata, () -> findUnavailabilityReason(workers, isWarmingUp)).addTo(routes);
-    new DocumentRoutes(
-            queries.getDocumentService(), queries.getBulkDocumentService(), attachments, spoolPath)
-        .addTo(routes);
+    new DocumentRoutes(pipeline, attachments, spoolPath).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
-    new QueryRoutes(queries, attachments).addTo(routes);
+    new QueryRoutes(queries, attachments, pipeline).addTo(routes);
     ErasureService erasures =
         new ErasureService(
             workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries);
@@ -113,7 +106,7 @@ final class HttpApi {
     new AdminRoutes(admin).addTo(routes);
     new BackupRoutes(backups, retention, queries, metadata, admin).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
-    new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
+    new SecurityRoutes(metadata, pipeline, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
     boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= 2 * loops.size();

@@ -1,7 +1,7 @@
 package io.purgedb.node;
 
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.runtime.linux.SharedMemoryMarker;
+import io.purgedb.users.PasswordHash;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cli.DevDirectory.Options;
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfigFile;
+import io.purgedb.users.PasswordHash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

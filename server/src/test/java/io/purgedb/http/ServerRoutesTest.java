@@ -13,6 +13,7 @@ import io.purgedb.http.TestConnection.Reply;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.pipeline.EditPipeline;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -98,8 +99,8 @@ final class ServerRoutesTest {
         Access.SERVER_ADMIN,
         _ -> CompletableFuture.failedFuture(DatabaseException.createDatabaseNotFound()));
     // No test of this class is admitted to these handlers.
-    new DocumentRoutes(null, null, null).addTo(routes);
-    new QueryRoutes(null, null).addTo(routes);
+    new DocumentRoutes(new EditPipeline(null, System::nanoTime, List.of()), null).addTo(routes);
+    new QueryRoutes(null, null, null).addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();
   }

@@ -3,15 +3,15 @@ package io.purgedb.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.HashQueue;
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.users.Account;
+import io.purgedb.users.PasswordHash;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.document.WriteRouting;
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.node.NodeConfig.Listen;
+import io.purgedb.users.PasswordHash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

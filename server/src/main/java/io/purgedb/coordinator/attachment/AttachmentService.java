@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.EditChain;
+import io.purgedb.coordinator.document.EditContext;
+import io.purgedb.coordinator.document.EditStage;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -30,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the attachments of each edit their stored form: it replaces a stub by the attachment that
- * it names, and moves large inline data into chunks. Every other request passes through.
+ * it names, and moves large inline data into chunks.
  */
-public final class AttachmentService extends DocumentServiceDecorator {
+public final class AttachmentService implements EditStage {
   /** An attachment of up to {@code maxInlineBytes} is stored in its revision. */
   public record Sizes(int maxInlineBytes, int chunkSizeBytes) {
     public static final Sizes DEFAULT = new Sizes(4 << 10, 256 << 10);
@@ -41,13 +43,19 @@ public final class AttachmentService extends DocumentServiceDecorator {
   /** The number of chunks that an upload or download has in flight. */
   static final int WINDOW_CHUNK_COUNT = 4;
 
+  private final DocumentService documents;
   private final ChunkService chunks;
   private final Sizes sizes;
 
   public AttachmentService(DocumentService documents, ChunkService chunks, Sizes sizes) {
-    super(documents);
+    this.documents = documents;
     this.chunks = chunks;
     this.sizes = sizes;
+  }
+
+  public CompletableFuture<Document> read(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return documents.read(database, id, needsFullHistory);
   }
 
   public int getChunkSizeBytes() {
@@ -111,30 +119,34 @@ public final class AttachmentService extends DocumentServiceDecorator {
   }
 
   @Override
-  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+  public boolean appliesTo(EditContext context, Edit edit) {
+    return getContent(edit).hasAttachments();
+  }
+
+  @Override
+  public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
+    DatabaseInfo database = context.database();
     Content content = getContent(edit);
     if (!content.hasAttachments()) {
-      return documents.edit(database, edit);
+      return next.edit(database, edit);
     }
     List<Attachment> declared = Attachment.decodeAll(content);
     CompletableFuture<Document> owner =
-        declared.stream().anyMatch(next -> needsOwner(next) || claimsInheritance(edit, next))
+        declared.stream().anyMatch(each -> needsOwner(each) || claimsInheritance(edit, each))
             ? read(database, edit.id(), EditRules.needsFullHistory(edit))
             : completedFuture(null);
     return owner.thenCompose(
         document -> {
           if (document == null) {
             return saveEdit(
-                database, Document.createAbsent(database.computeKey(edit.id())), edit, declared);
+                next, Document.createAbsent(database.computeKey(edit.id())), edit, declared);
           }
           EditResult stored = checkEdit(database, document, edit);
           return stored != null
-              ? checkContent(database, document, edit).thenApply(_ -> stored)
-              : checkContent(database, document, edit)
+              ? next.checkUpload(document, edit).thenApply(_ -> stored)
+              : next.checkUpload(document, edit)
                   .thenCompose(
-                      _ ->
-                          saveEdit(
-                              database, document, edit, resolveStubs(document, edit, declared)));
+                      _ -> saveEdit(next, document, edit, resolveStubs(document, edit, declared)));
         });
   }
 
@@ -186,17 +198,19 @@ public final class AttachmentService extends DocumentServiceDecorator {
   }
 
   private CompletableFuture<EditResult> saveEdit(
-      DatabaseInfo database, Document owner, Edit edit, List<Attachment> attachments) {
+      EditChain next, Document owner, Edit edit, List<Attachment> attachments) {
     return runUploads(
-        database, startedUploads -> saveEdit(database, owner, edit, attachments, startedUploads));
+        next.context().database(),
+        startedUploads -> saveEdit(next, owner, edit, attachments, startedUploads));
   }
 
   private CompletableFuture<EditResult> saveEdit(
-      DatabaseInfo database,
+      EditChain next,
       Document owner,
       Edit edit,
       List<Attachment> attachments,
       List<AttachmentUpload> startedUploads) {
+    DatabaseInfo database = next.context().database();
     List<Attachment> stored = new ArrayList<>();
     CompletableFuture<Void> uploads = completedFuture(null);
     for (Attachment attachment : attachments) {
@@ -206,7 +220,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
               .thenAccept(stored::add);
     }
     return uploads.thenCompose(
-        _ -> documents.edit(database, withAttachments(edit, verifyPositions(owner, edit, stored))));
+        _ -> next.edit(database, withAttachments(edit, verifyPositions(owner, edit, stored))));
   }
 
   private static boolean claimsInheritance(Edit edit, Attachment attachment) {
@@ -232,7 +246,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
     Map<String, Attachment> inheritedByName = new HashMap<>();
     if (ancestor != null) {
       Attachment.decodeAll(ancestor.content())
-          .forEach(next -> inheritedByName.put(next.name(), next));
+          .forEach(each -> inheritedByName.put(each.name(), each));
     }
     List<Attachment> verified = new ArrayList<>();
     for (Attachment attachment : attachments) {
@@ -274,7 +288,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
   private static List<Attachment> resolveStubs(
       Document owner, Edit edit, List<Attachment> declared) {
     Map<Revision, List<Attachment>> storedByRevision = new HashMap<>();
-    return declared.stream().map(next -> resolveStub(owner, edit, next, storedByRevision)).toList();
+    return declared.stream().map(each -> resolveStub(owner, edit, each, storedByRevision)).toList();
   }
 
   private static Attachment resolveStub(

@@ -8,7 +8,9 @@ import io.purgedb.cluster.IndexReservations;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.EditChain;
+import io.purgedb.coordinator.document.EditContext;
+import io.purgedb.coordinator.document.EditStage;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -28,10 +30,11 @@ import org.jspecify.annotations.Nullable;
  * indexes. If that step is lost, the next search of the index or the {@link IndexAuditor} repeats
  * it. Thread-safe.
  */
-public final class IndexSynchronizer extends DocumentServiceDecorator {
+public final class IndexSynchronizer implements DocumentService, EditStage {
   /** Each further attempt follows a concurrent change of an index of the same database. */
   private static final int MAX_ATTEMPT_COUNT = 512;
 
+  private final DocumentService documents;
   private final MetadataService metadata;
   private final DefinitionCache definitionCache = new DefinitionCache();
 
@@ -40,23 +43,43 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
 
   public IndexSynchronizer(
       DocumentService documents, MetadataService metadata, IndexArbiter arbiter) {
-    super(documents);
+    this.documents = documents;
     this.arbiter = arbiter;
     this.metadata = metadata;
     reservations = new IndexReservations(metadata);
   }
 
   @Override
+  public CompletableFuture<Document> read(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return documents.read(database, id, needsFullHistory);
+  }
+
+  @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    return saveEdit(database, edit, documents);
+  }
+
+  @Override
+  public boolean appliesTo(EditContext context, Edit edit) {
+    return Document.isDesignId(edit.id());
+  }
+
+  @Override
+  public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
+    return saveEdit(context.database(), edit, next);
+  }
+
+  private CompletableFuture<EditResult> saveEdit(
+      DatabaseInfo database, Edit edit, DocumentService next) {
     if (edit instanceof Edit.PurgeAll(byte[] id, _, DocumentKey key, _)
         && id.length == 0
         && key != null) {
-      return documents
-          .edit(database, edit)
+      return next.edit(database, edit)
           .thenCompose(result -> publishIndexesByKey(database, key).thenApply(_ -> result));
     }
     if (!Document.isDesignId(edit.id())) {
-      return documents.edit(database, edit);
+      return next.edit(database, edit);
     }
     if (DesignDocuments.storesValidationFunction(edit)) {
       // Replicators skip a forbidden document, and abort on most other errors.
@@ -74,8 +97,7 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
     String designId = new String(edit.id(), StandardCharsets.UTF_8);
     Supplier<CompletableFuture<EditResult>> saveEdit =
         () ->
-            documents
-                .edit(database, edit)
+            next.edit(database, edit)
                 .thenCompose(result -> publishIndexes(database, designId).thenApply(_ -> result));
     MetadataCommand.SetIndexes command = findIndexChange(database, designId, edit);
     if (command == null) {

@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.document;
 
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.runtime.InFlightWindow;
@@ -10,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * Bounds the edits that all bulk requests of a node have in flight, in count and in bytes. Further
  * edits wait here in FIFO order, before their timeout starts. Thread-safe.
  */
-public final class EditWindow extends DocumentServiceDecorator {
+public final class EditWindow implements EditStage {
   static final int MAX_IN_FLIGHT_COUNT = 1024;
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
 
@@ -23,17 +22,18 @@ public final class EditWindow extends DocumentServiceDecorator {
           WaitingEdit::sizeBytes,
           waiting -> waiting.start().complete(null));
 
-  public EditWindow(DocumentService documents) {
-    super(documents);
+  @Override
+  public boolean appliesTo(EditContext context, Edit edit) {
+    return context.isBulk();
   }
 
   @Override
-  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+  public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
     WaitingEdit waiting = new WaitingEdit(edit.getContentSizeBytes(), new CompletableFuture<>());
     CompletableFuture<EditResult> result =
         waiting
             .start()
-            .thenCompose(_ -> documents.edit(database, edit))
+            .thenCompose(_ -> next.edit(context.database(), edit))
             .whenComplete((_, _) -> window.finishTask(waiting));
     window.enqueueLast(waiting);
     window.drainQueue();

@@ -1,8 +1,9 @@
 package io.purgedb.coordinator.fanout;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.model.Document;
+import io.purgedb.coordinator.document.EditChain;
+import io.purgedb.coordinator.document.EditContext;
+import io.purgedb.coordinator.document.EditStage;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.runtime.EventLoop;
@@ -20,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * indexes have a backlog. Edits wait only after a positive answer, and for a bounded time, so a
  * stalled index cannot stop them. Thread-safe.
  */
-public final class BulkThrottle implements DocumentService {
+public final class BulkThrottle implements EditStage {
   public record Parameters() {}
 
   /** Asks one copy of each shard whether its indexes have a backlog. */
@@ -44,31 +45,30 @@ public final class BulkThrottle implements DocumentService {
 
   private final EventLoop loop;
   private final BacklogCheck check;
-  private final DocumentService documents;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final Map<Long, CompletableFuture<Void>> pausesByDatabaseId = new ConcurrentHashMap<>();
 
-  public BulkThrottle(EventLoop loop, BacklogCheck check, DocumentService documents) {
+  public BulkThrottle(EventLoop loop, BacklogCheck check) {
     this.loop = loop;
     this.check = check;
-    this.documents = documents;
   }
 
   @Override
-  public CompletableFuture<Document> read(
-      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
-    return documents.read(database, id, needsFullHistory);
+  public boolean appliesTo(EditContext context, Edit edit) {
+    return context.isBulk();
   }
 
   @Override
-  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+  public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
+    DatabaseInfo database = context.database();
     CompletableFuture<Void> pause = pausesByDatabaseId.get(database.id());
     return pause == null
-        ? startEdit(database, edit)
-        : pause.thenCompose(_ -> startEdit(database, edit));
+        ? startEdit(database, edit, next)
+        : pause.thenCompose(_ -> startEdit(database, edit, next));
   }
 
-  private CompletableFuture<EditResult> startEdit(DatabaseInfo database, Edit edit) {
+  private CompletableFuture<EditResult> startEdit(
+      DatabaseInfo database, Edit edit, EditChain next) {
     int sizeBytes = Math.max(MIN_DOCUMENT_BYTES, edit.getContentSizeBytes());
     long endBytes = writtenBytes.addAndGet(sizeBytes);
     long checkNumber = endBytes / CHECK_INTERVAL_BYTES;
@@ -83,7 +83,7 @@ public final class BulkThrottle implements DocumentService {
               },
               loop);
     }
-    return documents.edit(database, edit);
+    return next.edit(database, edit);
   }
 
   /** A copy that cannot answer has no backlog. */

@@ -64,7 +64,7 @@ public final class QueryService {
     this.synchronizer =
         new IndexSynchronizer(documents, metadata, workers.getFirst().getIndexArbiter());
     QueryWorker worker = workers.getFirst();
-    this.bulkThrottle = new BulkThrottle(worker.getLoop(), this::hasIndexBacklog, synchronizer);
+    this.bulkThrottle = new BulkThrottle(worker.getLoop(), this::hasIndexBacklog);
     this.watcher = new ChangeWatcher(worker.getLoop(), metadata, this::readShardSummaries);
     IndexAuditor auditor =
         new IndexAuditor(worker.getLoop(), worker.getLocalNodeId(), fanOut, metadata, synchronizer);
@@ -75,13 +75,18 @@ public final class QueryService {
     return metadata;
   }
 
-  /** Returns the service for clients' edits, which validates and applies design documents. */
+  /**
+   * Returns the service for the server's own edits, which validates and applies design documents.
+   */
   public IndexSynchronizer getDocumentService() {
     return synchronizer;
   }
 
-  /** Returns {@link #getDocumentService} with edits that wait while the indexes are far behind. */
-  public DocumentService getBulkDocumentService() {
+  public IndexSynchronizer getIndexSynchronizer() {
+    return synchronizer;
+  }
+
+  public BulkThrottle getBulkThrottle() {
     return bulkThrottle;
   }
 

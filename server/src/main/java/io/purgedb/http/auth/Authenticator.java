@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.users.Account;
+import io.purgedb.users.PasswordHash;
+import io.purgedb.users.UserDocuments;
 import java.net.InetAddress;
 import java.util.Base64;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.purgedb.http.auth;
 
+import io.purgedb.users.Account;
 import org.jspecify.annotations.Nullable;
 
 /**

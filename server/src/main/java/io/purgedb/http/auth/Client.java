@@ -1,5 +1,6 @@
 package io.purgedb.http.auth;
 
+import io.purgedb.users.Account;
 import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.purgedb.http.auth;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.purgedb.model.DatabaseException;
 import java.time.Instant;
 import java.util.SortedMap;
@@ -8,14 +8,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * One bucket of the sessions that logouts have ended, while their cookies may be unexpired.
- *
- * @param minSessionId if present, every session with a lower id has ended too
- */
-@JsonInclude(JsonInclude.Include.NON_NULL)
-record EndedSessions(SortedMap<Long, Long> expirySecondsById, @Nullable Long minSessionId) {
-  static final EndedSessions NONE = new EndedSessions(new TreeMap<>(), null);
+/** One bucket of the sessions that logouts have ended, while their cookies may be unexpired. */
+@JsonIgnoreProperties(ignoreUnknown = true)
+record EndedSessions(SortedMap<Long, Long> expirySecondsById) {
+  static final EndedSessions NONE = new EndedSessions(new TreeMap<>());
 
   /** The previous and the new value together must fit into one metadata command. */
   static final int MAX_ENTRY_COUNT = 900;
@@ -29,20 +25,13 @@ record EndedSessions(SortedMap<Long, Long> expirySecondsById, @Nullable Long min
   }
 
   boolean containsSession(long sessionId) {
-    return expirySecondsById.containsKey(sessionId)
-        || (minSessionId != null && sessionId < minSessionId);
+    return expirySecondsById.containsKey(sessionId);
   }
 
   EndedSessions mergeSessions(EndedSessions other) {
     SortedMap<Long, Long> entries = new TreeMap<>(expirySecondsById);
     entries.putAll(other.expirySecondsById);
-    EndedSessions merged = new EndedSessions(entries, minSessionId);
-    return other.minSessionId == null ? merged : merged.addSessionsBelow(other.minSessionId);
-  }
-
-  EndedSessions addSessionsBelow(long sessionId) {
-    return new EndedSessions(
-        expirySecondsById, minSessionId == null ? sessionId : Math.max(minSessionId, sessionId));
+    return new EndedSessions(entries);
   }
 
   /** Keeps the entry for two cookie lifetimes, which covers the offsets of the nodes' clocks. */
@@ -53,6 +42,6 @@ record EndedSessions(SortedMap<Long, Long> expirySecondsById, @Nullable Long min
     if (entries.size() > MAX_ENTRY_COUNT) {
       throw DatabaseException.createUnavailable("The account has too many recent logouts.");
     }
-    return new EndedSessions(entries, minSessionId);
+    return new EndedSessions(entries);
   }
 }

@@ -6,13 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Document;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -46,13 +43,6 @@ final class LeasedDocuments<T> {
     this.nanoClock = nanoClock;
     this.idPrefix = idPrefix;
     this.parser = parser;
-  }
-
-  /** Returns an executor that runs a task once every {@code lease} that preceded it has expired. */
-  static Executor createExpiryExecutor(Duration lease) {
-    // The margin covers different clock rates of the nodes.
-    long delayNanos = lease.toNanos() + lease.toNanos() / 50;
-    return CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run);
   }
 
   /** Fails with status 503 without a quorum. An empty result is not cached. */

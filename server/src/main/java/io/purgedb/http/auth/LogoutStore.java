@@ -14,15 +14,15 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
-import io.purgedb.runtime.Futures;
+import io.purgedb.users.Account;
+import io.purgedb.users.UserDocuments;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * Stores the {@link EndedSessions} of each user in local documents of {@code _users}, whose ids
@@ -39,7 +39,9 @@ final class LogoutStore {
   private final DocumentService documents;
   private final LongSupplier nanoClock;
   private final LeasedDocuments<EndedSessions> cache;
-  private final Executor afterLease = LeasedDocuments.createExpiryExecutor(UserDirectory.LEASE);
+  private final Executor afterLease =
+      CompletableFuture.delayedExecutor(
+          UserDocuments.LEASE_EXPIRY_NANOS, TimeUnit.NANOSECONDS, Runnable::run);
 
   LogoutStore(MetadataService metadata, DocumentService documents, LongSupplier nanoClock) {
     this.metadata = metadata;
@@ -99,47 +101,13 @@ final class LogoutStore {
   private CompletableFuture<Void> updateDocument(Account account, long sessionId, Instant now) {
     DatabaseInfo database = getUsersDatabase();
     String idSuffix = formatIdSuffix(database, UserDocuments.encodeId(account.name()), sessionId);
-    return updateBucket(documents, database, idSuffix, ended -> ended.addSession(sessionId, now));
-  }
-
-  /**
-   * Saves the end of every session of {@code userId} that started before {@code now}, or fails with
-   * status 503.
-   */
-  static CompletableFuture<?> endEarlierSessions(
-      DocumentService documents, DatabaseInfo database, byte[] userId, Instant now) {
-    long minSessionId = SessionCookies.computeMinSessionId(now);
-    return Futures.collectAll(
-            IntStream.range(0, BUCKET_COUNT)
-                .mapToObj(bucket -> formatIdSuffix(database, userId, bucket))
-                .map(
-                    idSuffix ->
-                        updateBucket(
-                            documents,
-                            database,
-                            idSuffix,
-                            ended -> ended.addSessionsBelow(minSessionId)))
-                .toList())
-        .exceptionally(
-            failure -> {
-              throw DatabaseException.createUnavailable(
-                  "The sessions of the deleted user could not be ended: "
-                      + DatabaseException.unwrap(failure).getMessage());
-            });
-  }
-
-  private static CompletableFuture<Void> updateBucket(
-      DocumentService documents,
-      DatabaseInfo database,
-      String idSuffix,
-      UnaryOperator<EndedSessions> update) {
     byte[] id = (ID_PREFIX + idSuffix).getBytes(UTF_8);
     return documents
         .read(database, id, false)
         .thenCompose(
             document -> {
               Leaf winner = document.getWinner();
-              String json = update.apply(mergeLeaves(document)).formatJson();
+              String json = mergeLeaves(document).addSession(sessionId, now).formatJson();
               Content content = new Content(false, json.getBytes(UTF_8), new byte[0]);
               return documents.edit(
                   database,

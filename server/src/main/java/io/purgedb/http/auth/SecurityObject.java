@@ -2,6 +2,7 @@ package io.purgedb.http.auth;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.users.Account;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.cookie.CookieHeaderNames.SameSite;
 import io.netty.handler.codec.http.cookie.DefaultCookie;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import io.netty.handler.codec.http.cookie.ServerCookieEncoder;
+import io.purgedb.users.Account;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * expiry time in epoch seconds, an 8-byte session id, a 32-byte signature, and the account's name
  * in UTF-8. The signature is an HMAC-SHA256 of the time, the id, the name and the password hash
  * under the cluster secret, so every node can verify it and a new password voids it. It also covers
- * {@link Account#creationId}, and {@link Account#databaseInstance} because a restored {@code
+ * {@link Account#sessionRevision}, and {@link Account#databaseInstance} because a restored {@code
  * _users} lacks the later logouts.
  */
 public final class SessionCookies {
@@ -76,12 +77,7 @@ public final class SessionCookies {
   /** Returns a {@code Set-Cookie} value that starts a session. */
   public String formatLoginHeader(Account account) {
     int randomBits = ThreadLocalRandom.current().nextInt(1, 1 << RANDOM_ID_BITS);
-    return formatSessionHeader(account, computeMinSessionId(clock.instant()) | randomBits);
-  }
-
-  /** Returns a value above the ids of the sessions that started before {@code loginTime}. */
-  static long computeMinSessionId(Instant loginTime) {
-    return loginTime.toEpochMilli() << RANDOM_ID_BITS;
+    return formatSessionHeader(account, (clock.millis() << RANDOM_ID_BITS) | randomBits);
   }
 
   Instant getTime() {
@@ -159,7 +155,7 @@ public final class SessionCookies {
             + ":"
             + account.databaseInstance()
             + ":"
-            + account.creationId()
+            + account.sessionRevision()
             + ":"
             + account.name()
             + ":"

@@ -7,6 +7,9 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.users.Account;
+import io.purgedb.users.UserDocuments;
+import io.purgedb.users.UserWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * node admits a request with an account that an acknowledged change has replaced.
  */
 public final class UserDirectory {
-  public static final Duration LEASE = Duration.ofSeconds(1);
+  public static final Duration LEASE = UserDocuments.LEASE;
 
   private final MetadataService metadata;
   private final DocumentService documents;
@@ -74,7 +77,7 @@ public final class UserDirectory {
       return completedFuture(List.of());
     }
     return documents
-        .read(database, UserDocuments.encodeId(name), false)
+        .read(database, UserDocuments.encodeId(name), true)
         .thenApply(
             document ->
                 document.leaves().stream()

@@ -6,7 +6,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentDownload;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
@@ -19,6 +18,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.pipeline.EditPipeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,11 +31,11 @@ final class AttachmentRoutes {
   /** One range of bytes. A header with several ranges or another unit is ignored. */
   private static final Pattern RANGE = Pattern.compile("bytes=([0-9]{0,18})-([0-9]{0,18})");
 
-  private final DocumentService documents;
+  private final EditPipeline pipeline;
   private final AttachmentService attachments;
 
-  AttachmentRoutes(DocumentService documents, AttachmentService attachments) {
-    this.documents = documents;
+  AttachmentRoutes(EditPipeline pipeline, AttachmentService attachments) {
+    this.pipeline = pipeline;
     this.attachments = attachments;
   }
 
@@ -75,7 +75,8 @@ final class AttachmentRoutes {
             : DocumentRequests.findRevisionParameter(request);
     // PouchDB downloads the attachments of a revision that may have been updated since it read it.
     boolean acceptsAncestor = revision != null && !isRevisionExpected;
-    return documents
+    return pipeline
+        .getDocuments()
         .read(request.getDatabase(), getId(request), acceptsAncestor)
         .thenApply(
             document -> {
@@ -197,7 +198,7 @@ final class AttachmentRoutes {
             attachments,
             id,
             (body, initialCovers) -> {
-              Document owner = documents.read(database, id, false).join();
+              Document owner = pipeline.getDocuments().read(database, id, false).join();
               Leaf parent = revision == null ? null : owner.findLeaf(revision);
               byte[] json =
                   (parent == null || parent.isDeleted() ? Content.TOMBSTONE : parent.content())
@@ -215,13 +216,14 @@ final class AttachmentRoutes {
                       attachments, request, owner, edit, declared, body, uploads));
               return AttachmentService.withAttachments(edit, next);
             })
-        .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));
+        .thenCompose(edit -> DocumentResponses.saveEdit(pipeline, request, edit, 201));
   }
 
   private CompletableFuture<Response> deleteAttachment(Request request) {
     byte[] id = getId(request);
     Revision revision = DocumentRequests.findNamedRevision(request);
-    return documents
+    return pipeline
+        .getDocuments()
         .read(request.getDatabase(), id, false)
         .thenCompose(
             owner -> {
@@ -235,7 +237,7 @@ final class AttachmentRoutes {
                 throw createMissingError();
               }
               return DocumentResponses.saveEdit(
-                  documents,
+                  pipeline,
                   request,
                   new Edit.Update(id, revision, parent.content().withAttachments(next)),
                   200);

@@ -1,7 +1,6 @@
 package io.purgedb.http.document;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Failures;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonScanner;
@@ -13,6 +12,7 @@ import io.purgedb.http.document.SpoolDirectory.SpoolFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Partition;
+import io.purgedb.pipeline.EditPipeline;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,11 +42,11 @@ final class BulkDocsHandler implements Handler {
 
   private record ParsedBody(List<ParsedDocument> documents, boolean isNewEdit) {}
 
-  private final DocumentService documents;
+  private final EditPipeline pipeline;
   private final SpoolDirectory spoolDirectory;
 
-  BulkDocsHandler(DocumentService documents, SpoolDirectory spoolDirectory) {
-    this.documents = documents;
+  BulkDocsHandler(EditPipeline pipeline, SpoolDirectory spoolDirectory) {
+    this.pipeline = pipeline;
     this.spoolDirectory = spoolDirectory;
   }
 
@@ -83,7 +83,8 @@ final class BulkDocsHandler implements Handler {
       List<Edit> edits,
       Map<Integer, InvalidDocument> invalidDocuments,
       JsonWriter rows) {
-    return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
+    return EditBatch.run(
+            pipeline.bindBulkCaller(request.getEditCaller()), request.getDatabase(), edits)
         .thenAcceptAsync(
             outcomes -> writeRows(rows, edits, outcomes, invalidDocuments),
             edits.size() > MAX_INLINE_ROW_COUNT ? UploadStream::startThread : Runnable::run);

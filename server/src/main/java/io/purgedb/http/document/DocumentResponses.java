@@ -1,6 +1,5 @@
 package io.purgedb.http.document;
 
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
@@ -10,6 +9,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
+import io.purgedb.pipeline.EditPipeline;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +18,9 @@ final class DocumentResponses {
   private DocumentResponses() {}
 
   static CompletableFuture<Response> saveEdit(
-      DocumentService documents, Request request, Edit edit, int status) {
-    return request
-        .restrict(documents)
+      EditPipeline pipeline, Request request, Edit edit, int status) {
+    return pipeline
+        .bindCaller(request.getEditCaller())
         .edit(request.getDatabase(), edit)
         .thenApply(
             result -> {

@@ -3,49 +3,44 @@ package io.purgedb.http.document;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.document.EditWindow;
 import io.purgedb.http.Access;
 import io.purgedb.http.Handler;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
+import io.purgedb.pipeline.EditPipeline;
 import java.nio.file.Path;
 
 /** Registers the document routes. */
 public final class DocumentRoutes {
 
   private final DocumentService documents;
-  private final DocumentService bulkDocuments;
+  private final EditPipeline pipeline;
   private final AttachmentService attachments;
   private final WriteHandlers writes;
   private final SpoolDirectory spoolDirectory;
 
   /** As the other constructor, with the system's temporary directory. */
-  public DocumentRoutes(
-      DocumentService documents, DocumentService bulkDocuments, AttachmentService attachments) {
-    this(documents, bulkDocuments, attachments, Path.of(System.getProperty("java.io.tmpdir")));
+  public DocumentRoutes(EditPipeline pipeline, AttachmentService attachments) {
+    this(pipeline, attachments, Path.of(System.getProperty("java.io.tmpdir")));
   }
 
   /**
-   * The edits of both services must pass through {@code attachments}. Large request bodies are held
-   * in {@code spoolPath}.
+   * {@code attachments} must be a stage of {@code pipeline}. Large request bodies are held in
+   * {@code spoolPath}.
    */
-  public DocumentRoutes(
-      DocumentService documents,
-      DocumentService bulkDocuments,
-      AttachmentService attachments,
-      Path spoolPath) {
+  public DocumentRoutes(EditPipeline pipeline, AttachmentService attachments, Path spoolPath) {
     spoolDirectory = new SpoolDirectory(spoolPath);
     this.attachments = attachments;
-    this.documents = new LocalDocuments(documents);
-    this.bulkDocuments = new LocalDocuments(new EditWindow(bulkDocuments));
-    writes = new WriteHandlers(this.documents, attachments);
+    this.pipeline = pipeline;
+    documents = pipeline.getDocuments();
+    writes = new WriteHandlers(pipeline, attachments);
   }
 
   public void addTo(RouteTable routes) {
     addSingleDocumentRoutes(routes, "/{db}/{id}", Access.MEMBER);
     addSingleDocumentRoutes(routes, "/{db}/_design/{name}", Access.DATABASE_ADMIN);
     addSingleDocumentRoutes(routes, "/{db}/_local/{name}", Access.MEMBER);
-    new AttachmentRoutes(documents, attachments).addTo(routes);
+    new AttachmentRoutes(pipeline, attachments).addTo(routes);
     routes.add(
         HttpMethod.POST,
         "/{db}/_bulk_get",
@@ -60,10 +55,10 @@ public final class DocumentRoutes {
             Access.MEMBER,
             BulkDocsHandler.MAX_BUFFERED_BODY_BYTES,
             false,
-            new BulkDocsHandler(bulkDocuments, spoolDirectory)));
+            new BulkDocsHandler(pipeline, spoolDirectory)));
     routes.add(
         createWriteRoute(
-            HttpMethod.POST, "/{db}/_purge", Access.DATABASE_ADMIN, new PurgeHandler(documents)));
+            HttpMethod.POST, "/{db}/_purge", Access.DATABASE_ADMIN, new PurgeHandler(pipeline)));
   }
 
   private void addSingleDocumentRoutes(RouteTable routes, String pattern, Access writeAccess) {

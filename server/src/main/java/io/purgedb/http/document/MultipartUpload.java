@@ -11,6 +11,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
+import io.purgedb.pipeline.EditPipeline;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,6 +45,7 @@ final class MultipartUpload {
           .setMaxHeaderCount(32)
           .build();
 
+  private final EditPipeline pipeline;
   private final AttachmentService attachments;
   private final Request request;
   private final List<AttachmentUpload> uploads;
@@ -53,10 +55,12 @@ final class MultipartUpload {
   private final MimeTokenStream tokens = new MimeTokenStream(CONFIG, DecodeMonitor.SILENT, null);
 
   private MultipartUpload(
+      EditPipeline pipeline,
       AttachmentService attachments,
       Request request,
       List<AttachmentUpload> uploads,
       Covers initialCovers) {
+    this.pipeline = pipeline;
     this.attachments = attachments;
     this.request = request;
     this.uploads = uploads;
@@ -71,6 +75,7 @@ final class MultipartUpload {
 
   /** Stores the parts, and returns the edit of {@code editFactory} with their attachments. */
   static CompletableFuture<Edit> readEdit(
+      EditPipeline pipeline,
       AttachmentService attachments,
       Request request,
       byte[] id,
@@ -81,7 +86,7 @@ final class MultipartUpload {
         attachments,
         id,
         (body, initialCovers) ->
-            new MultipartUpload(attachments, request, uploads, initialCovers)
+            new MultipartUpload(pipeline, attachments, request, uploads, initialCovers)
                 .readToEnd(body, editFactory));
   }
 
@@ -107,7 +112,7 @@ final class MultipartUpload {
     DatabaseInfo database = request.getDatabase();
     Document owner = attachments.read(database, edit.id(), EditRules.needsFullHistory(edit)).join();
     boolean isStored = AttachmentService.checkEdit(database, owner, edit) != null;
-    attachments.checkContent(database, owner, edit).join();
+    pipeline.checkUpload(database, request.getEditCaller(), owner, edit).join();
     if (isStored && edit instanceof Edit.Replicate) {
       // No leaf would use the parts, which may be the erased bytes of a purged ancestor.
       return edit;

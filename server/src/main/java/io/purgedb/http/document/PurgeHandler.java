@@ -1,6 +1,5 @@
 package io.purgedb.http.document;
 
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.http.JsonWriter;
@@ -10,6 +9,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
+import io.purgedb.pipeline.EditPipeline;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,10 +29,10 @@ final class PurgeHandler implements Handler {
   private static final Set<String> IGNORED_PARAMETERS =
       Set.of("w", "r", "batch", "stale", "update");
 
-  private final DocumentService documents;
+  private final EditPipeline pipeline;
 
-  PurgeHandler(DocumentService documents) {
-    this.documents = documents;
+  PurgeHandler(EditPipeline pipeline) {
+    this.pipeline = pipeline;
   }
 
   @Override
@@ -40,7 +40,7 @@ final class PurgeHandler implements Handler {
     request.requireJsonContentType();
     checkParameters(request);
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
-    return EditBatch.run(documents, request.getDatabase(), edits)
+    return EditBatch.run(pipeline.bindCaller(request.getEditCaller()), request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
   }
 

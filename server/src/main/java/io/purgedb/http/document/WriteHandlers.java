@@ -1,7 +1,6 @@
 package io.purgedb.http.document;
 
 import io.purgedb.coordinator.attachment.AttachmentService;
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Handler;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
@@ -10,15 +9,16 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.pipeline.EditPipeline;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves {@code PUT}, {@code POST} and {@code DELETE} of one document. */
 final class WriteHandlers {
-  private final DocumentService documents;
+  private final EditPipeline pipeline;
   private final AttachmentService attachments;
 
-  WriteHandlers(DocumentService documents, AttachmentService attachments) {
-    this.documents = documents;
+  WriteHandlers(EditPipeline pipeline, AttachmentService attachments) {
+    this.pipeline = pipeline;
     this.attachments = attachments;
   }
 
@@ -41,44 +41,38 @@ final class WriteHandlers {
             request.getDatabase(),
             uploads ->
                 MultipartUpload.readEdit(
+                        pipeline,
                         attachments,
                         request,
                         id,
                         uploads,
                         document -> createEdit(request, id, document))
-                    .thenCompose(
-                        edit -> DocumentResponses.saveEdit(documents, request, edit, 201)));
+                    .thenCompose(edit -> DocumentResponses.saveEdit(pipeline, request, edit, 201)));
       }
       request.requireUtf8Charset();
       return DocumentResponses.saveEdit(
-          documents,
-          request,
-          createEdit(request, id, DocumentParser.parse(request.getBody())),
-          201);
+          pipeline, request, createEdit(request, id, DocumentParser.parse(request.getBody())), 201);
     }
   }
 
   CompletableFuture<Response> postDocument(Request request) {
     request.requireJsonContentType();
     return DocumentResponses.saveEdit(
-        documents,
-        request,
-        DocumentParser.parse(request.getBody()).toEdit(isNewEdit(request)),
-        201);
+        pipeline, request, DocumentParser.parse(request.getBody()).toEdit(isNewEdit(request)), 201);
   }
 
   CompletableFuture<Response> deleteDocument(Request request) {
     byte[] id = DocumentRequests.getId(request);
     if (Document.isLocalId(id)) {
       return DocumentResponses.saveEdit(
-          documents, request, new Edit.Update(id, null, Content.TOMBSTONE), 200);
+          pipeline, request, new Edit.Update(id, null, Content.TOMBSTONE), 200);
     }
     Revision revision = DocumentRequests.findNamedRevision(request);
     if (revision == null) {
       return explainRefusedDeletion(request, id);
     }
     return DocumentResponses.saveEdit(
-            documents, request, new Edit.Update(id, revision, Content.TOMBSTONE), 200)
+            pipeline, request, new Edit.Update(id, revision, Content.TOMBSTONE), 200)
         .exceptionallyCompose(
             failure ->
                 DatabaseException.hasStatus(failure, 409)
@@ -98,7 +92,8 @@ final class WriteHandlers {
   }
 
   private CompletableFuture<Response> explainRefusedDeletion(Request request, byte[] id) {
-    return documents
+    return pipeline
+        .getDocuments()
         .read(request.getDatabase(), id, false)
         .thenApply(
             document -> Response.createError(DocumentResponses.createDeletionError(document)));

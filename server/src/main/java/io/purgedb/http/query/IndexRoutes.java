@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.design.DesignDocuments;
 import io.purgedb.coordinator.design.JsonViews;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.http.Access;
@@ -18,6 +19,7 @@ import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.SortField;
 import java.util.List;
@@ -44,8 +46,10 @@ final class IndexRoutes {
   private static final int MAX_ATTEMPT_COUNT = 16;
 
   private final QueryService queries;
+  private final EditPipeline pipeline;
 
-  IndexRoutes(QueryService queries) {
+  IndexRoutes(QueryService queries, EditPipeline pipeline) {
+    this.pipeline = pipeline;
     this.queries = queries;
   }
 
@@ -116,7 +120,7 @@ final class IndexRoutes {
     String name = findName(options, "name", defaultName);
     String designId = MangoOptions.toDesignId(findName(options, "ddoc", defaultName));
     return editViews(
-            request.getDatabase(),
+            request,
             designId,
             views -> {
               boolean isNew = !fields.equals(JsonViews.parseViews(views, _ -> {}).get(name));
@@ -146,7 +150,7 @@ final class IndexRoutes {
   private CompletableFuture<Response> deleteIndex(Request request) {
     List<String> segments = request.getSegments();
     return editViews(
-            request.getDatabase(),
+            request,
             MangoOptions.toDesignId(segments.get(segments.size() - 3)),
             views -> views.remove(segments.getLast()) != null,
             1)
@@ -161,10 +165,11 @@ final class IndexRoutes {
 
   /** Saves the design document if {@code editor} returns that it changed the views. */
   private CompletableFuture<Boolean> editViews(
-      DatabaseInfo database, String designId, Predicate<ObjectNode> editor, int attemptNumber) {
+      Request request, String designId, Predicate<ObjectNode> editor, int attemptNumber) {
     byte[] id = DocumentIds.encode(designId);
-    return queries
-        .getDocumentService()
+    DatabaseInfo database = request.getDatabase();
+    DocumentService documents = pipeline.bindCaller(request.getEditCaller());
+    return documents
         .read(database, id, false)
         .thenCompose(
             document -> {
@@ -172,12 +177,12 @@ final class IndexRoutes {
               // An earlier request may have saved the same edit, and then failed.
               return edit == null
                   ? queries.synchronizeIndexes(database, designId).thenApply(_ -> false)
-                  : queries.getDocumentService().edit(database, edit).thenApply(_ -> true);
+                  : documents.edit(database, edit).thenApply(_ -> true);
             })
         .exceptionallyCompose(
             failure ->
                 DatabaseException.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT
-                    ? editViews(database, designId, editor, attemptNumber + 1)
+                    ? editViews(request, designId, editor, attemptNumber + 1)
                     : CompletableFuture.failedFuture(failure));
   }
 

@@ -9,6 +9,7 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.Partition;
+import io.purgedb.pipeline.EditPipeline;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,8 +20,10 @@ public final class QueryRoutes {
 
   private final QueryService queries;
   private final AttachmentService attachments;
+  private final EditPipeline pipeline;
 
-  public QueryRoutes(QueryService queries, AttachmentService attachments) {
+  public QueryRoutes(QueryService queries, AttachmentService attachments, EditPipeline pipeline) {
+    this.pipeline = pipeline;
     this.queries = queries;
     this.attachments = attachments;
   }
@@ -28,7 +31,7 @@ public final class QueryRoutes {
   public void addTo(RouteTable routes) {
     new SearchRoutes(queries, attachments).addTo(routes);
     new FindRoutes(queries).addTo(routes);
-    new IndexRoutes(queries).addTo(routes);
+    new IndexRoutes(queries, pipeline).addTo(routes);
     new DatabaseInfoRoutes(queries).addTo(routes);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
     routes.add(HttpMethod.GET, PartitionScope.PATH, Access.MEMBER, this::getPartitionInfo);

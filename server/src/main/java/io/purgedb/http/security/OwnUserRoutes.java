@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.http.Access;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.Json;
@@ -13,12 +13,13 @@ import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
-import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
-import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import io.purgedb.pipeline.EditPipeline;
+import io.purgedb.users.Account;
+import io.purgedb.users.UserDocuments;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -30,12 +31,12 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class OwnUserRoutes {
   private final MetadataService metadata;
-  private final DocumentService documents;
+  private final EditPipeline pipeline;
   private final Authenticator authenticator;
 
-  OwnUserRoutes(MetadataService metadata, DocumentService documents, Authenticator authenticator) {
+  OwnUserRoutes(MetadataService metadata, EditPipeline pipeline, Authenticator authenticator) {
     this.metadata = metadata;
-    this.documents = documents;
+    this.pipeline = pipeline;
     this.authenticator = authenticator;
   }
 
@@ -111,7 +112,9 @@ final class OwnUserRoutes {
               copyProtectedMembers(UserDocuments.parseBody(winner.content()), body);
               return authenticator
                   .hashOwnPassword(request.getClient(), account, body)
-                  .thenCompose(hashed -> saveUser(database, account, winner, hashed));
+                  .thenCompose(
+                      hashed ->
+                          saveUser(request.getEditCaller(), database, account, winner, hashed));
             });
   }
 
@@ -138,11 +141,12 @@ final class OwnUserRoutes {
   }
 
   private CompletableFuture<Response> saveUser(
-      DatabaseInfo database, Account account, Leaf parent, ObjectNode body) {
+      EditCaller caller, DatabaseInfo database, Account account, Leaf parent, ObjectNode body) {
     byte[] id = UserDocuments.encodeId(account.name());
     Edit edit =
         new Edit.Update(id, parent.revision(), UserDocuments.replaceBody(parent.content(), body));
-    return documents
+    return pipeline
+        .bindCaller(caller)
         .edit(database, edit)
         .thenApply(
             result -> {
@@ -155,7 +159,8 @@ final class OwnUserRoutes {
 
   /** Fails unless the stored user still has the password that authenticated {@code account}. */
   private CompletableFuture<Leaf> readWinner(DatabaseInfo database, Account account) {
-    return documents
+    return pipeline
+        .getDocuments()
         .read(database, UserDocuments.encodeId(account.name()), true)
         .thenApply(
             document -> {

@@ -8,7 +8,6 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataCommand.Conditional;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
@@ -17,8 +16,9 @@ import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.SecurityObject;
-import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.pipeline.EditPipeline;
+import io.purgedb.users.UserDocuments;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -26,13 +26,13 @@ import tools.jackson.databind.JsonNode;
 /** Registers the routes of this package, and serves {@code /{db}/_security}. */
 public final class SecurityRoutes {
   private final MetadataService metadata;
-  private final DocumentService documents;
+  private final EditPipeline pipeline;
   private final Authenticator authenticator;
 
   public SecurityRoutes(
-      MetadataService metadata, DocumentService documents, Authenticator authenticator) {
+      MetadataService metadata, EditPipeline pipeline, Authenticator authenticator) {
     this.metadata = metadata;
-    this.documents = documents;
+    this.pipeline = pipeline;
     this.authenticator = authenticator;
   }
 
@@ -40,7 +40,7 @@ public final class SecurityRoutes {
     routes.add(HttpMethod.GET, "/{db}/_security", Access.MEMBER, SecurityRoutes::getSecurity);
     routes.add(HttpMethod.PUT, "/{db}/_security", Access.DATABASE_ADMIN, this::putSecurity);
     new SessionRoutes(authenticator).addTo(routes);
-    new OwnUserRoutes(metadata, documents, authenticator).addTo(routes);
+    new OwnUserRoutes(metadata, pipeline, authenticator).addTo(routes);
   }
 
   private static CompletableFuture<Response> getSecurity(Request request) {

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.EditChain;
+import io.purgedb.coordinator.document.EditContext;
+import io.purgedb.coordinator.document.EditStage;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -27,23 +29,27 @@ import org.jspecify.annotations.Nullable;
  * entries of a {@link HistoryGap}. A database without entries costs one quorum read in the lifetime
  * of the process. Thread-safe.
  */
-public final class BranchSuppression extends DocumentServiceDecorator {
+public final class BranchSuppression implements EditStage {
 
   private final EventLoop loop;
+  private final DocumentService documents;
 
   /** Empty for a database without entries. Entries and gaps are final before a database serves. */
   private final Map<Long, Optional<List<HistoryGap>>> gapsByDatabaseId = new ConcurrentHashMap<>();
 
   public BranchSuppression(EventLoop loop, DocumentService documents) {
-    super(documents);
+    this.documents = documents;
     this.loop = loop;
   }
 
   @Override
-  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    if (!(edit instanceof Edit.Replicate) || !IncomingRevision.isSelectable(edit.id())) {
-      return documents.edit(database, edit);
-    }
+  public boolean appliesTo(EditContext context, Edit edit) {
+    return edit instanceof Edit.Replicate && IncomingRevision.isSelectable(edit.id());
+  }
+
+  @Override
+  public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
+    DatabaseInfo database = context.database();
     return loadGaps(database)
         .thenCompose(
             gaps ->
@@ -51,15 +57,14 @@ public final class BranchSuppression extends DocumentServiceDecorator {
                     ? completedFuture(null)
                     : documents
                         .read(database, edit.id(), true)
-                        .thenCompose(document -> checkContent(database, document, edit)))
-        .thenCompose(_ -> documents.edit(database, edit));
+                        .thenCompose(document -> checkUpload(context, document, edit)))
+        .thenCompose(_ -> next.edit(database, edit));
   }
 
   @Override
-  public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
-    if (!(edit instanceof Edit.Replicate external) || !IncomingRevision.isSelectable(edit.id())) {
-      return completedFuture(null);
-    }
+  public CompletableFuture<Void> checkUpload(EditContext context, Document document, Edit edit) {
+    DatabaseInfo database = context.database();
+    Edit.Replicate external = (Edit.Replicate) edit;
     return loadGaps(database)
         .thenCompose(
             gaps ->

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.pipeline.TestPipelines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,15 +20,22 @@ class EditWindowTest {
   @CsvSource({"2," + EditWindow.MAX_IN_FLIGHT_COUNT, "4194304,2"})
   void startsFurtherEditOnlyAfterOneEnds(int bodySizeBytes, int expectedCount) {
     List<CompletableFuture<EditResult>> startedEdits = new ArrayList<>();
-    EditWindow window =
-        new EditWindow(
-            new DocumentServiceDecorator(null) {
+    DocumentService window =
+        TestPipelines.bindStage(
+            new DocumentService() {
+              @Override
+              public CompletableFuture<Document> read(
+                  DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+                throw new UnsupportedOperationException();
+              }
+
               @Override
               public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
                 startedEdits.add(new CompletableFuture<>());
                 return startedEdits.getLast();
               }
-            });
+            },
+            new EditWindow());
     Content content = new Content(false, new byte[bodySizeBytes], new byte[0]);
     for (int index = 0; index < 2_000; index++) {
       window.edit(null, new Edit.Update(new byte[] {'a'}, null, content));

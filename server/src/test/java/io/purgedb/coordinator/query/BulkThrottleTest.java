@@ -3,10 +3,12 @@ package io.purgedb.coordinator.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.fanout.BulkThrottle;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.pipeline.TestPipelines;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,14 +21,15 @@ class BulkThrottleTest {
   private final QueryCluster cluster = new QueryCluster(3, 4);
   private final List<Integer> checkedCopies = new ArrayList<>();
   private CompletableFuture<Boolean> checkResult = CompletableFuture.completedFuture(false);
-  private final BulkThrottle throttle =
-      new BulkThrottle(
-          cluster.getWorkers(0).getFirst().getLoop(),
-          (_, copyIndex) -> {
-            checkedCopies.add(copyIndex);
-            return checkResult;
-          },
-          cluster.getQueries(0).getDocumentService());
+  private final DocumentService throttle =
+      TestPipelines.bindStage(
+          cluster.getQueries(0).getDocumentService(),
+          new BulkThrottle(
+              cluster.getWorkers(0).getFirst().getLoop(),
+              (_, copyIndex) -> {
+                checkedCopies.add(copyIndex);
+                return checkResult;
+              }));
   private int documentCount;
 
   @Test

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.design.IndexSynchronizer;
-import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Partition;
@@ -242,7 +243,13 @@ final class DesignEditTest {
   /** Returns a synchronizer whose edits are added to {@code startedEdits}, and never finish. */
   private IndexSynchronizer createStalledSynchronizer(int nodeId, List<Edit> startedEdits) {
     return new IndexSynchronizer(
-        new DocumentServiceDecorator(cluster.getNode(nodeId).documents()) {
+        new DocumentService() {
+          @Override
+          public CompletableFuture<Document> read(
+              DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+            return cluster.getNode(nodeId).documents().read(database, id, needsFullHistory);
+          }
+
           @Override
           public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
             startedEdits.add(edit);

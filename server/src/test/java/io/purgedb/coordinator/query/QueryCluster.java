@@ -18,6 +18,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
+import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.runtime.Futures;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedEventLoop;
@@ -133,6 +134,14 @@ public final class QueryCluster {
     DocumentService documents = getNode(nodeId).documents();
     return new AttachmentService(
         documents, (ChunkService) documents, new AttachmentService.Sizes(4, 7));
+  }
+
+  public EditPipeline createPipeline(int nodeId) {
+    return EditPipeline.createForNode(
+        getWorkers(nodeId).getFirst().getLoop(),
+        getNode(nodeId).documents(),
+        getQueries(nodeId),
+        createAttachmentService(nodeId));
   }
 
   public QueryService getQueries(int nodeId) {

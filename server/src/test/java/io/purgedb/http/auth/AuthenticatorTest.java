@@ -19,7 +19,13 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
+import io.purgedb.pipeline.TestPipelines;
 import io.purgedb.testing.KnownBugs;
+import io.purgedb.users.Account;
+import io.purgedb.users.PasswordHash;
+import io.purgedb.users.UserDeletions;
+import io.purgedb.users.UserDocuments;
+import io.purgedb.users.UserWriter;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -49,8 +55,8 @@ final class AuthenticatorTest {
   private final InMemoryMetadataService metadata = new InMemoryMetadataService(1);
   private final DatabaseInfo database = metadata.createDatabase("_users", 1);
   private final InMemoryDocumentService store = new InMemoryDocumentService();
-  private final UserWriter writer =
-      new UserWriter(store, 10, Duration.ZERO, () -> Instant.EPOCH.plus(this.time));
+  private final DocumentService writer =
+      TestPipelines.bindStage(store, new UserWriter(10, Runnable::run));
   private final Account admin =
       Account.createServerAdmin("admin", PasswordHash.create("pä:ss", 10));
   private Duration time = Duration.ZERO;
@@ -423,7 +429,7 @@ final class AuthenticatorTest {
   }
 
   @Test
-  void expectedFailureEditOfAnEarlierRevisionDoesNotReviveAUserWithAnUnmarkedTombstone() {
+  void editOfAnEarlierRevisionDoesNotReviveAUserWithAnUnmarkedTombstone() {
     Revision revision = saveUser("ann", null, "old", "[]");
     Edit.Replicate unsavedEdit = createSiblingEdit("ann");
     replicateTombstone(new Revision(3, 0, 2), saveUser("ann", revision, "new", "[]"));
@@ -432,7 +438,7 @@ final class AuthenticatorTest {
     store.edit(database, unsavedEdit).join();
 
     int status = getLoginStatus("ann:old");
-    KnownBugs.expectFailure("S2", () -> assertThat(status).isNotEqualTo(200));
+    assertThat(status).isEqualTo(401);
   }
 
   @Test

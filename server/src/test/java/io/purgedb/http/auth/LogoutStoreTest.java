@@ -10,6 +10,8 @@ import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.users.Account;
+import io.purgedb.users.PasswordHash;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;

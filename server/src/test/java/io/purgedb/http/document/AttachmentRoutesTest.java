@@ -21,6 +21,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.pipeline.TestPipelines;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -99,7 +100,8 @@ final class AttachmentRoutesTest implements ChunkService {
         new AttachmentService(
             documentService, this, new AttachmentService.Sizes(4, chunkSizeBytes));
     RouteTable routes = new RouteTable();
-    new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
+    new DocumentRoutes(TestPipelines.createPipeline(documentService, attachments), attachments)
+        .addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();
   }

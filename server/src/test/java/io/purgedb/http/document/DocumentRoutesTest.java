@@ -11,6 +11,7 @@ import io.purgedb.http.TestConnection;
 import io.purgedb.http.TestConnection.Reply;
 import io.purgedb.http.TestServer;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.pipeline.TestPipelines;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.List;
@@ -39,8 +40,9 @@ final class DocumentRoutesTest {
     InMemoryMetadataService metadata = new InMemoryMetadataService(3);
     metadata.createDatabase("db", 8);
     RouteTable routes = new RouteTable();
-    new DocumentRoutes(
-            service, service, new AttachmentService(service, null, AttachmentService.Sizes.DEFAULT))
+    AttachmentService attachments =
+        new AttachmentService(service, null, AttachmentService.Sizes.DEFAULT);
+    new DocumentRoutes(TestPipelines.createPipeline(service, attachments), attachments)
         .addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();

@@ -15,6 +15,7 @@ import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.pipeline.TestPipelines;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -39,7 +40,8 @@ final class InheritedAttachmentTest {
     AttachmentService attachments =
         new AttachmentService(documents, null, AttachmentService.Sizes.DEFAULT);
     RouteTable routes = new RouteTable();
-    new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
+    new DocumentRoutes(TestPipelines.createPipeline(documents, attachments), attachments)
+        .addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();
     pushData("a", "one");

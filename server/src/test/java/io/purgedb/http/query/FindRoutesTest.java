@@ -52,7 +52,9 @@ class FindRoutesTest {
 
   @BeforeEach
   void addRoutes() {
-    new QueryRoutes(cluster.getQueries(1), cluster.createAttachmentService(1)).addTo(routes);
+    new QueryRoutes(
+            cluster.getQueries(1), cluster.createAttachmentService(1), cluster.createPipeline(1))
+        .addTo(routes);
   }
 
   @Test

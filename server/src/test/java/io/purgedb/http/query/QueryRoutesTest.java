@@ -13,6 +13,7 @@ import io.purgedb.http.SimulatedClient.Reply;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.pipeline.TestPipelines;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -39,7 +40,9 @@ class QueryRoutesTest {
 
   @BeforeEach
   void writeDocuments() {
-    new QueryRoutes(cluster.getQueries(1), cluster.createAttachmentService(1)).addTo(routes);
+    new QueryRoutes(
+            cluster.getQueries(1), cluster.createAttachmentService(1), cluster.createPipeline(1))
+        .addTo(routes);
     cluster.write(List.of("a", "b", "c", "d", "e"), "{\"note\":\"asthma\"}");
     cluster.delete("e");
   }
@@ -299,7 +302,10 @@ class QueryRoutesTest {
   @Test
   void rowsIncludeTheDataOfInlineAndChunkedAttachments() {
     AttachmentService attachments = cluster.createAttachmentService(1);
-    new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
+    new DocumentRoutes(
+            TestPipelines.createPipeline(cluster.getQueries(1).getDocumentService(), attachments),
+            attachments)
+        .addTo(routes);
     String data = "MDEy".repeat(20);
     String body =
         "{\"_id\":\"b2\",\"note\":\"scan\",\"_attachments\":{\"x\":{\"data\":\"%s\"},\"y\":{\"data\":\"YQ==\"}}}"

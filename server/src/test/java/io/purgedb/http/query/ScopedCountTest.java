@@ -20,7 +20,9 @@ class ScopedCountTest {
 
   @BeforeEach
   void writeDocuments() {
-    new QueryRoutes(cluster.getQueries(1), cluster.createAttachmentService(1)).addTo(routes);
+    new QueryRoutes(
+            cluster.getQueries(1), cluster.createAttachmentService(1), cluster.createPipeline(1))
+        .addTo(routes);
     cluster.write(List.of("_design/a", "a:x", "m:1", "m:2", "m:3", "z:x"), "{}");
   }
 

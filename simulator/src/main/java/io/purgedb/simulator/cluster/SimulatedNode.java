@@ -1,5 +1,7 @@
 package io.purgedb.simulator.cluster;
 
+import io.purgedb.coordinator.document.EditCaller;
+import io.purgedb.pipeline.EditPipeline;
 import static java.util.Objects.requireNonNull;
 
 import io.purgedb.cluster.ClusterMetadata;
@@ -45,6 +47,7 @@ public final class SimulatedNode {
   private SimulatedEventLoop clientLoop;
   private @Nullable QueryService queries;
   private AttachmentService attachments;
+private EditPipeline pipeline;
   private Runnable crashListener = () -> {};
   private int unprovenDiskCount;
 
@@ -245,7 +248,11 @@ public final class SimulatedNode {
     return process;
   }
 
-  public DocumentService getDocuments() {
+  /** Returns the service that clients use, whose edits pass through the {@link EditPipeline}. */
+public DocumentService getClientDocuments() { return pipeline.bindCaller(EditCaller.UNNAMED_ADMIN); }
+
+/** Returns the service for the server's own edits. */
+public DocumentService getDocuments() {
     return requireNonNull(queries).getDocumentService();
   }
 
@@ -340,6 +347,7 @@ public final class SimulatedNode {
     queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
+pipeline = EditPipeline.createForNode(workers.getFirst().getLoop(), documents, queries, attachments);
   }
 
   private void handleCrash() {

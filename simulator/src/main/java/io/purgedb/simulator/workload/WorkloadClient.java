@@ -56,7 +56,7 @@ public final class WorkloadClient {
     Edit edit =
         new Edit.Update(DESIGN_ID.getBytes(UTF_8), null, new Content(false, body, new byte[0]));
     return send(
-        node, () -> node.getDocuments().edit(cluster.getDatabase(), edit), _ -> {}, _ -> {});
+        node, () -> node.getClientDocuments().edit(cluster.getDatabase(), edit), _ -> {}, _ -> {});
   }
 
   public CompletableFuture<EditRequest> sendEdit(SimulatedNode node, Edit edit) {
@@ -65,7 +65,7 @@ public final class WorkloadClient {
     cluster.trace(node, request);
     return send(
             node,
-            () -> node.getDocuments().edit(cluster.getDatabase(), edit),
+            () -> node.getClientDocuments().edit(cluster.getDatabase(), edit),
             result -> {
               cluster.trace(node, "#" + request.startTime, result);
               cluster.coverage.record(isPurge ? Event.SAVED_PURGE : Event.SAVED_WRITE);
@@ -87,7 +87,7 @@ public final class WorkloadClient {
         node,
         Event.READ,
         () ->
-            node.getDocuments()
+            node.getClientDocuments()
                 .read(cluster.getDatabase(), document.getIdBytes(), needsFullHistory),
         state -> {
           List<KnownRevision> leaves = History.resolveLeaves(document, state.leaves());

@@ -231,8 +231,7 @@ class AttachmentTest extends AttachmentTestBase {
                 first.call(
                     () ->
                         first
-                            .getAttachments()
-                            .edit(
+                            .getClientDocuments().edit(
                                 cluster.getDatabase(),
                                 new Edit.Update(ID, null, createContent(createData("scan")))))))
         .isEqualTo(409);
@@ -314,8 +313,7 @@ class AttachmentTest extends AttachmentTestBase {
     SimulatedNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
     node.call(
             () ->
-                node.getAttachments()
-                    .read(cluster.getDatabase(), ID, true)
+                node.getClientDocuments().read(cluster.getDatabase(), ID, true)
                     .thenCompose(owner -> sendRandomRequest(node, owner)))
         .whenComplete(
             (_, failure) -> {
@@ -360,6 +358,6 @@ class AttachmentTest extends AttachmentTestBase {
                   : new Edit.Purge(ID, List.of(leaf.revision()));
           default -> new Edit.Update(ID, leaf == null ? null : leaf.revision(), content);
         };
-    return node.getAttachments().edit(cluster.getDatabase(), edit).thenAccept(_ -> {});
+    return node.getClientDocuments().edit(cluster.getDatabase(), edit).thenAccept(_ -> {});
   }
 }

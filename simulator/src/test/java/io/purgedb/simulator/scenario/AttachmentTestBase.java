@@ -127,7 +127,7 @@ abstract class AttachmentTestBase {
   }
 
   Revision saveEdit(SimulatedNode node, Edit edit) {
-    return awaitSuccess(node, () -> node.getAttachments().edit(cluster.getDatabase(), edit))
+    return awaitSuccess(node, () -> node.getClientDocuments().edit(cluster.getDatabase(), edit))
         .revisions()
         .stream()
         .findFirst()
@@ -135,7 +135,7 @@ abstract class AttachmentTestBase {
   }
 
   Document readOwner(SimulatedNode node) {
-    return awaitSuccess(node, () -> node.getAttachments().read(cluster.getDatabase(), ID, true));
+    return awaitSuccess(node, () -> node.getClientDocuments().read(cluster.getDatabase(), ID, true));
   }
 
   /** Repeats {@code request} after status 503, which a peer's restart or its damage causes. */

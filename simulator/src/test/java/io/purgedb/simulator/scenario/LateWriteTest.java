@@ -1,5 +1,6 @@
 package io.purgedb.simulator.scenario;
 
+import io.purgedb.coordinator.document.DocumentService;
 import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -322,7 +323,7 @@ class LateWriteTest {
     // The first test finds either a branch without an entry, or an edit of a leaf.
     Revision corrected = seed % 2 == 0 ? fixture.pushRevision(ID, CORRECTED, old) : null;
     Edit edit = fixture.createExternalEdit(ID, LATE, old);
-    SuppressionGuard guard = fixture.createGuard(coordinator);
+    DocumentService guard = coordinator.getClientDocuments();
     cluster.network.holdMessagesContaining(LATE_BODY);
     CompletableFuture<?> push = coordinator.call(() -> guard.edit(cluster.getDatabase(), edit));
     scheduler.runUntil(cluster.network::hasHeldMessages);
@@ -341,7 +342,7 @@ class LateWriteTest {
   @SeededTest
   void liveCoordinatorDoesNotResendAMatchFromBeforeTheOrder(long seed) {
     startCluster(seed);
-    SuppressionGuard guard = fixture.createGuard(coordinator);
+    DocumentService guard = coordinator.getClientDocuments();
     Edit late = seed % 2 == 0 ? LATE_CREATE : fixture.createExternalEdit(ID, LATE);
     Edit unrelated =
         new Edit.Update("other".getBytes(UTF_8), null, createContent("{\"qzlate\":1}"));
@@ -361,7 +362,7 @@ class LateWriteTest {
     assertLeaves();
     // This coordinator also learns the fence number from a refusal.
     SimulatedNode node = holders.getFirst();
-    scheduler.await(node.call(() -> fixture.createGuard(node).edit(cluster.getDatabase(), late)));
+    scheduler.await(node.call(() -> node.getClientDocuments().edit(cluster.getDatabase(), late)));
   }
 
   @SeededTest
@@ -378,7 +379,7 @@ class LateWriteTest {
     scheduler.runUntil(() -> holders.stream().allMatch(node -> node.disk.containsText(LATE_BODY)));
 
     CompletableFuture<?> write =
-        coordinator.call(() -> fixture.createGuard(coordinator).edit(cluster.getDatabase(), edit));
+        coordinator.call(() -> coordinator.getClientDocuments().edit(cluster.getDatabase(), edit));
     scheduler.runUntil(write::isDone);
     cluster.network.releaseHeldMessages();
     fixture.waitUntilErased(orderId);

@@ -90,7 +90,7 @@ class OrderGracePeriodTest {
     Edit update =
         new Edit.Update(id.getBytes(UTF_8), winner == null ? null : winner.revision(), content);
     fixture.callNode(
-        1, () -> fixture.getNode(1).getAttachments().edit(fixture.getDatabase(), update));
+        1, () -> fixture.getNode(1).getClientDocuments().edit(fixture.getDatabase(), update));
   }
 
   private List<Integer> findHolders(String attachmentName) {

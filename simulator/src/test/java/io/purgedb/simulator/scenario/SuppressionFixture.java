@@ -72,9 +72,6 @@ final class SuppressionFixture {
         node.getWorkers().stream().map(Worker::getReplication).toList(), cluster.config.routing());
   }
 
-  SuppressionGuard createGuard(SimulatedNode node) {
-    return node.getWorkers().getFirst().getErasureWorker().createGuard(createCoordinator(node));
-  }
 
   /** Returns a {@code new_edits=false} write of a new child of {@code ancestors}. */
   Edit.Replicate createExternalEdit(String id, Content content, Revision... ancestors) {
@@ -89,13 +86,7 @@ final class SuppressionFixture {
     Edit.Replicate edit = createExternalEdit(id, content, ancestors);
     try {
       callAnyNode(
-          node -> {
-            DocumentCoordinator coordinator = createCoordinator(node);
-            return new AttachmentService(
-                    createGuard(node), coordinator, new AttachmentService.Sizes(16, 128))
-                .edit(cluster.getDatabase(), edit);
-          });
-    } catch (DatabaseException refusal) {
+          node -> node.getClientDocuments().edit(cluster.getDatabase(), edit));} catch (DatabaseException refusal) {
       assertThat(refusal.getStatus()).as(refusal.getReason()).isEqualTo(403);
       return null;
     }

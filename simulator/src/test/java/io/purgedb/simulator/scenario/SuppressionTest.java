@@ -241,7 +241,7 @@ class SuppressionTest {
     startCluster(seed);
     Edit.Replicate root = fixture.createExternalEdit(ID, CORRECTED);
     Revision rootRevision = root.path().getFirst();
-    fixture.callAnyNode(node -> fixture.createGuard(node).edit(cluster.getDatabase(), root));
+    fixture.callAnyNode(node -> node.getClientDocuments().edit(cluster.getDatabase(), root));
     int backupNumber =
         fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
@@ -252,7 +252,7 @@ class SuppressionTest {
       fixture.replaceDatabase(backupNumber, backup);
     } else {
       fixture.recreateDatabase(fixture.deleteDatabase());
-      fixture.callAnyNode(node -> fixture.createGuard(node).edit(cluster.getDatabase(), root));
+      fixture.callAnyNode(node -> node.getClientDocuments().edit(cluster.getDatabase(), root));
     }
 
     assertThat(fixture.pushRevision(ID, MATCHING, rootRevision)).isNull();

@@ -1,6 +1,6 @@
 package io.purgedb.system.harness;
 
-import io.purgedb.http.auth.PasswordHash;
+import io.purgedb.users.PasswordHash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

@@ -1,4 +1,4 @@
-package io.purgedb.http.auth;
+package io.purgedb.users;
 
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;

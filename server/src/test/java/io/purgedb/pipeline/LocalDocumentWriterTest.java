@@ -1,4 +1,4 @@
-package io.purgedb.http.document;
+package io.purgedb.pipeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
@@ -15,13 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-final class LocalDocumentsTest {
+final class LocalDocumentWriterTest {
   private static final byte[] ID = "_local/a".getBytes(UTF_8);
 
   private final InMemoryMetadataService metadata = new InMemoryMetadataService(1);
   private final DatabaseInfo database = metadata.createDatabase("db", 1);
   private final InMemoryDocumentService store = new InMemoryDocumentService();
-  private final LocalDocuments documents = new LocalDocuments(store);
+  private final DocumentService documents =
+      TestPipelines.bindStage(store, new LocalDocumentWriter(System::nanoTime));
 
   @Test
   void unsavedWriteDoesNotUndoADeletion() {

@@ -1,4 +1,4 @@
-package io.purgedb.http.auth;
+package io.purgedb.users;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.RestoreRules;
@@ -9,31 +9,32 @@ import java.util.Objects;
  * The server administrator from {@code node.yaml}, or a user from {@code _users}.
  *
  * @param databaseInstance identifies the {@code _users} that holds its logouts, or is 0
- * @param creationId changes when a deleted or purged user is created again
+ * @param sessionRevision the revision since which the user is known to have existed, or the empty
+ *     string
  */
 public record Account(
     String name,
     List<String> roles,
     PasswordHash passwordHash,
     long databaseInstance,
-    long creationId) {
+    String sessionRevision) {
   public static final String METRICS_ROLE = "_metrics";
 
-  static final String SERVER_ADMIN_ROLE = "_admin";
+  public static final String SERVER_ADMIN_ROLE = "_admin";
 
   public Account(String name, List<String> roles, PasswordHash passwordHash) {
-    this(name, roles, passwordHash, 0, 0);
+    this(name, roles, passwordHash, 0, "");
   }
 
   /** A restored database may have the id of its original, so its random value counts too. */
-  Account withDatabase(DatabaseInfo database) {
+  public Account withDatabase(DatabaseInfo database) {
     int restoreHash = Objects.hashCode(database.properties().get(RestoreRules.INSTANCE_PROPERTY));
     return new Account(
-        name, roles, passwordHash, (database.id() << Integer.SIZE) + restoreHash, creationId);
+        name, roles, passwordHash, (database.id() << Integer.SIZE) + restoreHash, sessionRevision);
   }
 
-  boolean hasSameCredentials(Account other) {
-    return passwordHash.equals(other.passwordHash) && creationId == other.creationId;
+  public boolean hasSameCredentials(Account other) {
+    return passwordHash.equals(other.passwordHash) && sessionRevision.equals(other.sessionRevision);
   }
 
   public static Account createServerAdmin(String name, PasswordHash passwordHash) {

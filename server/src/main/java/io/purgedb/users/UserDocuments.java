@@ -1,4 +1,4 @@
-package io.purgedb.http.auth;
+package io.purgedb.users;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,6 +7,7 @@ import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -25,8 +26,11 @@ public final class UserDocuments {
   public static final List<String> HASH_MEMBERS =
       List.of("password_scheme", "pbkdf2_prf", "iterations", "salt", "derived_key", "password_sha");
 
-  /** The revision generation at which a deleted user was created again. */
-  static final String GENERATION_MEMBER = "account_generation";
+  /** How long a node may reuse a document of {@code _users}, from the start of its quorum read. */
+  public static final Duration LEASE = Duration.ofSeconds(1);
+
+  /** The time until every earlier lease has expired. The margin covers different clock rates. */
+  public static final long LEASE_EXPIRY_NANOS = LEASE.toNanos() + LEASE.toNanos() / 50;
 
   static final int MAX_NAME_BYTES = 256;
   static final int MAX_PASSWORD_BYTES = 1024;
@@ -68,7 +72,7 @@ public final class UserDocuments {
     return replaced;
   }
 
-  static boolean isValidName(String name) {
+  public static boolean isValidName(String name) {
     return !name.isEmpty()
         && !name.startsWith("_")
         && !name.contains(":")
@@ -76,7 +80,7 @@ public final class UserDocuments {
   }
 
   /** Throws status 403 unless {@code body} describes the user that {@code id} names. */
-  static void validate(String id, ObjectNode body) {
+  public static void validate(String id, ObjectNode body) {
     String name = body.path("name").stringValue("");
     requireCondition(body.path("type").stringValue("").equals("user"), "`type` must be \"user\".");
     requireCondition(
@@ -102,7 +106,7 @@ public final class UserDocuments {
   }
 
   /** Replaces the password and any previous hash in {@code body} with {@code hash}. */
-  static ObjectNode setPasswordHash(ObjectNode body, PasswordHash hash) {
+  public static ObjectNode setPasswordHash(ObjectNode body, PasswordHash hash) {
     body.remove(PASSWORD_MEMBER);
     return body.remove(HASH_MEMBERS)
         .put("password_scheme", "pbkdf2")
@@ -126,7 +130,7 @@ public final class UserDocuments {
     return parseAccount(name, liveLeaves.getFirst());
   }
 
-  static Optional<Account> parseAccount(String name, Leaf leaf) {
+  public static Optional<Account> parseAccount(String name, Leaf leaf) {
     ObjectNode body = parseBody(leaf.content());
     List<String> roles =
         body.path("roles")
@@ -134,10 +138,9 @@ public final class UserDocuments {
             .map(role -> role.stringValue("_"))
             .filter(UserDocuments::isAssignableRole)
             .toList();
-    long creationId =
-        ((long) leaf.epoch() << Integer.SIZE) + body.path(GENERATION_MEMBER).intValue(0);
+    String sessionRevision = SessionOrigin.getRevision(leaf, body);
     return Optional.ofNullable(findPasswordHash(body))
-        .map(hash -> new Account(name, roles, hash, 0, creationId));
+        .map(hash -> new Account(name, roles, hash, 0, sessionRevision));
   }
 
   private static @Nullable PasswordHash findPasswordHash(JsonNode body) {

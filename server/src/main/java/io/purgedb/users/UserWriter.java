@@ -1,19 +1,18 @@
-package io.purgedb.http.auth;
+package io.purgedb.users;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.EditChain;
+import io.purgedb.coordinator.document.EditContext;
+import io.purgedb.coordinator.document.EditStage;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -21,73 +20,47 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Applies the rules of {@code _users} beneath every route: it validates users, replaces a password
- * with its hash, and acknowledges a change once the leases of {@link UserDirectory} have expired.
- * Other databases pass through.
+ * with its hash, and acknowledges a change once every {@link UserDocuments#LEASE} has expired.
  */
-public final class UserWriter extends DocumentServiceDecorator {
-  private final UserDeletions deletions;
+public final class UserWriter implements EditStage {
   private final int iterationCount;
   private final Executor afterLease;
-  private final InstantSource clock;
 
   /** Only the server administrator's edits use it, and the in-flight budget bounds those. */
   private final Executor hashExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("password-hash", true));
 
-  public UserWriter(DocumentService documents, int iterationCount, Duration lease) {
-    this(documents, iterationCount, lease, InstantSource.system());
-  }
-
-  UserWriter(DocumentService documents, int iterationCount, Duration lease, InstantSource clock) {
-    super(documents);
-    this.clock = clock;
-    deletions = new UserDeletions(documents);
+  /** {@code afterLease} delays a task by {@link UserDocuments#LEASE_EXPIRY_NANOS}. */
+  public UserWriter(int iterationCount, Executor afterLease) {
     this.iterationCount = iterationCount;
-    afterLease = LeasedDocuments.createExpiryExecutor(lease);
+    this.afterLease = afterLease;
   }
 
   @Override
-  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    if (!database.name().equals(UserDocuments.DATABASE_NAME) || isReservedId(edit.id())) {
-      return documents.edit(database, edit);
-    }
+  public boolean appliesTo(EditContext context, Edit edit) {
+    return context.database().name().equals(UserDocuments.DATABASE_NAME)
+        && !isReservedId(edit.id());
+  }
+
+  @Override
+  public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
+    DatabaseInfo database = context.database();
+    UserDeletions deletions = new UserDeletions(next, database);
     CompletableFuture<EditResult> saved =
         completedFuture(edit)
             .thenCompose(this::prepareEdit)
             .thenCompose(
                 prepared ->
                     switch (prepared) {
-                      case Edit.Update update -> deletions.saveUpdate(database, update);
-                      case Edit.Purge purge -> deletions.savePurge(database, purge);
-                      case Edit.Replicate replicate when !replicate.content().isDeleted() ->
-                          saveReplicatedUser(database, replicate);
-                      default -> documents.edit(database, prepared);
+                      case Edit.Update update -> deletions.saveUpdate(update);
+                      case Edit.Purge purge -> deletions.savePurge(purge);
+                      case Edit.Replicate replicate when !replicate.content().isDeleted() -> deletions.saveReplicatedUser(replicate);
+default -> next.edit(database, prepared);
                     });
     boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
     return isCreation ? saved : saved.thenApplyAsync(result -> result, afterLease);
   }
 
-  /**
-   * A replicated body cannot take a new {@link UserDocuments#GENERATION_MEMBER}, so the sessions of
-   * a deleted user end on every node before {@code edit} re-creates it.
-   */
-  private CompletableFuture<EditResult> saveReplicatedUser(
-      DatabaseInfo database, Edit.Replicate edit) {
-    return documents
-        .read(database, edit.id(), true)
-        .thenCompose(
-            document -> {
-              Leaf winner = document.getWinner();
-              return winner == null
-                      || !winner.isDeleted()
-                      || document.findDescendant(edit.path().getFirst()) != null
-                  ? documents.edit(database, edit)
-                  : LogoutStore.endEarlierSessions(documents, database, edit.id(), clock.instant())
-                      .thenComposeAsync(
-                          _ -> deletions.saveReplicatedRecreation(database, document, edit),
-                          afterLease);
-            });
-  }
 
   /** Design documents and local documents. */
   private static boolean isReservedId(byte[] id) {

@@ -1,0 +1,12 @@
+package io.purgedb.coordinator.document;
+
+import io.purgedb.cluster.DatabaseInfo;
+
+/**
+ * What every {@link EditStage} knows of a client's edit.
+ *
+ * @param isBulk whether it is part of a bulk write
+ * @param deadlineNanos the time of the node's monotonic clock at which a stage stops repeating it
+ */
+public record EditContext(
+    DatabaseInfo database, EditCaller caller, boolean isBulk, long deadlineNanos) {}
