@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       ServerCommand.class,
       NodeCommand.class,
-      HashPasswordCommand.class,
+      HashPasswordCommand.class, UsersCommand.class,
       EraseCommand.class,
       VerifyReceiptCommand.class,
       StatusCommand.class,

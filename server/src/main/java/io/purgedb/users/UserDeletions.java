@@ -43,7 +43,7 @@ public final class UserDeletions {
   }
 
   /** Needs the full history of {@code document}. */
-  static boolean isFinalTombstone(Document document, Leaf leaf) {
+  public static boolean isFinalTombstone(Document document, Leaf leaf) {
     if (!leaf.isDeleted()) {
       return false;
     }
