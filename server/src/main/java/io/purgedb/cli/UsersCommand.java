@@ -19,28 +19,48 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Lets the administrator decide whether a tombstone deleted a user or resolved its conflict. */
-@Command(name = "users", description = "List and unlock users that have a live leaf beside a tombstone.")
+@Command(
+    name = "users",
+    description = "List and unlock users that have a live leaf beside a tombstone.")
 final class UsersCommand {
   private record LockedUser(Revision liveRevision, List<Leaf> tombstones) {
     boolean isKnownDeleted() {
-      return tombstones.stream().anyMatch(leaf -> UserDocuments.parseBody(leaf.content()).has(UserDeletions.DELETION_MEMBER));
+      return tombstones.stream()
+          .anyMatch(
+              leaf -> UserDocuments.parseBody(leaf.content()).has(UserDeletions.DELETION_MEMBER));
     }
   }
 
-  @Command(name = "list-locked", description = "Print the name, live revision and reason of each user that a tombstone locks out.")
-  void listLockedUsers(@Mixin ConnectionOptions connection) throws IOException, InterruptedException {
+  @Command(
+      name = "list-locked",
+      description =
+          "Print the name, live revision and reason of each user that a tombstone locks out.")
+  void listLockedUsers(@Mixin ConnectionOptions connection)
+      throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient()) {
-      findLockedUsers(client).forEach((name, user) -> System.out.printf("%s\t%s\t%s%n", name, user.liveRevision(), user.isKnownDeleted() ? "deleted" : "ambiguous"));
+      findLockedUsers(client)
+          .forEach(
+              (name, user) ->
+                  System.out.printf(
+                      "%s\t%s\t%s%n",
+                      name, user.liveRevision(), user.isKnownDeleted() ? "deleted" : "ambiguous"));
     }
   }
 
-  @Command(name = "unlock", description = "Let users log in with the password and roles of their live revision.")
-  void unlockUsers(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) throws IOException, InterruptedException {
+  @Command(
+      name = "unlock",
+      description = "Let users log in with the password and roles of their live revision.")
+  void unlockUsers(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
+      throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient()) {
       Map<String, LockedUser> usersByName = findLockedUsers(client);
-      List<String> unknownNames = names.stream().filter(name -> !usersByName.containsKey(name)).toList();
+      List<String> unknownNames =
+          names.stream().filter(name -> !usersByName.containsKey(name)).toList();
       if (!unknownNames.isEmpty()) {
-        throw new IOException("list-locked does not list " + unknownNames + "; no user was changed");
+        throw new IOException(
+            "list-locked does not list " + unknownNames + "; no user was changed");
       }
       for (String name : new LinkedHashSet<>(names)) {
         unlockUser(client, name, Objects.requireNonNull(usersByName.get(name)));
@@ -49,16 +69,34 @@ final class UsersCommand {
     }
   }
 
-  private static void unlockUser(ApiClient client, String name, LockedUser user) throws IOException, InterruptedException {
-    String path = "/" + UserDocuments.DATABASE_NAME + "/" + ApiClient.encodeComponent(UserDocuments.ID_PREFIX + name);
+  private static void unlockUser(ApiClient client, String name, LockedUser user)
+      throws IOException, InterruptedException {
+    String path =
+        "/"
+            + UserDocuments.DATABASE_NAME
+            + "/"
+            + ApiClient.encodeComponent(UserDocuments.ID_PREFIX + name);
     for (Leaf tombstone : user.tombstones()) {
-      client.sendJson("PUT", path, Map.of("_rev", tombstone.revision().toString(), "_deleted", true, UserDeletions.SURVIVOR_MEMBER, user.liveRevision().toString()));
+      client.sendJson(
+          "PUT",
+          path,
+          Map.of(
+              "_rev",
+              tombstone.revision().toString(),
+              "_deleted",
+              true,
+              UserDeletions.SURVIVOR_MEMBER,
+              user.liveRevision().toString()));
     }
   }
 
-  private static Map<String, LockedUser> findLockedUsers(ApiClient client) throws IOException, InterruptedException {
+  private static Map<String, LockedUser> findLockedUsers(ApiClient client)
+      throws IOException, InterruptedException {
     Map<String, LockedUser> usersByName = new ConcurrentSkipListMap<>();
-    new DatabaseScanner(client, UserDocuments.DATABASE_NAME).scanStates(StateScan.Scope.ALL, documents -> documents.forEach(document -> addIfLocked(document, usersByName)));
+    new DatabaseScanner(client, UserDocuments.DATABASE_NAME)
+        .scanStates(
+            StateScan.Scope.ALL,
+            documents -> documents.forEach(document -> addIfLocked(document, usersByName)));
     return usersByName;
   }
 
@@ -68,9 +106,14 @@ final class UsersCommand {
     if (!id.startsWith(UserDocuments.ID_PREFIX) || liveLeaves.size() != 1) {
       return;
     }
-    List<Leaf> tombstones = document.leaves().stream().filter(leaf -> UserDeletions.isFinalTombstone(document, leaf)).toList();
+    List<Leaf> tombstones =
+        document.leaves().stream()
+            .filter(leaf -> UserDeletions.isFinalTombstone(document, leaf))
+            .toList();
     if (!tombstones.isEmpty()) {
-      usersByName.put(id.substring(UserDocuments.ID_PREFIX.length()), new LockedUser(liveLeaves.getFirst().revision(), tombstones));
+      usersByName.put(
+          id.substring(UserDocuments.ID_PREFIX.length()),
+          new LockedUser(liveLeaves.getFirst().revision(), tombstones));
     }
   }
 }

@@ -6,13 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Caller;
-import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.http.auth.SecurityObject;
-import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.pipeline.DesignDocumentRights;
+import io.purgedb.users.Account;
+import io.purgedb.users.UserDocuments;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +70,7 @@ final class AccessRules {
       return true;
     }
     if (changesDesignDocument(request)) {
-      throw MemberDocuments.createDesignError();
+      throw DesignDocumentRights.createDesignError();
     }
     if (access == Access.DATABASE_ADMIN) {
       throw createUnauthorized("You are not a db or server admin.");

@@ -12,7 +12,6 @@ import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import io.purgedb.model.Leaf;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -54,13 +53,13 @@ public final class UserWriter implements EditStage {
                     switch (prepared) {
                       case Edit.Update update -> deletions.saveUpdate(update);
                       case Edit.Purge purge -> deletions.savePurge(purge);
-                      case Edit.Replicate replicate when !replicate.content().isDeleted() -> deletions.saveReplicatedUser(replicate);
-default -> next.edit(database, prepared);
+                      case Edit.Replicate replicate when !replicate.content().isDeleted() ->
+                          deletions.saveReplicatedUser(replicate);
+                      default -> next.edit(database, prepared);
                     });
     boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
     return isCreation ? saved : saved.thenApplyAsync(result -> result, afterLease);
   }
-
 
   /** Design documents and local documents. */
   private static boolean isReservedId(byte[] id) {

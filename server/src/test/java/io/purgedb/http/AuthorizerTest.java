@@ -15,19 +15,20 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.Client;
 import io.purgedb.http.auth.HashQueue;
-import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.UserDirectory;
-import io.purgedb.http.auth.UserDocuments;
-import io.purgedb.http.auth.UserWriter;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
+import io.purgedb.pipeline.TestPipelines;
+import io.purgedb.users.Account;
+import io.purgedb.users.PasswordHash;
+import io.purgedb.users.UserDocuments;
+import io.purgedb.users.UserWriter;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -93,7 +94,7 @@ final class AuthorizerTest {
   void staleNodeFindsTheUserOfANewUsersDatabase() {
     String body = "{\"type\":\"user\",\"name\":\"ann\",\"password\":\"p\",\"roles\":[]}";
     Content content = new Content(false, body.getBytes(UTF_8), new byte[0]);
-    new UserWriter(documents, 1, Duration.ZERO)
+    TestPipelines.bindStage(documents, new UserWriter(1, Runnable::run))
         .edit(
             metadata.createDatabase("_users", 1),
             new Edit.Update(UserDocuments.encodeId("ann"), null, content))

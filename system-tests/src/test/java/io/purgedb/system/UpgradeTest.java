@@ -21,14 +21,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Starts a cluster on the files that release 0.4.0 wrote for the script {@code create-files}. */
 class UpgradeTest {
-  private static final Path INPUT_DIRECTORY = Path.of("src/test/upgrade-from-0.4.0").toAbsolutePath();
+  private static final Path INPUT_DIRECTORY =
+      Path.of("src/test/upgrade-from-0.4.0").toAbsolutePath();
 
   private TestCluster cluster;
   private TestNode node;
 
   @BeforeEach
   void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(INPUT_DIRECTORY.resolve("data-directories.zip")); Stream<Path> paths = Files.walk(zip.getPath(""))) {
+    try (FileSystem zip =
+            FileSystems.newFileSystem(INPUT_DIRECTORY.resolve("data-directories.zip"));
+        Stream<Path> paths = Files.walk(zip.getPath(""))) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         Path copy = directory.resolve(file.toString());
         Files.createDirectories(copy.getParent());
@@ -66,7 +69,9 @@ class UpgradeTest {
 
     // A later child admits no branch once the first child is purged.
     pushLeaf("/branches/stemmed", "ca", "other", 201);
-    node.sendUntilDefinite("POST", "/branches/_purge", Map.of("stemmed", List.of("2-" + "b".repeat(32)))).expectStatus(201);
+    node.sendUntilDefinite(
+            "POST", "/branches/_purge", Map.of("stemmed", List.of("2-" + "b".repeat(32))))
+        .expectStatus(201);
     pushLeaf("/branches/stemmed", "da", "p1", 403);
   }
 
@@ -115,7 +120,8 @@ class UpgradeTest {
   @Test
   void userWithAResolvedConflictLogsInOnceItIsUnlocked() {
     Object credentials = Map.of("name", "ann", "password", "password");
-    assertThat(node.runCommand(0, "users", "list-locked")).contains("ann\t2-" + "c".repeat(32) + "\tambiguous");
+    assertThat(node.runCommand(0, "users", "list-locked"))
+        .contains("ann\t2-" + "c".repeat(32) + "\tambiguous");
     assertThat(node.runCommand(1, "users", "unlock", "ann", "bob")).contains("[bob]");
     node.sendUntilDefinite("POST", "/_session", credentials).expectStatus(401);
 
@@ -130,13 +136,17 @@ class UpgradeTest {
   }
 
   private List<String> listIds() {
-    return node.sendUntilDefinite("GET", "/branches/_all_docs", null).expectStatus(200).findValuesAsString("id");
+    return node.sendUntilDefinite("GET", "/branches/_all_docs", null)
+        .expectStatus(200)
+        .findValuesAsString("id");
   }
 
   /** Replicates a revision whose history repeats each of {@code digits} as a hash, newest first. */
   private void pushLeaf(String path, String digits, String patient, int expectedStatus) {
-    List<String> hashes = digits.chars().mapToObj(digit -> Character.toString(digit).repeat(32)).toList();
-    Object body = Map.of("patient", patient, "_revisions", Map.of("start", hashes.size(), "ids", hashes));
+    List<String> hashes =
+        digits.chars().mapToObj(digit -> Character.toString(digit).repeat(32)).toList();
+    Object body =
+        Map.of("patient", patient, "_revisions", Map.of("start", hashes.size(), "ids", hashes));
     node.sendUntilDefinite("PUT", path + "?new_edits=false", body).expectStatus(expectedStatus);
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
@@ -21,6 +23,8 @@ class RunningUploadTest {
   private final QueryCluster cluster = new QueryCluster(3, 1);
   private final DatabaseInfo database = cluster.getDatabase();
   private final AttachmentService attachments = cluster.createAttachmentService(0);
+  private final DocumentService documents =
+      cluster.createPipeline(0).bindCaller(EditCaller.UNNAMED_ADMIN);
 
   @Test
   void deletionsOfOtherDocumentsKeepItsChunks() {
@@ -35,7 +39,7 @@ class RunningUploadTest {
 
     for (String id : QueryCluster.createIds("other", 1100)) {
       cluster.await(
-          attachments.edit(
+          documents.edit(
               database,
               new Edit.Update(id.getBytes(UTF_8), createDocument(id, PHOTO), Content.TOMBSTONE)));
     }
@@ -47,7 +51,7 @@ class RunningUploadTest {
   private Revision createDocument(String id, Attachment attachment) {
     Content content = QueryCluster.createContent("{}").withAttachments(List.of(attachment));
     return cluster
-        .await(attachments.edit(database, new Edit.Update(id.getBytes(UTF_8), null, content)))
+        .await(documents.edit(database, new Edit.Update(id.getBytes(UTF_8), null, content)))
         .revisions()
         .getFirst();
   }

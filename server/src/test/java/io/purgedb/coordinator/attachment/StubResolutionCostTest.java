@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
@@ -19,7 +21,8 @@ class StubResolutionCostTest {
   private static final long MAX_ALLOCATED_BYTES_PER_STUB = 50_000;
 
   private final QueryCluster cluster = new QueryCluster(3, 1);
-  private final AttachmentService attachments = cluster.createAttachmentService(0);
+  private final DocumentService documents =
+      cluster.createPipeline(0).bindCaller(EditCaller.UNNAMED_ADMIN);
 
   /** All simulated nodes run on the test's thread, so its allocation counts their work. */
   @Test
@@ -43,6 +46,6 @@ class StubResolutionCostTest {
             .toList();
     Content content = QueryCluster.createContent("{}").withAttachments(declared);
     Edit edit = new Edit.Update("scan".getBytes(UTF_8), parent, content);
-    return cluster.await(attachments.edit(cluster.getDatabase(), edit)).revisions().getFirst();
+    return cluster.await(documents.edit(cluster.getDatabase(), edit)).revisions().getFirst();
   }
 }

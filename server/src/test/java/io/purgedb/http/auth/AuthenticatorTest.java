@@ -569,7 +569,10 @@ final class AuthenticatorTest {
     time = time.plusSeconds(1);
     assertThat(oldCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
     String newCookie = createCookie("ann:old");
-    time = time.plusMinutes(1); saveBody("ann", path.get(1), new String(copy.content().body(), UTF_8)); time = time.plusMinutes(1); assertThat(getCookieCaller(newCookie).usesCookie()).isTrue();
+    time = time.plusMinutes(1);
+    saveBody("ann", path.get(1), new String(copy.content().body(), UTF_8));
+    time = time.plusMinutes(1);
+    assertThat(getCookieCaller(newCookie).usesCookie()).isTrue();
     assertThat(oldCookies).map(this::getCookieCaller).containsOnly(Caller.ANONYMOUS);
   }
 
@@ -668,84 +671,97 @@ final class AuthenticatorTest {
   }
 
   @Test
-void lateEditDoesNotReviveAUserWhoseLeavesTwoResolutionsDeleted() {
-Revision root = saveUser("ann", null, "old", "[]");
-Edit.Replicate conflict = createSiblingEdit("ann");
-Revision loser = conflict.path().getFirst();
-Revision winner = saveUser("ann", root, "new", "[]");
-Edit.Replicate lateEdit = createSiblingEdit("ann");
-store.edit(database, conflict).join();
-deleteLeaf(loser);
-store.edit(database, new Edit.Update(conflict.id(), winner, createResolution(loser))).join();
+  void lateEditDoesNotReviveAUserWhoseLeavesTwoResolutionsDeleted() {
+    Revision root = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    Revision loser = conflict.path().getFirst();
+    Revision winner = saveUser("ann", root, "new", "[]");
+    Edit.Replicate lateEdit = createSiblingEdit("ann");
+    store.edit(database, conflict).join();
+    deleteLeaf(loser);
+    store.edit(database, new Edit.Update(conflict.id(), winner, createResolution(loser))).join();
 
-store.edit(database, lateEdit).join();
+    store.edit(database, lateEdit).join();
 
-assertThat(getLoginStatus("ann:new")).isEqualTo(401);
-}
+    assertThat(getLoginStatus("ann:new")).isEqualTo(401);
+  }
 
-@Test
-void userLogsInAfterASecondResolutionDeletesTheSurvivorOfTheFirst() {
-Revision root = saveUser("ann", null, "old", "[]");
-Edit.Replicate conflict = createSiblingEdit("ann");
-Revision firstSurvivor = saveUser("ann", root, "new", "[]");
-store.edit(database, conflict).join();
-deleteLeaf(conflict.path().getFirst());
-List<Revision> path = List.of(new Revision(3, 0, 3), new Revision(2, 0, 3), root);
-writer.edit(database, new Edit.Replicate(conflict.id(), path, conflict.content())).join();
+  @Test
+  void userLogsInAfterASecondResolutionDeletesTheSurvivorOfTheFirst() {
+    Revision root = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    Revision firstSurvivor = saveUser("ann", root, "new", "[]");
+    store.edit(database, conflict).join();
+    deleteLeaf(conflict.path().getFirst());
+    List<Revision> path = List.of(new Revision(3, 0, 3), new Revision(2, 0, 3), root);
+    writer.edit(database, new Edit.Replicate(conflict.id(), path, conflict.content())).join();
 
-deleteLeaf(firstSurvivor);
+    deleteLeaf(firstSurvivor);
 
-assertThat(getLoginStatus("ann:old")).isEqualTo(200);
-}
+    assertThat(getLoginStatus("ann:old")).isEqualTo(200);
+  }
 
-@Test
-void resolutionOutlastsTheStemmingOfItsSurvivor() {
-Revision root = saveUser("ann", null, "old", "[]");
-Edit.Replicate conflict = createSiblingEdit("ann");
-Revision survivor = saveUser("ann", root, "new", "[]");
-store.edit(database, conflict).join();
-deleteLeaf(conflict.path().getFirst());
+  @Test
+  void resolutionOutlastsTheStemmingOfItsSurvivor() {
+    Revision root = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    Revision survivor = saveUser("ann", root, "new", "[]");
+    store.edit(database, conflict).join();
+    deleteLeaf(conflict.path().getFirst());
 
-Revision revision = survivor;
-for (int editCount = 0; editCount < database.revsLimit() + 100; editCount++) { revision = saveUser("ann", revision, "new", "[]"); }
+    Revision revision = survivor;
+    for (int editCount = 0; editCount < database.revsLimit() + 100; editCount++) {
+      revision = saveUser("ann", revision, "new", "[]");
+    }
 
-assertThat(store.read(database, conflict.id(), true).join().getWinner().contains(survivor)).isFalse();
-assertThat(getLoginStatus("ann:new")).isEqualTo(200);
-}
+    assertThat(store.read(database, conflict.id(), true).join().getWinner().contains(survivor))
+        .isFalse();
+    assertThat(getLoginStatus("ann:new")).isEqualTo(200);
+  }
 
-@Test
-void tombstoneMayNameOnlyAnotherLiveLeaf() {
-Revision root = saveUser("ann", null, "old", "[]");
-Revision leaf = saveUser("ann", root, "new", "[]");
+  @Test
+  void tombstoneMayNameOnlyAnotherLiveLeaf() {
+    Revision root = saveUser("ann", null, "old", "[]");
+    Revision leaf = saveUser("ann", root, "new", "[]");
 
-for (Revision survivor : List.of(root, leaf)) {
-Edit deletion = new Edit.Update(UserDocuments.encodeId("ann"), leaf, createResolution(survivor));
-assertThatThrownBy(writer.edit(database, deletion)::join).matches(failure -> DatabaseException.hasStatus(failure, 409));
-}
-}
+    for (Revision survivor : List.of(root, leaf)) {
+      Edit deletion =
+          new Edit.Update(UserDocuments.encodeId("ann"), leaf, createResolution(survivor));
+      assertThatThrownBy(writer.edit(database, deletion)::join)
+          .matches(failure -> DatabaseException.hasStatus(failure, 409));
+    }
+  }
 
-@Test
-void cookieStaysVoidIfOnlyTheRecreationIsReplicated() {
-Revision root = saveUser("ann", null, "old", "[]");
-String cookie = createCookie("ann:old");
-Revision leaf = saveBody("ann", root, new String(createSiblingEdit("ann").content().body(), UTF_8));
-time = time.plusMinutes(1);
-assertThat(getCookieCaller(cookie).usesCookie()).isTrue();
-Edit.Replicate copy = createSiblingEdit("ann");
-List<Revision> path = List.of(new Revision(4, 0, 4), new Revision(3, 0, 3), leaf);
+  @Test
+  void cookieStaysVoidIfOnlyTheRecreationIsReplicated() {
+    Revision root = saveUser("ann", null, "old", "[]");
+    String cookie = createCookie("ann:old");
+    Revision leaf =
+        saveBody("ann", root, new String(createSiblingEdit("ann").content().body(), UTF_8));
+    time = time.plusMinutes(1);
+    assertThat(getCookieCaller(cookie).usesCookie()).isTrue();
+    Edit.Replicate copy = createSiblingEdit("ann");
+    List<Revision> path = List.of(new Revision(4, 0, 4), new Revision(3, 0, 3), leaf);
 
-writer.edit(database, new Edit.Replicate(copy.id(), path, copy.content())).join();
-time = time.plusMinutes(1);
+    writer.edit(database, new Edit.Replicate(copy.id(), path, copy.content())).join();
+    time = time.plusMinutes(1);
 
-assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
-assertThat(getLoginStatus("ann:old")).isEqualTo(200);
-}
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+    assertThat(getLoginStatus("ann:old")).isEqualTo(200);
+  }
 
-private void deleteLeaf(Revision leaf) { writer.edit(database, new Edit.Update(UserDocuments.encodeId("ann"), leaf, Content.TOMBSTONE)).join(); }
+  private void deleteLeaf(Revision leaf) {
+    writer
+        .edit(database, new Edit.Update(UserDocuments.encodeId("ann"), leaf, Content.TOMBSTONE))
+        .join();
+  }
 
-private static Content createResolution(Revision survivor) { return new Content(true, ("{\"surviving_rev\":\"" + survivor + "\"}").getBytes(UTF_8), new byte[0]); }
+  private static Content createResolution(Revision survivor) {
+    return new Content(
+        true, ("{\"surviving_rev\":\"" + survivor + "\"}").getBytes(UTF_8), new byte[0]);
+  }
 
-private void replicateTombstone(Revision... path) {
+  private void replicateTombstone(Revision... path) {
     writer
         .edit(
             database,

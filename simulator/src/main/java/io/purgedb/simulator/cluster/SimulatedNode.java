@@ -1,7 +1,5 @@
 package io.purgedb.simulator.cluster;
 
-import io.purgedb.coordinator.document.EditCaller;
-import io.purgedb.pipeline.EditPipeline;
 import static java.util.Objects.requireNonNull;
 
 import io.purgedb.cluster.ClusterMetadata;
@@ -9,10 +7,12 @@ import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.Worker;
+import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.simulator.cluster.Coverage.Event;
@@ -47,7 +47,7 @@ public final class SimulatedNode {
   private SimulatedEventLoop clientLoop;
   private @Nullable QueryService queries;
   private AttachmentService attachments;
-private EditPipeline pipeline;
+  private EditPipeline pipeline;
   private Runnable crashListener = () -> {};
   private int unprovenDiskCount;
 
@@ -249,10 +249,12 @@ private EditPipeline pipeline;
   }
 
   /** Returns the service that clients use, whose edits pass through the {@link EditPipeline}. */
-public DocumentService getClientDocuments() { return pipeline.bindCaller(EditCaller.UNNAMED_ADMIN); }
+  public DocumentService getClientDocuments() {
+    return pipeline.bindCaller(EditCaller.UNNAMED_ADMIN);
+  }
 
-/** Returns the service for the server's own edits. */
-public DocumentService getDocuments() {
+  /** Returns the service for the server's own edits. */
+  public DocumentService getDocuments() {
     return requireNonNull(queries).getDocumentService();
   }
 
@@ -347,7 +349,8 @@ public DocumentService getDocuments() {
     queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
-pipeline = EditPipeline.createForNode(workers.getFirst().getLoop(), documents, queries, attachments);
+    pipeline =
+        EditPipeline.createForNode(workers.getFirst().getLoop(), documents, queries, attachments);
   }
 
   private void handleCrash() {

@@ -231,7 +231,8 @@ class AttachmentTest extends AttachmentTestBase {
                 first.call(
                     () ->
                         first
-                            .getClientDocuments().edit(
+                            .getClientDocuments()
+                            .edit(
                                 cluster.getDatabase(),
                                 new Edit.Update(ID, null, createContent(createData("scan")))))))
         .isEqualTo(409);
@@ -313,7 +314,8 @@ class AttachmentTest extends AttachmentTestBase {
     SimulatedNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
     node.call(
             () ->
-                node.getClientDocuments().read(cluster.getDatabase(), ID, true)
+                node.getClientDocuments()
+                    .read(cluster.getDatabase(), ID, true)
                     .thenCompose(owner -> sendRandomRequest(node, owner)))
         .whenComplete(
             (_, failure) -> {

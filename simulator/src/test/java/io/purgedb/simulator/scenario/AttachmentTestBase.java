@@ -135,7 +135,8 @@ abstract class AttachmentTestBase {
   }
 
   Document readOwner(SimulatedNode node) {
-    return awaitSuccess(node, () -> node.getClientDocuments().read(cluster.getDatabase(), ID, true));
+    return awaitSuccess(
+        node, () -> node.getClientDocuments().read(cluster.getDatabase(), ID, true));
   }
 
   /** Repeats {@code request} after status 503, which a peer's restart or its damage causes. */

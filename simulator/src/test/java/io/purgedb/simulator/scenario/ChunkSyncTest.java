@@ -32,7 +32,8 @@ class ChunkSyncTest extends AttachmentTestBase {
     DocumentKey chunkKey = saveAttachment(seed);
     second.disk.setCacheMissRate(0);
     second.getProcess().setMaxOffloadDelay(Duration.ofSeconds(2));
-    first.call(() -> first.getClientDocuments().edit(cluster.getDatabase(), new Edit.PurgeAll(ID, 0)));
+    first.call(
+        () -> first.getClientDocuments().edit(cluster.getDatabase(), new Edit.PurgeAll(ID, 0)));
     SimulatedCopy source = Scenario.getCopy(second);
     scheduler.runUntil(() -> source.store().getDigest(chunkKey) == Document.ABSENT_DIGEST);
     second.getProcess().setMaxOffloadDelay(Duration.ofDays(1000));

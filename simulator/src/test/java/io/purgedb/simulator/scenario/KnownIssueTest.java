@@ -43,7 +43,8 @@ final class KnownIssueTest extends AttachmentTestBase {
     assertThat(getDigest(third)).isEqualTo(Document.ABSENT_DIGEST);
     assertThat(
             getStatus(
-                third.call(() -> third.getClientDocuments().read(cluster.getDatabase(), ID, false))))
+                third.call(
+                    () -> third.getClientDocuments().read(cluster.getDatabase(), ID, false))))
         .isEqualTo(503);
   }
 

@@ -1,6 +1,5 @@
 package io.purgedb.simulator.scenario;
 
-import io.purgedb.coordinator.document.DocumentService;
 import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
-import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;

@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.backup.RegistryRetention;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -72,7 +70,6 @@ final class SuppressionFixture {
         node.getWorkers().stream().map(Worker::getReplication).toList(), cluster.config.routing());
   }
 
-
   /** Returns a {@code new_edits=false} write of a new child of {@code ancestors}. */
   Edit.Replicate createExternalEdit(String id, Content content, Revision... ancestors) {
     List<Revision> path = new ArrayList<>(List.of(ancestors));
@@ -85,8 +82,8 @@ final class SuppressionFixture {
   Revision pushRevision(String id, Content content, Revision... ancestors) {
     Edit.Replicate edit = createExternalEdit(id, content, ancestors);
     try {
-      callAnyNode(
-          node -> node.getClientDocuments().edit(cluster.getDatabase(), edit));} catch (DatabaseException refusal) {
+      callAnyNode(node -> node.getClientDocuments().edit(cluster.getDatabase(), edit));
+    } catch (DatabaseException refusal) {
       assertThat(refusal.getStatus()).as(refusal.getReason()).isEqualTo(403);
       return null;
     }
