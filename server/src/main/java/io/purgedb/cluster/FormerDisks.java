@@ -1,6 +1,8 @@
 package io.purgedb.cluster;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -13,6 +15,19 @@ public final class FormerDisks {
   private static final String REPLACED_PREFIX = "_replaced_directory/";
 
   private FormerDisks() {}
+
+  static String formatHostProperty(int nodeId) {
+    return "_removed_host/" + nodeId;
+  }
+
+  /** Returns the last host of each removed node. Releases before 0.5.0 recorded none. */
+  public static Map<Integer, String> getRemovedHosts(ClusterMetadata state) {
+    Map<Integer, String> hostsByNodeId = new TreeMap<>();
+    for (int nodeId : state.removedNodeIds()) {
+      hostsByNodeId.computeIfAbsent(nodeId, id -> state.properties().get(formatHostProperty(id)));
+    }
+    return hostsByNodeId;
+  }
 
   static String formatErasureProperty(int nodeId) {
     return "_erased_node/" + nodeId;

@@ -214,11 +214,12 @@ final class TopologyRules {
           && !state.assignsCopiesTo(node.id())) {
         nodes.remove(node.id());
         removedNodeIds.add(node.id());
+        Map<String, String> next = new TreeMap<>(properties);
+        next.put(FormerDisks.formatHostProperty(node.id()), node.host());
         if (node.state() == State.ERASED) {
-          Map<String, String> next = new TreeMap<>(properties);
           next.put(FormerDisks.formatErasureProperty(node.id()), "true");
-          properties = Collections.unmodifiableMap(next);
         }
+        properties = Collections.unmodifiableMap(next);
       }
     }
   }

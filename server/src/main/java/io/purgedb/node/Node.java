@@ -1,6 +1,7 @@
 package io.purgedb.node;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RaftMetadataService;
@@ -210,6 +211,7 @@ public final class Node implements AutoCloseable {
           // node.yaml takes precedence, so that an operator can change a member's address.
           Map<Integer, InetSocketAddress> addresses = collectAddresses(state.nodes().values());
           addresses.putAll(collectAddresses(members));
+          transport.setRemovedHosts(FormerDisks.getRemovedHosts(state));
           transport.setAddresses(addresses);
         });
     return metadata;

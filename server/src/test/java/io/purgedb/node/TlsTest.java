@@ -10,7 +10,6 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.transport.Network;
 import io.purgedb.transport.tcp.TcpTransport;
 import java.net.InetAddress;
@@ -22,9 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,59 +154,16 @@ final class TlsTest {
   }
 
   @Test
-  void expectedFailureCertificateOfAnotherHostIsRefusedForAnUnknownNodeId() throws Exception {
+  void certificateOfAnotherHostIsRefusedForAnUnknownNodeId() throws Exception {
     cluster.writeCertificate(0, cluster.authority, "127.0.0.2");
 
-    boolean isDelivered = isMessageDelivered(0, 1, 2);
-
-    KnownBugs.expectFailure("S11", () -> assertThat(isDelivered).isFalse());
+    assertThat(isMessageDelivered(0, 1, 2, Map.of())).isFalse();
   }
 
   @Test
-  void certificateOfAnotherHostIsDisconnectedOnceItsNodeHasAnAddress() throws Exception {
-    cluster.writeCertificate(0, cluster.authority, "127.0.0.2");
-    BlockingQueue<String> events = new LinkedBlockingQueue<>();
-    Network.Listener listener =
-        new Network.Listener() {
-          @Override
-          public void onMessage(int nodeId, ByteBuf message) {
-            events.add("message");
-          }
-
-          @Override
-          public void onDisconnect(int nodeId) {
-            events.add("disconnect");
-          }
-        };
-    try (EpollEventLoop loop =
-        new EpollEventLoop("test", failure -> events.add(failure.toString()))) {
-      TcpTransport source = createTransport(0, loop);
-      TcpTransport target = createTransport(1, loop);
-      InetSocketAddress address =
-          new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getClusterPort(1));
-      source.setAddresses(Map.of(1, target.listen(address)));
-      Runnable sendMessage =
-          () -> source.getWorkerNetwork(0).send(1, WorkClass.READ, buffer -> buffer.writeByte(1));
-      loop.execute(
-          () -> {
-            source.getWorkerNetwork(0).setListener(listener);
-            target.getWorkerNetwork(0).setListener(listener);
-            sendMessage.run();
-          });
-      assertThat(events.take()).isEqualTo("message");
-
-      loop.execute(
-          () -> {
-            target.setAddresses(
-                Map.of(
-                    0,
-                    InetSocketAddress.createUnresolved(
-                        NodeConfig.LOOPBACK_HOST, cluster.getClusterPort(0))));
-            sendMessage.run();
-          });
-
-      assertThat(events.take()).isEqualTo("disconnect");
-    }
+  void removedNodeConnectsOnlyWithACertificateOfItsHost() throws Exception {
+    assertThat(isMessageDelivered(0, 1, 2, Map.of(0, NodeConfig.LOOPBACK_HOST))).isTrue();
+    assertThat(isMessageDelivered(0, 1, 2, Map.of(0, "127.0.0.2"))).isFalse();
   }
 
   private static String sendHttp10Request(Socket socket) throws Exception {
@@ -235,11 +189,12 @@ final class TlsTest {
 
   /** Returns whether a message arrives before its sender reports a failed connection. */
   private boolean isMessageDelivered(int sourceNodeId, int targetNodeId) throws Exception {
-    return isMessageDelivered(sourceNodeId, targetNodeId, sourceNodeId);
+    return isMessageDelivered(sourceNodeId, targetNodeId, sourceNodeId, Map.of());
   }
 
   /** The target has only the address of {@code knownNodeId}. */
-  private boolean isMessageDelivered(int sourceNodeId, int targetNodeId, int knownNodeId)
+  private boolean isMessageDelivered(
+      int sourceNodeId, int targetNodeId, int knownNodeId, Map<Integer, String> removedHosts)
       throws Exception {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     Network.Listener listener =
@@ -265,6 +220,7 @@ final class TlsTest {
               knownNodeId,
               InetSocketAddress.createUnresolved(
                   NodeConfig.LOOPBACK_HOST, cluster.getClusterPort(knownNodeId))));
+      target.setRemovedHosts(removedHosts);
       source.setAddresses(Map.of(targetNodeId, target.listen(address)));
       loop.execute(
           () -> {

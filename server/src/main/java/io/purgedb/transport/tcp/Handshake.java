@@ -116,7 +116,7 @@ abstract class Handshake extends ByteToMessageDecoder {
 
   private String describeEarlyClose() {
     return remoteMessage == null
-        ? "the peer closed the connection before its handshake message: it is stopping, or has a different security.cluster_tls"
+        ? "the peer closed the connection before its handshake message: it is stopping, has a different security.cluster_tls, or uses it and does not know this node as a member on the host of its certificate"
         : "the peer closed the connection during authentication: it is starting, or has a different"
             + " cluster.secret";
   }

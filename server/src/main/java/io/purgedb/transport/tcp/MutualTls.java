@@ -23,15 +23,14 @@ public record MutualTls(SslContext serverContext, SslContext clientContext) {
   }
 
   /**
-   * Returns whether the peer's certificate names the host of {@code address}. TLS itself checks
-   * that only for a server.
+   * Returns whether the peer's certificate names {@code host}. TLS itself checks that only for a
+   * server.
    */
-  static boolean matchesPeerHost(Channel socket, InetSocketAddress address) {
+  static boolean matchesPeerHost(Channel socket, String host) {
     // A closed socket has no handlers.
     SslHandler handler = socket.pipeline().get(SslHandler.class);
     return handler != null
-        && new DefaultHostnameVerifier()
-            .verify(address.getHostString(), handler.engine().getSession());
+        && new DefaultHostnameVerifier().verify(host, handler.engine().getSession());
   }
 
   private static void addHandler(Channel socket, SslHandler handler) {

@@ -86,12 +86,20 @@ public final class TcpTransport {
   }
 
   /**
-   * Replaces the peer addresses, by node id. Host names are resolved for each connection attempt. A
-   * node without an address can still connect to this one and receive replies.
+   * Replaces the peer addresses, by node id. Host names are resolved for each connection attempt.
+   * Without TLS, a node without an address can still connect to this one and receive replies.
    */
   public void setAddresses(Map<Integer, InetSocketAddress> addresses) {
     peerAddresses.setAddresses(addresses);
     isRequestLaneShared = addresses.size() > MAX_UNSHARED_NODE_COUNT;
+  }
+
+  /**
+   * Lets removed nodes connect with TLS, so that they learn of their removal and erase their
+   * copies.
+   */
+  public void setRemovedHosts(Map<Integer, String> hostsByNodeId) {
+    peerAddresses.setRemovedHosts(hostsByNodeId);
   }
 
   /**
