@@ -1,9 +1,11 @@
 package io.purgedb.cli;
 
 import io.purgedb.coordinator.admin.AcceptedLoss;
+import io.purgedb.coordinator.admin.LostQuorumCheck;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ import tools.jackson.databind.JsonNode;
       "Without --confirm, the command names the shards, changes nothing and exits with status 1."
     })
 final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
+  private static final Duration FENCE_POLL_PERIOD = Duration.ofSeconds(30);
+
   @Option(names = "--confirm", description = "Confirm that the lost changes will never return.")
   boolean isConfirmed;
 
@@ -35,6 +39,11 @@ final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
       description = "If the metadata has diverged, keep the history of this node.")
   @Nullable Integer metadataNodeId;
 
+  @Option(
+      names = "--confirm-stopped",
+      description = "Confirm that the lost nodes are stopped, and do not wait for their leases.")
+  boolean areLostNodesStopped;
+
   AcceptLossCommand() {
     super(AcceptedLoss.class);
   }
@@ -44,8 +53,20 @@ final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
     String filter =
         database == null ? "" : "&database=" + URLEncoder.encode(database, StandardCharsets.UTF_8);
     String source = metadataNodeId == null ? "" : "&metadata_from=" + metadataNodeId;
-    return client.sendJson(
-        "POST", "/_cluster/accept_loss?dry_run=" + !isConfirmed + filter + source, Map.of());
+    String path =
+        "/_cluster/accept_loss?dry_run=%s&confirm_stopped=%s%s%s"
+            .formatted(!isConfirmed, areLostNodesStopped, filter, source);
+    while (true) {
+      try {
+        return client.sendJson("POST", path, Map.of());
+      } catch (ApiException failure) {
+        if (!failure.getError().equals(LostQuorumCheck.FENCE_PENDING)) {
+          throw failure;
+        }
+        System.err.println("Waiting. " + failure.getMessage());
+      }
+      Thread.sleep(FENCE_POLL_PERIOD);
+    }
   }
 
   @Override

@@ -189,7 +189,7 @@ final class LostDisks {
     return pendingGenerations.getOrDefault(localNodeId, -1L) == LOST_GENERATION;
   }
 
-  private boolean hasUncommittedGeneration(ClusterMetadata state, int nodeId) {
+  boolean hasUncommittedGeneration(ClusterMetadata state, int nodeId) {
     return getKnownGeneration(state, nodeId) > getGeneration(state, nodeId);
   }
 
@@ -212,7 +212,7 @@ final class LostDisks {
     file.write(generations);
   }
 
-  private static long countDeclarations(ClusterMetadata state, int nodeId) {
+  static long countDeclarations(ClusterMetadata state, int nodeId) {
     return Math.ceilDiv(getGeneration(state, nodeId), 2);
   }
 

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * <p>The marker holds the newest version that the node has published, and whether that includes the
  * time before the last reboot. The cache is <em>proven</em> if so, and if it has that version. The
  * marker of a former machine also proves that machine's outdated cache, so a cache is
- * <em>validated</em> only by a linearizable read of the running process.
+ * <em>validated</em> only by a linearizable read of the running process, for {@link
+ * MetadataService#MEMBERSHIP_TIMEOUT} from its start.
  *
  * <p>No erasure reaches a removed node. Once it has erased its copies, its file therefore holds
  * only the version, which keeps removed nodes from forming a new cluster.
@@ -75,7 +76,7 @@ final class MetadataCache {
   private ClusterMetadata newest;
   private CompletableFuture<Void> newestPublication = CompletableFuture.completedFuture(null);
   private boolean hasReportedOtherCluster;
-  private boolean isValidated;
+  private @Nullable Long validationNanos;
 
   /** Reads the cached state, or starts at version 0 with {@code nodes}. Blocks. */
   MetadataCache(
@@ -137,18 +138,25 @@ final class MetadataCache {
   }
 
   boolean isValidated() {
-    return isValidated;
+    return isValidatedWithin(MetadataService.MEMBERSHIP_TIMEOUT);
   }
 
-  /** Call it once the current state includes the result of a linearizable read. */
-  void markValidated() {
-    isValidated = true;
+  boolean isValidatedWithin(Duration maxAge) {
+    return validationNanos != null && loop.getNanos() - validationNanos < maxAge.toNanos();
+  }
+
+  /**
+   * Call it once the current state includes the result of a linearizable read that began at {@code
+   * readStartNanos}.
+   */
+  void markValidated(long readStartNanos) {
+    validationNanos = readStartNanos;
     marker.set(VERSION_FIELD, current.version());
     marker.set(IS_COMPLETE_FIELD, 1);
   }
 
   void invalidateProof() {
-    isValidated = false;
+    validationNanos = null;
     marker.set(IS_COMPLETE_FIELD, 0);
   }
 

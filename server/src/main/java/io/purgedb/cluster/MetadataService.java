@@ -16,6 +16,9 @@ public interface MetadataService {
   /** How long a {@link #readFromQuorum} may grant access, counted from its start. */
   Duration ACCESS_LEASE = Duration.ofSeconds(1);
 
+  /** How long after their last linearizable reads two holders of a shard can renew a lease. */
+  Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
+
   /** A node's part in the metadata group. */
   enum VoterState {
     NON_VOTER,
@@ -62,6 +65,17 @@ public interface MetadataService {
    * DatabaseException}.
    */
   CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database);
+
+  /**
+   * Returns how long {@code lostIds}, which were removed or declared as lost, may still get a lease
+   * for {@code database} if they run. Fails with status 409 if they may be a majority of the
+   * voters, and with 503 if their fence is not established yet. The default suits a service that
+   * grants no lease without a leader.
+   */
+  default CompletableFuture<Duration> computeFenceDelay(
+      DatabaseInfo database, Set<Integer> lostIds) {
+    return CompletableFuture.completedFuture(Duration.ZERO);
+  }
 
   /**
    * Applies {@code command} at most once, and returns a state that includes it. On success every

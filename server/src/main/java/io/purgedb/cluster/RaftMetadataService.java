@@ -17,6 +17,7 @@ import io.purgedb.transport.Network;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,7 @@ public final class RaftMetadataService implements MetadataService {
                 MetadataCodec.writeState(buffer, reply.state());
               },
               buffer -> new Reply(Outcome.read(buffer), MetadataCodec.readState(buffer))));
+  private static final Duration VALIDATION_PERIOD = Duration.ofSeconds(10);
   private static final int MAX_PENDING_READ_COUNT = 16_384;
   private static final int MAX_PENDING_COMMAND_COUNT = 256;
   private static final int CLUSTER_ID_BYTES = 16;
@@ -87,6 +89,7 @@ public final class RaftMetadataService implements MetadataService {
   private final LossAcceptance lossAcceptance;
 
   private final Revocations revocations = new Revocations();
+  private final FenceTimers fenceTimers;
   private final VoterHost voterHost;
   private final VoterReplacement voterReplacement;
   private final SingleFlight<String, ClusterMetadata> readAttempts = new SingleFlight<>();
@@ -151,6 +154,7 @@ public final class RaftMetadataService implements MetadataService {
         new MetadataDistributor(
             loop, rpc, cache, lostDisks, divergedNodes, machineToken.getValue());
     freeSpaceProbe = new FreeSpaceProbe(loop, rpc, fileSystem, directory);
+    fenceTimers = new FenceTimers(loop, this, distributor, lostDisks);
     leader =
         new LeaderClient(
             loop, rpc, () -> getCurrent().getVoterIds(), distributor::getRoundTripNanos);
@@ -214,6 +218,13 @@ public final class RaftMetadataService implements MetadataService {
             new LeaseRead(loop, rpc, this, distributor, database)
                 .start()
                 .thenApply(this::checkMembership));
+  }
+
+  @Override
+  public CompletableFuture<Duration> computeFenceDelay(
+      DatabaseInfo database, Set<Integer> lostIds) {
+    return CompletableFuture.completedFuture(fenceTimers)
+        .thenComposeAsync(timers -> timers.computeDelay(database, lostIds), loop);
   }
 
   /** A revocation waits only for the members, so other nodes get no lease. */
@@ -309,7 +320,7 @@ public final class RaftMetadataService implements MetadataService {
   /** A read also ends the report of a leader that lacked committed changes. */
   private void validateCache() {
     CompletableFuture<?> read =
-        cache.isValidated() && lossGuard.findLeaderLoss().isEmpty()
+        cache.isValidatedWithin(VALIDATION_PERIOD) && lossGuard.findLeaderLoss().isEmpty()
             ? CompletableFuture.completedFuture(null)
             : readFromLeader();
     read.whenComplete((_, _) -> loop.schedule(ACCESS_LEASE.toNanos(), this::validateCache));
@@ -397,6 +408,7 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   private CompletableFuture<ClusterMetadata> readFromLeader() {
+    long startNanos = loop.getNanos();
     return CompletableFuture.completedFuture(null)
         .thenRun(this::checkSingleHistory)
         .thenCompose(
@@ -414,7 +426,7 @@ public final class RaftMetadataService implements MetadataService {
             })
         .thenApply(
             state -> {
-              cache.markValidated();
+              cache.markValidated(startNanos);
               return state;
             });
   }

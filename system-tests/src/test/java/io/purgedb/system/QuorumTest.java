@@ -27,16 +27,17 @@ class QuorumTest extends ThreeNodeTestBase {
     assertUnavailableDuringFault(TestNode::pauseProcess);
   }
 
-  @Test
-  void requestsThatReadNoCopyGet503WithoutALease() {
-    cluster.getNode(1).killProcess();
-    cluster.getNode(2).killProcess();
-    TestNode node = cluster.getNode(0);
+  /** These requests read no copy, so only the expiry of the lease refuses them. */
+  private void assertUnavailableWithoutLease(TestNode node) {
     Polling.waitUntil(
         "the lease to expire",
         () -> node.sendRequest("HEAD", "/" + database.getName(), null),
         reply -> reply.status() == 503);
 
+    node.sendRequest("GET", database.getPath("_security"), null).expectStatus(503);
+    node.sendRequest("POST", database.getPath("_ensure_full_commit"), Map.of()).expectStatus(503);
+    node.sendRequest("POST", database.getPath("_explain"), Map.of("selector", Map.of()))
+        .expectStatus(503);
     Map<String, Object> query = Map.of("selector", Map.of(), "limit", 0);
     node.sendRequest("POST", database.getPath("_find"), query).expectStatus(503);
     node.sendRequest("GET", database.getPath("_routing"), null).expectStatus(503);
@@ -58,13 +59,7 @@ class QuorumTest extends ThreeNodeTestBase {
             () -> node.sendRequest("POST", database.getPath("_purge"), Map.of("absent", "*")),
             () -> node.sendRequest("GET", database.getPath("_all_docs"), null),
             () -> node.sendRequest("GET", database.getPath("_changes"), null),
-            () -> node.sendRequest("HEAD", "/" + database.getName(), null),
-            () -> node.sendRequest("GET", database.getPath("_security"), null),
             () -> node.sendRequest("GET", database.getPath("_purge_consumers"), null),
-            () -> node.sendRequest("POST", database.getPath("_ensure_full_commit"), Map.of()),
-            () ->
-                node.sendRequest(
-                    "POST", database.getPath("_explain"), Map.of("selector", Map.of())),
             () -> node.sendRequest("GET", database.getQueryPath(document.term()), null));
     // Concurrent, because each request to a paused peer lasts until the server's timeout.
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -76,6 +71,7 @@ class QuorumTest extends ThreeNodeTestBase {
         "/_up to answer 503",
         () -> node.sendRequest("GET", "/_up", null),
         reply -> reply.status() == 503);
+    assertUnavailableWithoutLease(node);
     node.sendRequest("GET", "/_cluster/status", null).expectStatus(200);
 
     cluster.restoreNodes();

@@ -221,8 +221,11 @@ public final class AdminService {
    * <p>A loss of metadata is accepted alone, because the shards' losses are unknown until then.
    *
    * @param database limits the shards, and excludes the metadata, unless null
+   * @param areLostNodesStopped the operator's confirmation, which replaces the {@link
+   *     LostQuorumCheck}
    */
-  public CompletableFuture<AcceptedLoss> acceptLoss(@Nullable String database, boolean isDryRun) {
+  public CompletableFuture<AcceptedLoss> acceptLoss(
+      @Nullable String database, boolean isDryRun, boolean areLostNodesStopped) {
     checkDatabase(database);
     return (database == null
             ? metadata.acceptLoss(null, isDryRun)
@@ -231,7 +234,11 @@ public final class AdminService {
             hasLostMetadata ->
                 hasLostMetadata
                     ? CompletableFuture.completedFuture(AcceptedLoss.OF_METADATA)
-                    : acceptShardLosses(database, isDryRun));
+                    : acceptShardLosses(database, isDryRun, areLostNodesStopped));
+  }
+
+  public CompletableFuture<AcceptedLoss> acceptLoss(@Nullable String database, boolean isDryRun) {
+    return acceptLoss(database, isDryRun, /* areLostNodesStopped= */ false);
   }
 
   /**
@@ -252,7 +259,7 @@ public final class AdminService {
   }
 
   private CompletableFuture<AcceptedLoss> acceptShardLosses(
-      @Nullable String database, boolean isDryRun) {
+      @Nullable String database, boolean isDryRun, boolean areLostNodesStopped) {
     Set<Integer> lostNodeIds = metadata.listFencedNodeIds();
     Predicate<ClusterReport.Shard> isSelected =
         shard ->
@@ -269,7 +276,9 @@ public final class AdminService {
                         + ShardLoss.formatShards(ambiguous)
                         + ". Start its node, or declare it lost.");
               }
-              return sendAcceptance(isDryRun ? List.of() : losses)
+              return LostQuorumCheck.checkLeasesExpired(
+                      metadata, isDryRun || areLostNodesStopped ? List.of() : losses)
+                  .thenCompose(_ -> sendAcceptance(isDryRun ? List.of() : losses))
                   .thenApply(
                       copyCount ->
                           new AcceptedLoss(copyCount, losses, ShardLoss.formatWarning(losses)));
@@ -299,7 +308,14 @@ public final class AdminService {
   private CompletableFuture<LossResult> sendDeclaration(
       int lostNodeId, Set<Integer> reachableIds, List<ShardLoss> losses) {
     return callNodes(reachableIds, AdminWorker.DECLARE_LOST, lostNodeId)
-        .thenCompose(answers -> sendAcceptance(losses).thenApply(_ -> answers))
+        .thenCompose(
+            answers ->
+                sendAcceptance(
+                        losses.stream()
+                            .filter(
+                                loss -> LostQuorumCheck.listLostQuorum(metadata, loss).isEmpty())
+                            .toList())
+                    .thenApply(_ -> answers))
         .thenApply(
             answers ->
                 new LossResult(

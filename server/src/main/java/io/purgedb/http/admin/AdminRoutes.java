@@ -128,7 +128,8 @@ public final class AdminRoutes {
   }
 
   private CompletableFuture<AcceptedLoss> acceptLoss(Request request) {
-    checkParameterNames(request, List.of("database", "metadata_from", "dry_run"));
+    checkParameterNames(
+        request, List.of("database", "metadata_from", "dry_run", "confirm_stopped"));
     Parameters parameters = request.getParameters();
     String database = parameters.findString("database");
     Integer sourceNodeId = findInteger(parameters, "metadata_from");
@@ -138,7 +139,7 @@ public final class AdminRoutes {
           "`database` and `metadata_from` exclude each other.");
     }
     return sourceNodeId == null
-        ? service.acceptLoss(database, isDryRun)
+        ? service.acceptLoss(database, isDryRun, parameters.getBoolean("confirm_stopped", false))
         : service.selectMetadata(sourceNodeId, isDryRun);
   }
 

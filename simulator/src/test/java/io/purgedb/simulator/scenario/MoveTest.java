@@ -452,29 +452,6 @@ class MoveTest {
   }
 
   /** Expected to fail: the two nodes cannot tell their removal from a partition. */
-  @SeededTest
-  void expectedFailureTwoLostNodesThatStillRunAreNoQuorum(long seed) {
-    createScenario(seed, 2);
-    scenario.saveUpdate(scenario.first, null);
-    List<SimulatedNode> lostNodes = List.of(scenario.first, scenario.second);
-    lostNodes.forEach(node -> node.metadata.setConnected(false));
-    Stream.of(scenario.third.id, 3, 4).forEach(scenario.network::isolate);
-    List<NodeInfo> added =
-        List.of(new NodeInfo(3, "", "n3", 1, false), new NodeInfo(4, "", "n4", 1, false));
-    scenario
-        .simulation
-        .cluster
-        .metadata
-        .submit(new ChangeNodes(added, List.of(scenario.first.id, scenario.second.id), true))
-        .join();
-    scenario.runForSeconds(10);
-
-    boolean isReadAnswered = scenario.tryRead(scenario.first);
-
-    assertThatThrownBy(() -> assertThat(isReadAnswered).isFalse())
-        .isInstanceOf(AssertionError.class);
-  }
-
   private KnownRevision stopSourceAndEraseSecondAfterCutOver(long seed) {
     createScenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);

@@ -1,0 +1,103 @@
+package io.purgedb.cluster;
+
+import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
+import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.model.DatabaseException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Two holders of a shard are removed as lost while they run. The voters are the nodes 0 to 4. */
+final class FenceTest {
+  private static final int NODE_COUNT = 12;
+
+  private final SimulatedMetadataGroup group = startGroup(NODE_COUNT);
+  private final DatabaseInfo database = group.createDatabase(0, "db").databases().get("db");
+  private final List<List<Integer>> nonVoterSets =
+      database.placement().stream()
+          .map(ids -> ids.stream().sorted().toList())
+          .filter(ids -> ids.getFirst() > 4)
+          .distinct()
+          .toList();
+  private final List<Integer> lostIds = nonVoterSets.getFirst().subList(0, 2);
+
+  @Test
+  void isolatedPairHasNoLeaseOnceTheDelayHasPassed() {
+    isolateNodes(lostIds);
+    removeLostNodes();
+    group.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(takeLease(lostIds.getFirst()).databases()).containsKey("db");
+
+    group.scheduler.runFor(computeFenceDelay());
+
+    assertThat(computeFenceDelay()).isZero();
+    lostIds.forEach(nodeId -> assertUnavailable(() -> takeLease(nodeId)));
+  }
+
+  @Test
+  void delayDoesNotStartWhileAWholeReplicaSetIsIsolatedWithThePair() {
+    isolateNodes(Stream.concat(lostIds.stream(), nonVoterSets.getLast().stream()).toList());
+    removeLostNodes();
+    group.scheduler.runFor(MetadataService.MEMBERSHIP_TIMEOUT.plusMinutes(1));
+
+    assertThat(takeLease(lostIds.getFirst()).databases()).containsKey("db");
+    assertThatThrownBy(this::computeFenceDelay).hasMessageContaining("No remaining holder");
+  }
+
+  @Test
+  void pairServesThroughAShortOutageAfterALongIdleTime() {
+    group.scheduler.runFor(MetadataService.MEMBERSHIP_TIMEOUT);
+    isolateNodes(lostIds);
+    group.scheduler.runFor(MetadataService.MEMBERSHIP_TIMEOUT.minusMinutes(1));
+
+    assertThat(takeLease(lostIds.getFirst()).databases()).containsKey("db");
+  }
+
+  @Test
+  void noDelayFencesAMajorityOfTheVoters() {
+    assertThatThrownBy(
+            () ->
+                group.scheduler.await(
+                    group.services[0].computeFenceDelay(database, Set.of(1, 2, 3))))
+        .matches(failure -> DatabaseException.hasStatus(failure, 409))
+        .hasMessageContaining("--confirm-stopped");
+  }
+
+  @Test
+  void metadataKeepsTheHostOfARemovedNode() {
+    group.submit(0, new MetadataCommand.DeleteDatabase("db"));
+    String host = group.readLatest(0).nodes().get(lostIds.getFirst()).host();
+
+    removeLostNodes();
+
+    assertThat(FormerDisks.getRemovedHosts(group.readLatest(0)))
+        .containsEntry(lostIds.getFirst(), host);
+  }
+
+  /** First lets every node validate its cache. */
+  private void isolateNodes(List<Integer> nodeIds) {
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    IntStream.range(0, NODE_COUNT)
+        .filter(otherId -> !nodeIds.contains(otherId))
+        .forEach(otherId -> nodeIds.forEach(nodeId -> group.network.block(nodeId, otherId)));
+  }
+
+  private void removeLostNodes() {
+    group.submit(0, new MetadataCommand.ChangeNodes(List.of(), lostIds, true));
+  }
+
+  private Duration computeFenceDelay() {
+    return group.scheduler.await(
+        group.services[0].computeFenceDelay(database, Set.copyOf(lostIds)));
+  }
+
+  private ClusterMetadata takeLease(int nodeId) {
+    return group.scheduler.await(group.services[nodeId].readFromQuorum(database));
+  }
+}
