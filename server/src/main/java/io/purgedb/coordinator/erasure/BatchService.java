@@ -15,6 +15,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +47,7 @@ final class BatchService {
           .withRouting(WorkerRouting.toAnyWorker());
 
   private static final String JOB_KIND = "erasure_batch";
-  private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Response FINISHED = new Response(true, null, null);
   private static final Response RUNNING = new Response(false, null, null);
 
@@ -74,12 +75,16 @@ final class BatchService {
   }
 
   /**
-   * Returns why an order that is not stored yet would be cancelled. If it is stored, its batch uses
-   * the same scan. Thread-safe.
+   * Returns why an order that is not stored yet would be cancelled, if its scan finds that within
+   * {@code timeout}. Its batch uses the same scan. Call it on the loop.
    */
   CompletableFuture<Optional<DatabaseException>> scanOrder(
-      DatabaseInfo database, ScanRequest scan) {
-    return sendRequest(database, new Request(database.name(), database.id(), scan.orderId(), scan))
+      DatabaseInfo database, ScanRequest scan, Duration timeout) {
+    CompletableFuture<Response> result =
+        sendRequest(database, new Request(database.name(), database.id(), scan.orderId(), scan));
+    loop.schedule(timeout.toNanos(), () -> result.complete(RUNNING));
+    return result
+        .exceptionally(_ -> RUNNING)
         .thenApply(
             response ->
                 Optional.ofNullable(response.error)
@@ -108,19 +113,23 @@ final class BatchService {
         loop.delay(POLL_NANOS).thenApply(_ -> RUNNING), Function.identity(), loop);
   }
 
-  /** Tries the holders of one shard in order, and then this node. */
+  /** Tries the reachable holders of one shard in order, and then this node. */
   private CompletableFuture<Response> sendRequest(DatabaseInfo database, Request request) {
     DatabaseInfo current = worker.metadata().getCurrent().getCurrentState(database);
     List<Integer> nodeIds =
         new ArrayList<>(current.placement().get((int) (current.id() % current.getShardCount())));
     nodeIds.add(worker.rpc().getLocalNodeId());
     CompletableFuture<Response> result = new CompletableFuture<>();
-    pollNodes(nodeIds, request, result);
+    loop.execute(() -> pollNodes(nodeIds, request, result));
     return result;
   }
 
   private void pollNodes(
-      List<Integer> nodeIds, Request request, CompletableFuture<Response> result) {
+      List<Integer> candidateIds, Request request, CompletableFuture<Response> result) {
+    if (result.isDone()) {
+      return;
+    }
+    List<Integer> nodeIds = candidateIds.stream().filter(worker.rpc()::isReachable).toList();
     worker
         .call(nodeIds.getFirst(), POLL_ORDER, request, 2 * POLL_NANOS)
         .whenComplete(

@@ -19,12 +19,10 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -171,11 +169,7 @@ record OrderPlanner(
   private CompletableFuture<?> checkMatches(
       OrderRequest request, ErasureService.SelectorScope scope) {
     return batches
-        .scanOrder(records.database(), request.createScanRequest())
-        .exceptionally(_ -> Optional.empty())
-        .applyToEither(
-            loop.delay(scope.countTimeout().toNanos()).thenApply(_ -> Optional.empty()),
-            Function.identity())
+        .scanOrder(records.database(), request.createScanRequest(), scope.countTimeout())
         .thenCompose(
             failure -> {
               if (failure.isEmpty()) {

@@ -89,7 +89,7 @@ class ConcurrentOrderTest {
   }
 
   @SeededTest
-  void scanAndFenceUseTheCurrentPlacementAfterEveryCopyHasMoved(long seed) {
+  void scanAndPrepareUseTheCurrentPlacementAfterEveryCopyHasMoved(long seed) {
     fixture = new ErasureFixture(seed, 1, 3);
     fixture.saveDocument(formatMarker(0), formatBody(0));
     DatabaseInfo former = fixture.getDatabase();
@@ -131,6 +131,7 @@ class ConcurrentOrderTest {
       fixture.scheduler.runFor(Duration.ofMillis(100));
       checkErasedOrders();
     }
+    assertThat(listReceipts()).filteredOn(receipt -> receipt.state() != State.ERASED).isEmpty();
     assertThat(erasedReferences).hasSize(ORDER_COUNT);
   }
 
