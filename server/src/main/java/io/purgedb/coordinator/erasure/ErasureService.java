@@ -11,10 +11,10 @@ import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.rule.NodeRulePreparer;
 import io.purgedb.coordinator.rule.RuleCoordinator;
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.coordinator.rule.RuleStore;
-import io.purgedb.coordinator.rule.ShardRulePreparer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
@@ -110,7 +110,7 @@ public final class ErasureService {
     List<WorkerParts> parts = workers.stream().map(each -> each.parts).toList();
     MetadataService metadata = worker.parts.metadata();
 
-    preparer = preparerDecorator.apply(new ShardRulePreparer(worker.parts));
+    preparer = preparerDecorator.apply(new NodeRulePreparer(parts));
     DocumentCoordinator coordinator =
         new DocumentCoordinator(
             parts.stream().map(WorkerParts::replication).toList(), WriteRouting.LOCAL_COPY);
