@@ -24,7 +24,7 @@ final class AbortRestoreCommand implements Callable<Integer> {
         throw new ConfigException(
             name + " is not among the unfinished restores " + idsByName.propertyNames());
       }
-      new StagingDatabase(client, idsByName.required(name).asLong()).sendStep("abort");
+      new RestoreClient(client, idsByName.required(name).asLong()).sendRequest("abort");
       System.out.println("Discarded the restore of " + name + ".");
       return 0;
     }

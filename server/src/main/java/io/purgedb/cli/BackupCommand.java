@@ -3,16 +3,22 @@ package io.purgedb.cli;
 import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
 import io.purgedb.cli.BackupFile.FrameType;
+import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
+import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,6 +34,14 @@ class BackupCommand implements Callable<Integer> {
     StateScan.Scope getScope() {
       return StateScan.Scope.REGISTRY;
     }
+
+    /** A plain selector holds content. */
+    @Override
+    Rule projectRule(Rule rule) {
+      return rule.selector() instanceof RuleSelector.Plain
+          ? new Rule(rule.id(), rule.phase(), new RuleSelector.None())
+          : rule;
+    }
   }
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
@@ -36,6 +50,10 @@ class BackupCommand implements Callable<Integer> {
 
   StateScan.Scope getScope() {
     return StateScan.Scope.ALL;
+  }
+
+  Rule projectRule(Rule rule) {
+    return rule;
   }
 
   @Override
@@ -52,19 +70,28 @@ class BackupCommand implements Callable<Integer> {
               BackupProtocol.HEADER, isBackup ? scanner.startBackup() : scanner.getHeader()));
       Progress progress = new Progress("Entries written");
       // A record is read before the purges that it reports, so the file holds those too.
-      writeStates(
-          scanner,
-          writer,
-          progress,
+      Set<RuleId> orderIds = ConcurrentHashMap.newKeySet();
+      scanner.scanStates(
           StateScan.Scope.ERASURE_RECORDS,
-          state -> isBackup || RegistryRecords.isReceipt(state));
-      writeStates(
-          scanner, writer, progress, getScope(), state -> !RegistryRecords.isErasureRecord(state));
-      if (isBackup) {
-        writer.writeFrame(
-            FrameType.END_NUMBER,
-            encodeBody(BackupProtocol.NUMBER, scanner.allocateBackupNumber()));
-      }
+          (_, records) -> {
+            List<Document> receipts = records.stream().filter(RegistryRecords::isReceipt).toList();
+            receipts.forEach(
+                receipt -> orderIds.add(RuleId.parseId(RegistryRecords.getOrderId(receipt))));
+            writePage(scanner, writer, progress, isBackup ? records : receipts);
+          });
+      // An order that began later does not stand in the file, because its release needs a receipt.
+      writeRules(scanner, writer, orderIds);
+      scanner.scanStates(
+          getScope(),
+          (_, states) ->
+              writePage(
+                  scanner,
+                  writer,
+                  progress,
+                  states.stream()
+                      .filter(state -> !RegistryRecords.isErasureRecord(state))
+                      .map(state -> retainOrderIds(state, orderIds))
+                      .toList()));
       writer.writeFrame(FrameType.END, new byte[0]);
       file.commitFile();
       System.out.printf(
@@ -74,24 +101,35 @@ class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static void writeStates(
-      DatabaseScanner scanner,
-      BackupFile.Writer writer,
-      Progress progress,
-      StateScan.Scope scope,
-      Predicate<Document> filter)
+  private static Document retainOrderIds(Document state, Set<RuleId> orderIds) {
+    Covers covers = state.covers().retainOrderIds(orderIds);
+    return new Document(
+        state.key(), state.id(), state.leaves(), covers, state.version(), state.stemVersion());
+  }
+
+  private void writeRules(DatabaseScanner scanner, BackupFile.Writer writer, Set<RuleId> orderIds)
       throws IOException, InterruptedException {
+    Set<Rule> writtenRules = ConcurrentHashMap.newKeySet();
     scanner.scanStates(
-        scope,
-        page -> {
-          List<Document> documents = page.stream().filter(filter).toList();
-          writePage(scanner, writer, documents);
-          progress.addCount(documents.size());
+        StateScan.Scope.RULES,
+        (shardIndex, records) -> {
+          RuleBatch batch = RuleBatch.selectRules(shardIndex, records, writtenRules);
+          List<Rule> rules =
+              batch.rules().stream()
+                  .filter(rule -> orderIds.contains(rule.id()))
+                  .map(this::projectRule)
+                  .toList();
+          writer.writeFrame(
+              FrameType.RULES, encodeBody(RuleBatch.CODEC, new RuleBatch(shardIndex, rules)));
+          writtenRules.addAll(batch.listSelectorRules());
         });
   }
 
   private static void writePage(
-      DatabaseScanner scanner, BackupFile.Writer writer, List<Document> documents)
+      DatabaseScanner scanner,
+      BackupFile.Writer writer,
+      Progress progress,
+      List<Document> documents)
       throws IOException, InterruptedException {
     List<Document> withoutChunks = new ArrayList<>();
     for (Document document : documents) {
@@ -115,5 +153,6 @@ class BackupCommand implements Callable<Integer> {
       writer.writeFrame(FrameType.OWNER_END, owner);
     }
     writer.writeFrame(FrameType.STATES, encodeBody(StateScan.DOCUMENTS, withoutChunks));
+    progress.addCount(documents.size());
   }
 }

@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of backups and registry exports, version 3: the 8 bytes {@code PurgeDB\n}, a 4-byte
+ * The format of backups and registry exports, version 5: the 8 bytes {@code PurgeDB\n}, a 4-byte
  * version, and frames. A frame is a type byte, a 4-byte length, the payload, and the CRC-32C of the
  * types, lengths and payloads of all frames so far, so it also detects a missing or moved frame.
  * Numbers are big-endian. The first frame is a header and the last is {@link FrameType#END}.
@@ -30,6 +30,8 @@ final class BackupFile {
   enum FrameType {
     BACKUP_HEADER('B'),
     REGISTRY_HEADER('R'),
+    /** A {@code RuleBatch}. A restore applies every one before the first document. */
+    RULES('U'),
     /** States without chunks. */
     STATES('S'),
     /** A state whose chunks follow. It is void without an {@link #OWNER_END}. */
@@ -37,7 +39,7 @@ final class BackupFile {
     CHUNK('C'),
     /** The same state again, after its last chunk. */
     OWNER_END('P'),
-    /** A backup number that was allocated after the last read. Absent before version 4. */
+    /** Only version 4 has it, and readers ignore it. */
     END_NUMBER('N'),
     END('E');
 
@@ -63,10 +65,10 @@ final class BackupFile {
 
   /**
    * Version 2 adds the checksums of chunks, and version 3 adds suppression entries and further
-   * kinds of covers. Version 4 adds optional fields of leaves and attachments. Each reads its
-   * predecessors unchanged.
+   * kinds of covers. Version 4 adds optional fields of leaves and attachments, and version 5 rules
+   * and timelines. Each reads its predecessors unchanged.
    */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   private static final int MIN_VERSION = 1;
   private static final int FRAME_OVERHEAD_BYTES = 9;

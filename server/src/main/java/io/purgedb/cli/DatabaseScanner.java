@@ -19,7 +19,8 @@ final class DatabaseScanner {
    */
   @FunctionalInterface
   interface PageConsumer {
-    void acceptPage(List<Document> documents) throws IOException, InterruptedException;
+    void acceptPage(int shardIndex, List<Document> documents)
+        throws IOException, InterruptedException;
   }
 
   /** A shard starts again on another copy after this many failures of one page. */
@@ -44,14 +45,11 @@ final class DatabaseScanner {
 
   /** Returns the header of a backup whose scan starts after the call. */
   BackupProtocol.Header startBackup() throws IOException, InterruptedException {
-    return header.withBackupNumber(allocateBackupNumber());
-  }
 
-  int allocateBackupNumber() throws IOException, InterruptedException {
     byte[] response =
         Retries.callWithRetries(
             () -> client.sendBytes("PUT", path + "/number?id=" + header.databaseId(), new byte[0]));
-    return Json.parse(response).required("number").intValue();
+    return header.withBackupNumber(Json.parse(response).required("number").intValue());
   }
 
   /** Passes every state that was saved before the call, or a newer one, at least once. */
@@ -128,15 +126,15 @@ final class DatabaseScanner {
         throws IOException, InterruptedException {
       List<Document> withoutChunks = new ArrayList<>();
       for (Document document : documents) {
-        if (Chunks.collectIds(document).isEmpty()) {
+        if (scope == StateScan.Scope.RULES || Chunks.collectIds(document).isEmpty()) {
           withoutChunks.add(document);
         } else if (!acceptedKeys.contains(document.key())) {
-          consumer.acceptPage(List.of(document));
+          consumer.acceptPage(shard, List.of(document));
           acceptedKeys.add(document.key());
         }
       }
       if (!withoutChunks.isEmpty()) {
-        consumer.acceptPage(withoutChunks);
+        consumer.acceptPage(shard, withoutChunks);
       }
     }
   }

@@ -96,7 +96,7 @@ final class UsersCommand {
     new DatabaseScanner(client, UserDocuments.DATABASE_NAME)
         .scanStates(
             StateScan.Scope.ALL,
-            documents -> documents.forEach(document -> addIfLocked(document, usersByName)));
+            (_, documents) -> documents.forEach(document -> addIfLocked(document, usersByName)));
     return usersByName;
   }
 

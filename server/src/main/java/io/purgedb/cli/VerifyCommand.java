@@ -2,7 +2,7 @@ package io.purgedb.cli;
 
 import static io.purgedb.cli.TextTable.formatCount;
 
-import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.VerifyResult;
@@ -99,7 +99,7 @@ final class VerifyCommand implements Callable<Integer> {
         AdminJson.MAPPER.treeToValue(client.getJson("/_cluster/status"), ClusterStatus.class);
     List<Copy> copies = new ArrayList<>();
     for (ClusterStatus.Database each : status.databases()) {
-      if (!DeletionRules.isHiddenName(each.name())
+      if (!DatabaseState.hasNamePrefix(each.name())
           && (database == null || database.equals(each.name()))) {
         for (int shard = 0; shard < each.placement().size(); shard++) {
           for (int node : each.placement().get(shard)) {

@@ -4,10 +4,12 @@ import io.purgedb.model.DatabaseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One committed state of the metadata group.
@@ -45,6 +47,21 @@ public record ClusterMetadata(
   /** Returns the member {@code nodeId}, which must exist. */
   public NodeInfo getNode(int nodeId) {
     return Objects.requireNonNull(nodes.get(nodeId));
+  }
+
+  public Optional<DatabaseInfo> findDatabase(long id) {
+    return databases.values().stream().filter(database -> database.id() == id).findFirst();
+  }
+
+  /** Throws status 404 unless the database exists. */
+  public DatabaseInfo getDatabase(long id) {
+    return findDatabase(id).orElseThrow(DatabaseException::createDatabaseNotFound);
+  }
+
+  /** Returns the database that a request for {@code name} resolves to, or null. */
+  public @Nullable DatabaseInfo findServingDatabase(String name) {
+    DatabaseInfo database = databases.get(name);
+    return database != null && database.getState().isServing() ? database : null;
   }
 
   /** Returns this version of {@code database}, or throws status 404 if it was deleted. */

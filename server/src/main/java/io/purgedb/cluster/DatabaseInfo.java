@@ -1,5 +1,9 @@
 package io.purgedb.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
@@ -9,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -33,12 +38,48 @@ public record DatabaseInfo(
     SortedMap<Integer, Move> moves,
     int revsLimit,
     List<IndexDefinition> indexes,
-    Map<String, String> properties) {
-
+    Map<String, String> properties,
+    DatabaseLifecycle lifecycle) {
   /** The name of the security object in {@link #properties}. */
   public static final String SECURITY_PROPERTY = "_security";
 
   public static final String USER_DATABASE_NAME = "_users";
+
+  public DatabaseState getState() {
+    return lifecycle.state();
+  }
+
+  /** Returns the name under which the database serves, has served or will serve. */
+  public String getPublicName() {
+    return name.substring(getState().getNamePrefix().length());
+  }
+
+  /**
+   * Returns the id of the database's timeline, which differs for each creation and each restore. It
+   * is never 0 or 1.
+   */
+  public long computeTimeline(String clusterId) {
+    byte[] identity = (clusterId + "/" + id + "/" + lifecycle.instanceId()).getBytes(UTF_8);
+    return UUID.nameUUIDFromBytes(identity).getLeastSignificantBits() | Long.MIN_VALUE;
+  }
+
+  /** Returns the database under the name that {@code newLifecycle} implies. */
+  DatabaseInfo withLifecycle(
+      DatabaseLifecycle newLifecycle,
+      List<IndexDefinition> newIndexes,
+      Map<String, String> newProperties) {
+    return new DatabaseInfo(
+        id,
+        newLifecycle.state().getNamePrefix() + getPublicName(),
+        hashKey,
+        placement,
+        generations,
+        moves,
+        revsLimit,
+        newIndexes,
+        newProperties,
+        newLifecycle);
+  }
 
   public int getShardCount() {
     return placement.size();
@@ -131,7 +172,8 @@ public record DatabaseInfo(
         Collections.unmodifiableSortedMap(newMoves),
         revsLimit,
         indexes,
-        properties);
+        properties,
+        lifecycle);
   }
 
   private static <T> List<T> replaceElement(List<T> list, int index, T element) {

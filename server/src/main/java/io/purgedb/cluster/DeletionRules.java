@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DatabaseException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,36 +24,18 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class DeletionRules {
-  /** Marks a retained registry whose lost purges only the registry file of a restore holds. */
-  public static final String INCOMPLETE_PROPERTY = "_registry_incomplete";
-
-  private static final String DELETING_PREFIX = "_deleting/";
-  private static final String RETAINED_PREFIX = "_deleted/";
-
   private DeletionRules() {}
 
-  /** Returns whether {@code name} belongs to a deletion or a restore. */
-  public static boolean isHiddenName(String name) {
-    return name.startsWith(DELETING_PREFIX)
-        || name.startsWith(RETAINED_PREFIX)
-        || RestoreRules.isStagingName(name);
-  }
-
   public static boolean isDeleting(DatabaseInfo database) {
-    return database.name().startsWith(DELETING_PREFIX);
+    return database.getState() instanceof DatabaseState.Deleting;
   }
 
   public static @Nullable DatabaseInfo findDeleting(ClusterMetadata state, String name) {
-    return state.databases().get(DELETING_PREFIX + name);
+    return state.databases().get(DatabaseState.Deleting.NAME_PREFIX + name);
   }
 
   public static @Nullable DatabaseInfo findRetained(ClusterMetadata state, String name) {
-    return state.databases().get(RETAINED_PREFIX + name);
-  }
-
-  /** Returns the name that {@code deleting} served under. */
-  public static String getFormerName(DatabaseInfo deleting) {
-    return deleting.name().substring(DELETING_PREFIX.length());
+    return state.databases().get(DatabaseState.Retained.NAME_PREFIX + name);
   }
 
   /** Returns the databases with {@code hashKey} whose deletion is unfinished. */
@@ -63,7 +46,7 @@ public final class DeletionRules {
   /** Returns the retained registries that have {@code hashKey}. */
   public static List<DatabaseInfo> listRetained(ClusterMetadata state, byte[] hashKey) {
     return listByKey(state, hashKey).stream()
-        .filter(each -> each.name().startsWith(RETAINED_PREFIX))
+        .filter(each -> each.getState() instanceof DatabaseState.Retained)
         .toList();
   }
 
@@ -73,7 +56,7 @@ public final class DeletionRules {
   public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
     Set<Long> ids = new TreeSet<>();
     for (DatabaseInfo database : state.databases().values()) {
-      if (isDeleting(database) || RestoreRules.isStagingName(database.name())) {
+      if (isDeleting(database) || database.getState().isStaging()) {
         ids.add(database.id());
         listRetained(state, database.hashKey()).forEach(retained -> ids.add(retained.id()));
       }
@@ -85,25 +68,26 @@ public final class DeletionRules {
     if (findDeleting(state, name) != null) {
       return state.databases();
     }
-    DatabaseInfo database = state.databases().get(name);
-    if (database == null || isHiddenName(name)) {
+    DatabaseInfo database = state.findServingDatabase(name);
+    if (database == null) {
       throw DatabaseException.createDatabaseNotFound();
     }
-    return renameDatabase(state, database, DELETING_PREFIX + name);
+    return renameDatabase(state, database, new DatabaseState.Deleting());
   }
 
   static DatabaseInfo getOrCreateRetained(ClusterMetadata state, long deletingId) {
     DatabaseInfo deleting = MetadataRules.getDatabase(state, deletingId);
-    DatabaseInfo retained = findRetained(state, getFormerName(deleting));
+    DatabaseInfo retained = findRetained(state, deleting.getPublicName());
     return retained != null
         ? retained
         : MetadataRules.placeDatabase(
             state,
-            RETAINED_PREFIX + getFormerName(deleting),
+            deleting.getPublicName(),
             deleting.getShardCount(),
             deleting.hashKey(),
             MetadataRules.DEFAULT_REVS_LIMIT,
-            deleting.properties());
+            Map.of(),
+            deleting.lifecycle().withoutOrigin(new DatabaseState.Retained(false)));
   }
 
   /** Returns the databases after {@code retained} has become the new, empty database. */
@@ -116,15 +100,15 @@ public final class DeletionRules {
       throw createConflict(command.name(), "it needs partitioned=" + retained.isPartitioned());
     }
     for (DatabaseInfo other : listByKey(state, retained.hashKey())) {
-      if (!other.name().startsWith(RETAINED_PREFIX)) {
+      if (!(other.getState() instanceof DatabaseState.Retained)) {
         throw createConflict(command.name(), "its backup was restored as `" + other.name() + "`");
       }
     }
-    if (retained.properties().containsKey(INCOMPLETE_PROPERTY)) {
+    if (retained.getState().equals(new DatabaseState.Retained(true))) {
       throw createConflict(
           command.name(), "it lacks the purges of lost disks until `restore --registry` succeeds");
     }
-    return renameDatabase(state, retained, command.name());
+    return renameDatabase(state, retained, new DatabaseState.Serving());
   }
 
   /** Throws status 503 while the deletion of {@code name} is unfinished. */
@@ -140,7 +124,7 @@ public final class DeletionRules {
   static void checkRestore(ClusterMetadata state, String name, byte[] hashKey) {
     checkNotDeleting(state, name);
     listDeleting(state, hashKey)
-        .forEach(deleting -> checkNotDeleting(state, getFormerName(deleting)));
+        .forEach(deleting -> checkNotDeleting(state, deleting.getPublicName()));
     DatabaseInfo retained = findRetained(state, name);
     if (retained != null && !Arrays.equals(retained.hashKey(), hashKey)) {
       throw createConflict(name, "the backup has another hash key");
@@ -155,22 +139,12 @@ public final class DeletionRules {
 
   /** Also drops the indexes and the settings. */
   private static SortedMap<String, DatabaseInfo> renameDatabase(
-      ClusterMetadata state, DatabaseInfo database, String name) {
+      ClusterMetadata state, DatabaseInfo database, DatabaseState next) {
     SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     databases.remove(database.name());
-    String instance = database.properties().get(RestoreRules.INSTANCE_PROPERTY);
-    databases.put(
-        name,
-        new DatabaseInfo(
-            database.id(),
-            name,
-            database.hashKey(),
-            database.placement(),
-            database.generations(),
-            database.moves(),
-            database.revsLimit(),
-            List.of(),
-            instance == null ? Map.of() : Map.of(RestoreRules.INSTANCE_PROPERTY, instance)));
+    DatabaseInfo renamed =
+        database.withLifecycle(database.lifecycle().withoutOrigin(next), List.of(), Map.of());
+    databases.put(renamed.name(), renamed);
     return Collections.unmodifiableSortedMap(databases);
   }
 

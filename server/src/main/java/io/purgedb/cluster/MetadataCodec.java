@@ -21,6 +21,9 @@ import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
 import io.purgedb.cluster.MetadataCommand.SetVoters;
+import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.cluster.migration.LegacyMetadataFormat;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.Encoding;
@@ -53,8 +56,9 @@ final class MetadataCodec {
   private static final int ADVANCE_MOVES = 17;
   private static final int CONFIRM_ERASURE = 19;
   private static final int SET_VOTERS = 20;
-  private static final int BEGIN_RESTORE = 24;
   private static final int FINISH_RESTORE = 25;
+  private static final int BEGIN_RESTORE = 26;
+  private static final int SET_DATABASE_STATE = 27;
   private static final int BEGIN_DELETION = 32;
   private static final int RETAIN_REGISTRY = 33;
   private static final int FINISH_DELETION = 34;
@@ -88,7 +92,7 @@ final class MetadataCodec {
         buffer.readLong(),
         createMap(readList(buffer, MetadataCodec::readNode), NodeInfo::id),
         readIntegers(buffer),
-        createMap(readList(buffer, MetadataCodec::readDatabase), DatabaseInfo::name),
+        createMap(readList(buffer, _ -> readDatabase(buffer, isLegacy)), DatabaseInfo::name),
         Encoding.readStringMap(buffer),
         isLegacy ? MetadataHistory.INITIAL_TIMELINES : MetadataHistory.readTimelines(buffer),
         isLegacy ? Map.of() : Codecs.LONGS_BY_NODE_ID.reader().apply(buffer));
@@ -105,8 +109,12 @@ final class MetadataCodec {
         writeString(buffer.writeByte(BEGIN_RESTORE), begin.name());
         writeBytes(buffer.writeInt(begin.shardCount()), begin.hashKey());
         Encoding.writeStringMap(buffer.writeInt(begin.revsLimit()), begin.properties());
-        buffer.writeBoolean(begin.replacesSurvivor());
+        writeString(buffer.writeBoolean(begin.replacesDatabase()), begin.instanceId());
+        DatabaseLifecycle.writeState(buffer, begin.initialState());
       }
+      case MetadataCommand.SetDatabaseState(long databaseId, DatabaseState state) ->
+          DatabaseLifecycle.writeState(
+              buffer.writeByte(SET_DATABASE_STATE).writeLong(databaseId), state);
       case MetadataCommand.FinishRestore(long databaseId) ->
           buffer.writeByte(FINISH_RESTORE).writeLong(databaseId);
       case MetadataCommand.BeginDeletion(String name) ->
@@ -168,14 +176,11 @@ final class MetadataCodec {
       case CREATE_DATABASE -> new CreateDatabase(readString(buffer), buffer.readInt());
       case CREATE_PARTITIONED_DATABASE ->
           new CreateDatabase(readString(buffer), buffer.readInt(), true);
-      case BEGIN_RESTORE ->
-          new MetadataCommand.BeginRestore(
-              readString(buffer),
-              buffer.readInt(),
-              readBytes(buffer),
-              buffer.readInt(),
-              Encoding.readStringMap(buffer),
-              buffer.readBoolean());
+      case BEGIN_RESTORE, LegacyLifecycles.BEGIN_RESTORE ->
+          readBeginRestore(buffer, type != BEGIN_RESTORE);
+      case SET_DATABASE_STATE ->
+          new MetadataCommand.SetDatabaseState(
+              buffer.readLong(), DatabaseLifecycle.readState(buffer));
       case FINISH_RESTORE -> new MetadataCommand.FinishRestore(buffer.readLong());
       case BEGIN_DELETION -> new MetadataCommand.BeginDeletion(readString(buffer));
       case RETAIN_REGISTRY -> new MetadataCommand.RetainRegistry(buffer.readLong());
@@ -220,6 +225,23 @@ final class MetadataCodec {
       case CONFIRM_ERASURE -> new ConfirmErasure(buffer.readInt());
       default -> throw new IllegalArgumentException("unknown metadata command type " + type);
     };
+  }
+
+  private static MetadataCommand readBeginRestore(ByteBuf buffer, boolean isLegacy) {
+    String name = readString(buffer);
+    int shardCount = buffer.readInt();
+    byte[] hashKey = readBytes(buffer);
+    int revsLimit = buffer.readInt();
+    Map<String, String> properties = Encoding.readStringMap(buffer);
+    return new MetadataCommand.BeginRestore(
+        name,
+        shardCount,
+        hashKey,
+        revsLimit,
+        LegacyLifecycles.removeProperties(properties),
+        buffer.readBoolean(),
+        isLegacy ? LegacyLifecycles.getInstanceId(properties) : readString(buffer),
+        isLegacy ? LegacyLifecycles.ORPHANED_STATE : DatabaseLifecycle.readState(buffer));
   }
 
   private static void writeNode(ByteBuf buffer, NodeInfo node) {
@@ -274,19 +296,32 @@ final class MetadataCodec {
     buffer.writeInt(database.revsLimit());
     writeList(buffer, database.indexes(), MetadataCodec::writeIndex);
     Encoding.writeStringMap(buffer, database.properties());
+    DatabaseLifecycle.writeLifecycle(buffer, database.lifecycle());
   }
 
-  private static DatabaseInfo readDatabase(ByteBuf buffer) {
+  private static DatabaseInfo readDatabase(ByteBuf buffer, boolean isLegacy) {
+    long id = buffer.readLong();
+    String name = readString(buffer);
+    byte[] hashKey = readBytes(buffer);
+    List<List<Integer>> placement = readImmutableList(buffer, MetadataCodec::readIntegers);
+    List<Integer> generations = readIntegers(buffer);
+    List<Move> moves = readList(buffer, MetadataCodec::readMove);
+    int revsLimit = buffer.readInt();
+    List<IndexDefinition> indexes = readImmutableList(buffer, MetadataCodec::readIndex);
+    Map<String, String> properties = Encoding.readStringMap(buffer);
     return new DatabaseInfo(
-        buffer.readLong(),
-        readString(buffer),
-        readBytes(buffer),
-        readImmutableList(buffer, MetadataCodec::readIntegers),
-        readIntegers(buffer),
-        createMap(readList(buffer, MetadataCodec::readMove), Move::shardIndex),
-        buffer.readInt(),
-        readImmutableList(buffer, MetadataCodec::readIndex),
-        Encoding.readStringMap(buffer));
+        id,
+        name,
+        hashKey,
+        placement,
+        generations,
+        createMap(moves, Move::shardIndex),
+        revsLimit,
+        indexes,
+        isLegacy ? LegacyLifecycles.removeProperties(properties) : properties,
+        isLegacy
+            ? LegacyLifecycles.parseLifecycle(name, properties)
+            : DatabaseLifecycle.readLifecycle(buffer));
   }
 
   static void writeIndex(ByteBuf buffer, IndexDefinition index) {

@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +21,25 @@ public sealed interface MetadataCommand {
     }
   }
 
-  /** Creates the staging database of a restore; see {@link RestoreRules}. */
+  /**
+   * Creates the staging database of a restore, unless {@code instanceId} has one; see {@link
+   * RestoreRules}.
+   */
   record BeginRestore(
       String name,
       int shardCount,
       byte[] hashKey,
       int revsLimit,
       Map<String, String> properties,
-      boolean replacesSurvivor)
+      boolean replacesDatabase,
+      String instanceId,
+      DatabaseState initialState)
       implements MetadataCommand {}
 
-  /** Gives a staging database its target name, and deletes the survivor that had it. */
+  /** Fails with status 409 unless {@link DatabaseState#canChangeTo} permits {@code state}. */
+  record SetDatabaseState(long databaseId, DatabaseState state) implements MetadataCommand {}
+
+  /** Gives a staging database its target name, and drops the database that had it. */
   record FinishRestore(long databaseId) implements MetadataCommand {}
 
   /** Takes a database out of service; see {@link DeletionRules}. Repeating it changes nothing. */

@@ -67,9 +67,7 @@ public final class MetadataLimits {
       case MetadataCommand.CreateDatabase _, MetadataCommand.SetConsumer _ ->
           checkStateGrowth(previous, next, MAX_STATE_BYTES);
       // A backup may hold more indexes than a database can gain by edits.
-      case SetIndexes set
-          when RestoreRules.isStagingName(
-              MetadataRules.getDatabase(next, set.databaseId()).name()) ->
+      case SetIndexes set when next.getDatabase(set.databaseId()).getState().isStaging() ->
           checkStateGrowth(previous, next, MAX_STATE_BYTES_WITH_RESERVE);
       case SetIndexes set -> {
         checkIndexGrowth(

@@ -10,6 +10,8 @@ import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
 import io.purgedb.cluster.MetadataCommand.SetVoters;
+import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
+import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Routing;
 import java.util.ArrayList;
@@ -139,6 +141,7 @@ final class MetadataRules {
       case MetadataCommand.SetConsumer set -> setConsumer(state, set);
       case MetadataCommand.BeginRestore begin ->
           putDatabase(state, RestoreRules.createStagingDatabase(state, begin));
+      case MetadataCommand.SetDatabaseState set -> setDatabaseState(state, set);
       case MetadataCommand.FinishRestore(long databaseId) ->
           removeDatabases(state, RestoreRules.renameStagingDatabase(state, databaseId));
       case SetRevsLimit(long databaseId, int revsLimit) -> {
@@ -213,7 +216,8 @@ final class MetadataRules {
             command.shardCount(),
             Routing.createHashKey(hashKey, command.isPartitioned()),
             DEFAULT_REVS_LIMIT,
-            Collections.emptySortedMap()));
+            Collections.emptySortedMap(),
+            DatabaseLifecycle.CREATED));
   }
 
   /** Returns a database that the next version of {@code state} creates. */
@@ -223,17 +227,32 @@ final class MetadataRules {
       int shardCount,
       byte[] hashKey,
       int revsLimit,
-      Map<String, String> properties) {
+      Map<String, String> properties,
+      DatabaseLifecycle lifecycle) {
     return new DatabaseInfo(
         state.version() + 1,
-        name,
+        lifecycle.state().getNamePrefix() + name,
         hashKey,
         Placement.placeShards(state.getActiveNodes(), state.databases().values(), shardCount),
         Collections.nCopies(shardCount, 0),
         Collections.emptySortedMap(),
         revsLimit,
         List.of(),
-        properties);
+        properties,
+        lifecycle);
+  }
+
+  private static ClusterMetadata setDatabaseState(
+      ClusterMetadata state, MetadataCommand.SetDatabaseState command) {
+    DatabaseInfo database = state.getDatabase(command.databaseId());
+    if (!database.getState().canChangeTo(command.state())) {
+      throw DatabaseException.createConflict(
+          "The database `%s` is in the state %s.".formatted(database.name(), database.getState()));
+    }
+    DatabaseLifecycle lifecycle =
+        database.lifecycle().withState(command.state(), state.version() + 1);
+    return putDatabase(
+        state, database.withLifecycle(lifecycle, database.indexes(), database.properties()));
   }
 
   static void checkName(String name) {
@@ -252,7 +271,7 @@ final class MetadataRules {
   private static ClusterMetadata finishDeletion(ClusterMetadata state, DatabaseInfo deleting) {
     ClusterMetadata next =
         removeDatabases(state, replaceEntry(state.databases(), deleting.name(), null));
-    if (DeletionRules.findRetained(state, DeletionRules.getFormerName(deleting)) == null) {
+    if (DeletionRules.findRetained(state, deleting.getPublicName()) == null) {
       return next;
     }
     return trackDatabase(next, deleting).withVersion(next.version());
@@ -330,13 +349,11 @@ final class MetadataRules {
   }
 
   static DatabaseInfo getDatabase(ClusterMetadata state, long databaseId) {
-    return findDatabase(state, databaseId).orElseThrow(MetadataRules::createNoDatabaseError);
+    return state.getDatabase(databaseId);
   }
 
   static Optional<DatabaseInfo> findDatabase(ClusterMetadata state, long databaseId) {
-    return state.databases().values().stream()
-        .filter(database -> database.id() == databaseId)
-        .findFirst();
+    return state.findDatabase(databaseId);
   }
 
   private static ClusterMetadata updateDatabase(
@@ -356,7 +373,8 @@ final class MetadataRules {
             database.moves(),
             revsLimit,
             indexes,
-            properties));
+            LegacyLifecycles.removeProperties(properties),
+            LegacyLifecycles.applyProperties(database.lifecycle(), properties)));
   }
 
   private static ClusterMetadata putDatabase(ClusterMetadata state, DatabaseInfo database) {

@@ -1,114 +1,108 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.RestorePhase;
+import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Routing;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata of a restore. It fills a <em>staging</em> database, whose name no request resolves,
- * and then renames it. A <em>survivor</em> is a serving database with the same hash key. A purge
- * reaches only one database, so a restore replaces the survivor and never serves beside it.
+ * and then renames it. A purge reaches only one database, so a restore replaces the serving
+ * database with the same hash key, and never serves beside it.
  */
 public final class RestoreRules {
-  /** A random value of a restored database, whose id and hash key may repeat in another cluster. */
-  public static final String INSTANCE_PROPERTY = "_restore_instance";
-
-  /** A restored database's property that holds the id of the survivor that it replaced. */
-  public static final String REPLACED_PROPERTY = "_restore_replaced";
-
-  /** The staging database's property that gets a random value at each heartbeat of its command. */
-  public static final String HEARTBEAT_PROPERTY = "_restore_heartbeat";
-
-  /** The staging database's property that holds the id of its survivor. */
-  private static final String SURVIVOR_PROPERTY = "_restore_survivor";
-
-  /** The staging database's property that makes its survivor refuse edits. */
-  private static final String FROZEN_PROPERTY = "_restore_frozen";
-
   /** With a database id: the cluster property that holds its shard count while it is tracked. */
   static final String TRACKED_PREFIX = "_restore_tracked/";
-
-  private static final String STAGING_PREFIX = "_restore/";
 
   private RestoreRules() {}
 
   /** Returns whether {@code database} was filled from a backup. */
   public static boolean isRestored(DatabaseInfo database) {
-    return database.properties().containsKey(INSTANCE_PROPERTY)
-        && !DeletionRules.isHiddenName(database.name());
-  }
-
-  public static boolean isStagingName(String name) {
-    return name.startsWith(STAGING_PREFIX);
-  }
-
-  /** Returns the name under which {@code staging} will serve. */
-  public static String getTargetName(DatabaseInfo staging) {
-    return staging.name().substring(STAGING_PREFIX.length());
+    return database.lifecycle().isRestored();
   }
 
   public static List<DatabaseInfo> listStagingDatabases(ClusterMetadata state) {
-    return state.databases().values().stream().filter(each -> isStagingName(each.name())).toList();
+    return state.databases().values().stream().filter(each -> each.getState().isStaging()).toList();
+  }
+
+  public static DatabaseException createUnknownRestoreError(long id) {
+    return DatabaseException.createNotFound("Restore " + id + " does not exist.");
   }
 
   /** Throws status 404 unless {@code id} is a staging database. */
   public static DatabaseInfo getStagingDatabase(ClusterMetadata state, long id) {
-    return listStagingDatabases(state).stream()
-        .filter(database -> database.id() == id)
-        .findFirst()
-        .orElseThrow(() -> DatabaseException.createNotFound("Restore " + id + " does not exist."));
+    return state
+        .findDatabase(id)
+        .filter(database -> database.getState().isStaging())
+        .orElseThrow(() -> createUnknownRestoreError(id));
   }
 
   /** Throws status 404 unless a restore into {@code targetName} is unfinished. */
   public static DatabaseInfo getStagingDatabase(ClusterMetadata state, String targetName) {
-    DatabaseInfo staging = state.databases().get(STAGING_PREFIX + targetName);
+    DatabaseInfo staging = state.databases().get(DatabaseState.Staging.NAME_PREFIX + targetName);
     if (staging == null) {
       throw DatabaseException.createNotFound("The restore was aborted.");
     }
     return staging;
   }
 
-  public static @Nullable DatabaseInfo findSurvivor(ClusterMetadata state, byte[] hashKey) {
+  static @Nullable DatabaseInfo findServingByKey(ClusterMetadata state, byte[] hashKey) {
     return state.databases().values().stream()
-        .filter(
-            each ->
-                !DeletionRules.isHiddenName(each.name()) && Arrays.equals(each.hashKey(), hashKey))
+        .filter(each -> each.getState().isServing() && Arrays.equals(each.hashKey(), hashKey))
         .findFirst()
         .orElse(null);
   }
 
   /**
-   * Returns the command that freezes the survivor until {@code stagingId} is renamed or deleted.
+   * Returns null if {@code staging} replaces no database. Throws status 409 if that was deleted.
    */
-  public static MetadataCommand createFreezeCommand(long stagingId) {
-    return new MetadataCommand.SetDatabaseProperty(stagingId, FROZEN_PROPERTY, "true");
+  public static @Nullable DatabaseInfo findReplacedDatabase(
+      ClusterMetadata state, DatabaseInfo staging) {
+    DatabaseInfo replaced = findServingByKey(state, staging.hashKey());
+    if (staging.lifecycle().replacedId() != (replaced == null ? 0 : replaced.id())) {
+      throw DatabaseException.createConflict(
+          "The database `%s` was deleted or created during the restore."
+              .formatted(staging.getPublicName()));
+    }
+    return replaced;
   }
 
   /**
-   * Returns the ids of the databases that refuse edits: staging ones, frozen survivors, and those
-   * of {@link DeletionRules}.
+   * Returns the ids of the databases that refuse edits: staging ones, those that they have frozen,
+   * and those of {@link DeletionRules}.
    */
   public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
     Set<Long> ids = DeletionRules.findReadOnlyIds(state);
-    ids.addAll(findFrozenSurvivorIds(state).values());
+    listStagingDatabases(state).stream()
+        .map(DatabaseInfo::lifecycle)
+        .filter(lifecycle -> lifecycle.replacedId() != 0 && lifecycle.freezesReplacedDatabase())
+        .forEach(lifecycle -> ids.add(lifecycle.replacedId()));
     return ids;
   }
 
-  /** Returns the ids of the frozen survivors, by the id of their staging database. */
-  public static Map<Long, Long> findFrozenSurvivorIds(ClusterMetadata state) {
-    return listStagingDatabases(state).stream()
-        .filter(staging -> staging.properties().containsKey(FROZEN_PROPERTY))
-        .collect(Collectors.toMap(DatabaseInfo::id, RestoreRules::getSurvivorId));
+  /** Fails with status 404 once {@code database} is published. */
+  public static CompletableFuture<?> discardStagingDatabase(
+      MetadataService metadata, DatabaseInfo database) {
+    if (!database.getState().isStaging()) {
+      return CompletableFuture.failedFuture(createUnknownRestoreError(database.id()));
+    }
+    MetadataCommand deletion =
+        new MetadataCommand.Conditional(
+            database.id(), new MetadataCommand.DeleteDatabase(database.name()));
+    return metadata
+        .submit(new MetadataCommand.TrackDatabase(database.id()))
+        .thenCompose(_ -> metadata.submit(deletion));
   }
 
   /**
@@ -156,45 +150,11 @@ public final class RestoreRules {
     return shardCounts;
   }
 
-  /**
-   * Copies the security object of {@code survivorId} to the database that is being restored in its
-   * place, if there is one, so that rights revoked during the restore stay revoked.
-   *
-   * @param state the result of a linearizable read or of a command
-   */
-  public static CompletableFuture<?> copySecurity(
-      MetadataService metadata, ClusterMetadata state, long survivorId) {
-    for (DatabaseInfo staging : listStagingDatabases(state)) {
-      DatabaseInfo survivor = findSurvivor(state, staging.hashKey());
-      if (survivor == null || survivor.id() != survivorId) {
-        continue;
-      }
-      String security = survivor.properties().get(DatabaseInfo.SECURITY_PROPERTY);
-      if (!Objects.equals(security, staging.properties().get(DatabaseInfo.SECURITY_PROPERTY))) {
-        // A concurrent copy may have stored a newer object, so the result is compared again.
-        return metadata
-            .submit(
-                new MetadataCommand.SetDatabaseProperty(
-                    staging.id(), DatabaseInfo.SECURITY_PROPERTY, security))
-            .thenCompose(next -> copySecurity(metadata, next, survivorId));
-      }
-    }
-    return CompletableFuture.completedFuture(null);
-  }
-
-  /** Returns the database that a restore has put in the place of {@code survivor}, or null. */
+  /** Returns the database that a restore has substituted for {@code replaced}, or null. */
   public static @Nullable DatabaseInfo findReplacement(
-      ClusterMetadata state, DatabaseInfo survivor) {
-    DatabaseInfo current = state.databases().get(survivor.name());
-    return current != null
-            && Long.toString(survivor.id()).equals(current.properties().get(REPLACED_PROPERTY))
-        ? current
-        : null;
-  }
-
-  /** Returns 0 if the restore replaces no database. */
-  public static long getSurvivorId(DatabaseInfo staging) {
-    return Long.parseLong(staging.properties().getOrDefault(SURVIVOR_PROPERTY, "0"));
+      ClusterMetadata state, DatabaseInfo replaced) {
+    DatabaseInfo current = state.findServingDatabase(replaced.name());
+    return current != null && current.lifecycle().replacedId() == replaced.id() ? current : null;
   }
 
   /** Throws if {@code command} would be refused even after the deletions of its hash key. */
@@ -217,80 +177,97 @@ public final class RestoreRules {
           "The hash key has an invalid length of " + command.hashKey().length + " bytes.");
     }
     for (DatabaseInfo other : listStagingDatabases(state)) {
-      if (getTargetName(other).equals(command.name())
+      if (other.lifecycle().isRestored()
+          && other.lifecycle().instanceId().equals(command.instanceId())) {
+        return other;
+      }
+      if (other.getPublicName().equals(command.name())
           || Arrays.equals(other.hashKey(), command.hashKey())) {
         throw DatabaseException.createConflict(
             "A restore into `%s` is unfinished. If it was interrupted, run abort-restore."
-                .formatted(getTargetName(other)));
+                .formatted(other.getPublicName()));
       }
     }
-    DatabaseInfo survivor = findSurvivor(state, command.hashKey());
-    checkTargetName(state, command.name(), survivor);
+    DatabaseInfo replaced = findServingByKey(state, command.hashKey());
+    checkTargetName(state, command.name(), replaced);
     DeletionRules.checkRestore(state, command.name(), command.hashKey());
-    if (survivor != null && !command.replacesSurvivor()) {
+    if (replaced != null && !command.replacesDatabase()) {
       throw DatabaseException.createConflict(
           "The database `%s` exists. Use --replace to discard its writes since the backup."
-              .formatted(survivor.name()));
+              .formatted(replaced.name()));
     }
-    if (survivor == null && command.replacesSurvivor()) {
+    if (replaced == null && command.replacesDatabase()) {
       throw DatabaseException.createConflict(
           "No database has the hash key of the backup. Use --registry instead of --replace.");
     }
-    Map<String, String> properties = new TreeMap<>(command.properties());
-    properties.put(SURVIVOR_PROPERTY, Long.toString(survivor == null ? 0 : survivor.id()));
     return MetadataRules.placeDatabase(
         state,
-        STAGING_PREFIX + command.name(),
+        command.name(),
         command.shardCount(),
         command.hashKey(),
         command.revsLimit(),
-        Collections.unmodifiableMap(properties));
+        Collections.unmodifiableMap(new TreeMap<>(command.properties())),
+        new DatabaseLifecycle(
+            command.instanceId(),
+            !isOrphaned(command.initialState()),
+            replaced == null ? 0 : replaced.id(),
+            command.initialState(),
+            0));
   }
 
   /** Returns the databases after the staging database {@code id} has taken its target name. */
   static SortedMap<String, DatabaseInfo> renameStagingDatabase(ClusterMetadata state, long id) {
     DatabaseInfo staging = getStagingDatabase(state, id);
-    String name = getTargetName(staging);
-    DatabaseInfo survivor = findSurvivor(state, staging.hashKey());
-    checkTargetName(state, name, survivor);
-    Map<String, String> properties = new TreeMap<>(staging.properties());
-    boolean isFrozen = properties.remove(FROZEN_PROPERTY) != null;
-    properties.remove(SURVIVOR_PROPERTY);
-    properties.remove(HEARTBEAT_PROPERTY);
-    if (getSurvivorId(staging) != 0 && (survivor == null || !isFrozen)) {
-      throw DatabaseException.createConflict(
-          "The database `%s` was deleted, or is not frozen.".formatted(name));
-    }
+    String name = staging.getPublicName();
+    DatabaseInfo replaced = findReplacedDatabase(state, staging);
+    checkTargetName(state, name, replaced);
     DeletionRules.checkRestore(state, name, staging.hashKey());
     SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
-    DatabaseInfo absorbed = DeletionRules.findRetained(state, name);
-    if (absorbed != null) {
-      databases.remove(absorbed.name());
-    }
+    databases.remove(DatabaseState.Retained.NAME_PREFIX + name);
     databases.remove(staging.name());
-    databases.put(
-        name,
-        new DatabaseInfo(
-            id,
-            name,
-            staging.hashKey(),
-            staging.placement(),
-            staging.generations(),
-            staging.moves(),
-            staging.revsLimit(),
-            staging.indexes(),
-            Collections.unmodifiableMap(properties)));
+    databases.put(name, publishDatabase(staging, replaced));
     return Collections.unmodifiableSortedMap(databases);
   }
 
+  private static DatabaseInfo publishDatabase(
+      DatabaseInfo staging, @Nullable DatabaseInfo replaced) {
+    DatabaseLifecycle lifecycle = staging.lifecycle();
+    if (isOrphaned(lifecycle.state())) {
+      return staging.withLifecycle(
+          lifecycle.withoutOrigin(new DatabaseState.Serving()),
+          staging.indexes(),
+          staging.properties());
+    }
+    if (!(lifecycle.state() instanceof DatabaseState.Staging state)
+        || state.phase() != RestorePhase.COMPLETING) {
+      throw DatabaseException.createConflict(
+          "The restore is in the state " + lifecycle.state() + ".");
+    }
+    Map<String, String> properties = new TreeMap<>(staging.properties());
+    if (replaced != null) {
+      // Rights that were revoked since the backup stay revoked.
+      properties.compute(
+          DatabaseInfo.SECURITY_PROPERTY, (key, _) -> replaced.properties().get(key));
+    }
+    return staging.withLifecycle(
+        lifecycle.withState(new DatabaseState.Published(), 0),
+        staging.indexes(),
+        Collections.unmodifiableMap(properties));
+  }
+
+  /** Only the replay of an earlier release's log begins or publishes such a restore. */
+  private static boolean isOrphaned(DatabaseState state) {
+    return state.equals(LegacyLifecycles.ORPHANED_STATE);
+  }
+
   private static void checkTargetName(
-      ClusterMetadata state, String name, @Nullable DatabaseInfo survivor) {
-    if (survivor != null && !survivor.name().equals(name)) {
+      ClusterMetadata state, String name, @Nullable DatabaseInfo replaced) {
+    if (replaced != null && !replaced.name().equals(name)) {
       throw DatabaseException.createConflict(
           "The backup belongs to `%s`, whose purges would not reach a second database `%s`."
-              .formatted(survivor.name(), name));
+              .formatted(replaced.name(), name));
     }
-    if (survivor == null && state.databases().containsKey(name)) {
+    if (replaced == null && state.databases().containsKey(name)) {
       throw new DatabaseException(
           412,
           "file_exists",

@@ -4,6 +4,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -105,10 +106,12 @@ public final class Revocations {
           state.databases().containsKey(name)
               ? state.databases().get(name)
               : DeletionRules.findDeleting(state, name);
-      case MetadataCommand.DeleteDatabase(String name) when !RestoreRules.isStagingName(name) ->
-          state.databases().get(name);
+      case MetadataCommand.DeleteDatabase(String name) ->
+          Optional.ofNullable(state.databases().get(name))
+              .filter(database -> !database.getState().isStaging())
+              .orElse(null);
       case MetadataCommand.FinishRestore(long stagingId) ->
-          RestoreRules.findSurvivor(
+          RestoreRules.findServingByKey(
               state, RestoreRules.getStagingDatabase(state, stagingId).hashKey());
       case MetadataCommand.SetDatabaseProperty set
           when set.name().equals(DatabaseInfo.SECURITY_PROPERTY) ->

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.http.auth.AccessLeases;
@@ -246,7 +245,7 @@ public final class Authorizer {
   }
 
   private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {
-    return DeletionRules.isHiddenName(name) ? null : state.databases().get(name);
+    return state.findServingDatabase(name);
   }
 
   private Route authorizeRequest(Route route, Request request) {

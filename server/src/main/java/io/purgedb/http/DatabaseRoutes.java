@@ -100,9 +100,7 @@ public final class DatabaseRoutes {
   private CompletableFuture<Response> deleteDatabase(Request request) {
     checkUnambiguous(request);
     String name = request.getSegments().getFirst();
-    if (DeletionRules.isHiddenName(name)) {
-      throw DatabaseException.createDatabaseNotFound();
-    }
+
     if (request.getParameters().getBoolean(ERASE_REGISTRY, false)) {
       ClusterMetadata observed = metadata.getCurrent();
       return metadata
@@ -161,7 +159,7 @@ public final class DatabaseRoutes {
       ClusterMetadata observed, ClusterMetadata state, String name, boolean hasDropped) {
     DatabaseInfo database =
         Stream.of(
-                state.databases().get(name),
+                state.findServingDatabase(name),
                 DeletionRules.findDeleting(state, name),
                 DeletionRules.findRetained(state, name))
             .skip(hasDropped ? 1 : 0)

@@ -84,7 +84,7 @@ public final class Json {
   }
 
   /** As {@link #serialize}, with escapes for non-ASCII characters, for a log in any charset. */
-  static String serializeToAscii(Object value) {
+  public static String serializeToAscii(Object value) {
     return MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).writeValueAsString(value);
   }
 }

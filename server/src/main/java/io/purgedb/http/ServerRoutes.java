@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
-import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
@@ -114,7 +113,7 @@ public final class ServerRoutes {
     long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
     return cluster ->
         cluster.databases().keySet().stream()
-            .filter(name -> !DeletionRules.isHiddenName(name))
+            .filter(name -> cluster.findServingDatabase(name) != null)
             .filter(name -> startKey == null || order.compare(name, startKey) >= 0)
             .filter(name -> endKey == null || order.compare(name, endKey) <= maxEndOrder)
             .sorted(order)

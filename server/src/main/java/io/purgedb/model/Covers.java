@@ -5,6 +5,7 @@ import io.purgedb.model.PurgeMarker.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,19 @@ public record Covers(
         List.of(),
         List.of(),
         ForeignTimelines.NONE);
+  }
+
+  /** Returns these covers without the names of the orders that {@code retainedIds} lacks. */
+  public Covers retainOrderIds(Set<RuleId> retainedIds) {
+    return new Covers(
+        watermark,
+        pendingEpochCount,
+        purgedGeneration,
+        exactCovers,
+        legacyRevisions,
+        markers,
+        orderIds.stream().filter(retainedIds::contains).toList(),
+        timelines);
   }
 
   static long toPosition(int epoch, int generation) {

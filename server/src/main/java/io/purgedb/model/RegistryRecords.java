@@ -8,6 +8,7 @@ public final class RegistryRecords {
   public static final String SUPPRESSION_PREFIX = "suppression/";
   public static final String RECEIPT_PREFIX = "erasure/receipt/";
 
+  private static final byte[] JOB_ID_PREFIX = HiddenIds.createId("job/");
   private static final byte[] SUPPRESSION_ID_PREFIX = HiddenIds.createId(SUPPRESSION_PREFIX);
   private static final byte[] RECEIPT_ID_PREFIX = HiddenIds.createId(RECEIPT_PREFIX);
 
@@ -20,12 +21,22 @@ public final class RegistryRecords {
     return Document.hasPrefix(document.id(), ERASURE_ID_PREFIX);
   }
 
+  /** Returns whether {@code document} is job state, which is valid only in its own database. */
+  public static boolean isJobRecord(Document document) {
+    return Document.hasPrefix(document.id(), JOB_ID_PREFIX);
+  }
+
   public static boolean isPermanent(Document document) {
     return isSuppressionRecord(document) || isReceipt(document);
   }
 
   public static boolean isSuppressionRecord(Document document) {
     return Document.hasPrefix(document.id(), SUPPRESSION_ID_PREFIX);
+  }
+
+  /** Returns the id of the order that {@code receipt} belongs to. */
+  public static String getOrderId(Document receipt) {
+    return HiddenIds.getName(receipt.id()).substring(RECEIPT_PREFIX.length());
   }
 
   public static boolean isReceipt(Document document) {

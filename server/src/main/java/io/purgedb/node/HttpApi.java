@@ -5,8 +5,6 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
-import io.purgedb.coordinator.backup.RegistryRetention;
-import io.purgedb.coordinator.backup.RestoreMonitor;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -93,18 +91,17 @@ final class HttpApi {
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);
     List<Replication> replications = workers.stream().map(Worker::getReplication).toList();
-    BackupService backups = new BackupService(replications, coordinator, metadata);
-    RegistryRetention retention = new RegistryRetention(replications, backups, queries, metadata);
+    BackupService backups =
+        new BackupService(
+            replications, coordinator, queries, erasures, workers.getFirst().getJobRunner());
 
-    new DatabaseRoutes(
-            metadata, retention::finishDeletion, retained -> retention.prepareDatabase(retained, 0))
-        .addTo(routes);
+    new DatabaseRoutes(metadata, backups::finishDeletion, backups::prepareRecreation).addTo(routes);
 
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
-    new RestoreMonitor(backups, metadata).scheduleChecks(workers.getFirst().getLoop());
+
     new AdminRoutes(admin).addTo(routes);
-    new BackupRoutes(backups, retention, queries, metadata, admin).addTo(routes);
+    new BackupRoutes(backups, metadata, admin).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
     new SecurityRoutes(metadata, pipeline, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);

@@ -1,7 +1,6 @@
 package io.purgedb.shard;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.storage.Sequences;
 import java.nio.ByteBuffer;
@@ -201,11 +200,7 @@ public final class ChangeToken {
 
   /** Returns 30 bits. The hashed bytes start with 0xFF, so they are no document's UTF-8 id. */
   private static long computeFingerprint(DatabaseInfo database) {
-    byte[] instance =
-        database
-            .properties()
-            .getOrDefault(RestoreRules.INSTANCE_PROPERTY, "")
-            .getBytes(StandardCharsets.UTF_8);
+    byte[] instance = database.lifecycle().instanceId().getBytes(StandardCharsets.UTF_8);
     byte[] input =
         ByteBuffer.allocate(9 + instance.length)
             .put((byte) 0xFF)

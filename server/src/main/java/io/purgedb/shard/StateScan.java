@@ -36,7 +36,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     /** The covers, and the states of hidden documents, which include unfinished erasure orders. */
     REGISTRY_AND_HIDDEN,
     /** The receipts and the unfinished erasure orders. */
-    ERASURE_RECORDS
+    ERASURE_RECORDS,
+    /** The {@link RuleRecords}, which no other scope includes. */
+    RULES
   }
 
   /**
@@ -135,7 +137,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
 
   private static CompletableFuture<Page> readOrdinals(
       DocumentLoader loader, ShardStore copy, Scope scope, Cursor start) {
-    long endColdSequence = scope == Scope.ERASURE_RECORDS ? 0 : copy.getColdSequence();
+    long endColdSequence =
+        scope == Scope.ERASURE_RECORDS || scope == Scope.RULES ? 0 : copy.getColdSequence();
     List<DocumentLoader.Target> targets = new ArrayList<>();
     IntArrayList ordinals = new IntArrayList();
     int ordinal = start.nextOrdinal();
@@ -173,16 +176,18 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
           case ALL -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
           case REGISTRY, REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
           case ERASURE_RECORDS -> ShardStore.IS_LOCAL;
+          case RULES -> ShardStore.IS_RULE;
         };
     int flags = copy.getFlags(ordinal);
     return (flags & mask) != 0
-        && (flags & ShardStore.IS_RULE) == 0
+        && (scope == Scope.RULES || (flags & ShardStore.IS_RULE) == 0)
         && !ChunkTable.isChunk(copy, ordinal);
   }
 
   /** Returns the parts of {@code documents} that are in {@code scope}. */
   public static List<Document> projectStates(List<Document> documents, Scope scope) {
     return documents.stream()
+        .filter(document -> !RegistryRecords.isJobRecord(document))
         .filter(
             document -> scope != Scope.ERASURE_RECORDS || RegistryRecords.isErasureRecord(document))
         .map(document -> projectState(hashLegacyCovers(document), scope))

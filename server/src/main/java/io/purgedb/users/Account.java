@@ -1,9 +1,7 @@
 package io.purgedb.users;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.RestoreRules;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The server administrator from {@code node.yaml}, or a user from {@code _users}.
@@ -28,7 +26,7 @@ public record Account(
 
   /** A restored database may have the id of its original, so its random value counts too. */
   public Account withDatabase(DatabaseInfo database) {
-    int restoreHash = Objects.hashCode(database.properties().get(RestoreRules.INSTANCE_PROPERTY));
+    int restoreHash = database.lifecycle().instanceId().hashCode();
     return new Account(
         name, roles, passwordHash, (database.id() << Integer.SIZE) + restoreHash, sessionRevision);
   }

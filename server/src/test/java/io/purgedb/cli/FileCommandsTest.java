@@ -96,9 +96,9 @@ final class FileCommandsTest {
     addJsonRoute(
         "/_restores",
         query -> {
-          if (query != null) {
+          if (query.startsWith("name=")) {
             stagingId.set(7);
-            throw DatabaseException.createUnavailable("The merge was interrupted.");
+            throw new DatabaseException(500, "error", "The outcome is unknown.");
           }
           return stagingId.get() == 0 ? "{}" : "{\"patients\":7}";
         });
@@ -107,10 +107,10 @@ final class FileCommandsTest {
     RestoreCommand command = new RestoreCommand();
     command.connection = connection;
     command.path = options.path;
-    command.replacesSurvivor = true;
+    command.replacesDatabase = true;
 
     assertThatThrownBy(command::call).isInstanceOf(ApiException.class);
-    assertThat(aborts).singleElement().asString().startsWith("id=7&");
+    assertThat(aborts).singleElement().isEqualTo("id=7");
   }
 
   @Test

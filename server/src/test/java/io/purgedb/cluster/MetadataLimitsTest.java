@@ -7,11 +7,11 @@ import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.KnownBugs;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,10 +40,12 @@ final class MetadataLimitsTest {
 
   @Test
   void restoreKeepsIndexesAboveTheLimitsOfAnEdit() {
-    byte[] hashKey = metadata.getCurrent().databases().get("patients").hashKey();
+    DatabaseInfo replaced = metadata.getCurrent().getDatabase(databaseId);
     ClusterMetadata state =
         metadata
-            .submit(new MetadataCommand.BeginRestore("patients", 1, hashKey, 1, Map.of(), true))
+            .submit(
+                InMemoryMetadataService.createRestoreCommand(
+                    replaced, RestorePhase.RECEIVING_DOCUMENTS))
             .join();
     long stagingId = RestoreRules.getStagingDatabase(state, "patients").id();
     List<IndexDefinition> indexes = createIndexes("d", 700, "i", "f").indexes();
@@ -57,11 +59,13 @@ final class MetadataLimitsTest {
     for (int index = 0; index < 130; index++) {
       metadata.submit(new SetDatabaseProperty(databaseId, "p" + index, "p".repeat(65_000))).join();
     }
-    byte[] hashKey = metadata.getCurrent().databases().get("patients").hashKey();
+    DatabaseInfo replaced = metadata.getCurrent().getDatabase(databaseId);
 
     assertThat(isAccepted(new CreateDatabase("other", 1))).isFalse();
     assertThat(
-            isAccepted(new MetadataCommand.BeginRestore("patients", 1, hashKey, 1, Map.of(), true)))
+            isAccepted(
+                InMemoryMetadataService.createRestoreCommand(
+                    replaced, RestorePhase.RECEIVING_DOCUMENTS)))
         .isTrue();
   }
 

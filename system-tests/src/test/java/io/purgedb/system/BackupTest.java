@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestDocument;
+import io.purgedb.system.harness.TestNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -268,29 +269,23 @@ class BackupTest extends BackupTestBase {
     sendRequest("PUT", "d?new_edits=false", Map.of("_rev", "1-" + REVISION_HASH), 201);
     sendRequest("POST", "_purge", Map.of("d", List.of(revision)), 201);
 
-    assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("[d]");
+    assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("\nd\n");
     node.runCommand(0, "restore", backup, "--replace", "--drop-ambiguous");
 
     sendRequest("GET", "d?rev=" + oldRevision, null, 404);
   }
 
   @Test
-  void killedRestoreServesNothingAndItsAbortUnfreezesTheSurvivor() throws Exception {
+  void killedRestoreServesNothingAndBlocksOnlyOtherRestores() throws Exception {
     database.createDocuments(node, "d", 3);
     node.runCommand(0, "backup", name, backup);
     // These are the requests of a command that is killed just before it finishes.
-    byte[] header = sendBytes("GET", database.getPath("_backup"), new byte[0]);
-    sendBytes("PUT", "/_restores?replace=true", header);
-    long id =
-        node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
-    node.sendUntilDefinite("PUT", "/_restores/finish?id=" + id, null).expectStatus(409);
-    node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
+    uploadEmptyBackup();
 
     node.sendUntilDefinite("GET", "/_restore%2F" + name, null).expectStatus(404);
     assertThat(node.sendUntilDefinite("GET", "/_all_dbs", null).expectStatus(200).toString())
         .doesNotContain("_restore");
-    assertThat(node.sendRequest("POST", database.getPath("_purge"), Map.of("d0", "*")).status())
-        .isEqualTo(503);
+    database.saveDocument(node, "d1");
     assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("abort-restore");
     database.assertContent(cluster.getNodes());
 
@@ -303,9 +298,10 @@ class BackupTest extends BackupTestBase {
   void rightsThatWereRevokedDuringARestoreOrBeforeTheRegistryExportStayRevoked() throws Exception {
     sendRequest("PUT", "_security", createSecurity("first"), 200);
     node.runCommand(0, "backup", name, backup);
-    long id = startFrozenRestore();
+    long id = uploadEmptyBackup();
     sendRequest("PUT", "_security", createSecurity("second"), 200);
-    node.sendUntilDefinite("PUT", "/_restores/finish?id=" + id, null).expectStatus(200);
+    sendRestoreRequest("finish", id, 200);
+    sendRestoreRequest("confirm", id, 200);
     assertThat(sendRequest("GET", "_security", null, 200).at("/members/names/0").asString())
         .isEqualTo("second");
 
@@ -318,17 +314,19 @@ class BackupTest extends BackupTestBase {
   }
 
   @Test
-  void replacementIsConfirmedOnlyOnceEveryMemberHasAppliedIt() throws Exception {
-    long id = startFrozenRestore();
-    String confirmPath = "/_restores/confirm?id=" + id;
-    node.sendRequest("PUT", confirmPath, null).expectStatus(503);
-    cluster.getNode(2).killProcess();
-    node.sendUntilDefinite("PUT", "/_restores/finish?id=" + id, null).expectStatus(200);
-    node.sendRequest("PUT", confirmPath, null).expectStatus(503);
-
+  void restoreFinishesAfterARestartOfTheNodeThatBeganIt() throws Exception {
+    sendRequest("PUT", "later", Map.of(), 201);
+    long id = uploadEmptyBackup();
+    node.sendRequest("PUT", "/_restores/confirm?id=" + id, null).expectStatus(503);
+    node.killProcess();
     cluster.restoreNodes();
 
-    node.sendUntilDefinite("PUT", confirmPath, null).expectStatus(200);
+    sendRestoreRequest("finish", id, 200);
+    sendRestoreRequest("confirm", id, 200);
+
+    for (TestNode each : cluster.getNodes()) {
+      each.sendUntilDefinite("GET", database.getPath("later"), null).expectStatus(404);
+    }
   }
 
   @Test

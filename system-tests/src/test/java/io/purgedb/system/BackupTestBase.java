@@ -98,7 +98,7 @@ abstract class BackupTestBase {
 
   /** Returns the final receipt of an order for {@code id}. */
   JsonNode eraseId(String id) {
-    Object order = Map.of("ids", List.of(id), "reference", "case 18");
+    Object order = Map.of("ids", List.of(id), "reference", "case 18", "standing", false);
     String orderId = sendRequest("POST", "_erasures", order, 202).path("id").asString();
     return waitForReceipt("_erasures/" + orderId, "erased");
   }
@@ -150,15 +150,25 @@ abstract class BackupTestBase {
     return output.substring(output.lastIndexOf(' ') + 1, output.lastIndexOf('.'));
   }
 
-  /** Loads a new backup as the replacement, freezes the database and returns the restore's id. */
-  long startFrozenRestore() throws Exception {
+  /** Sends the requests of an empty backup's restore up to its last, and returns its id. */
+  long uploadEmptyBackup() throws Exception {
     sendBytes(
         "PUT",
         "/_restores?replace=true",
         sendBytes("GET", database.getPath("_backup"), new byte[0]));
     long id =
         node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
-    node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
+    sendRestoreRequest("finish", id, 409);
+    sendRestoreRequest("finish_registry", id, 200);
+    Polling.waitUntil(
+        "the merge of the registry",
+        () -> sendRestoreRequest("status", id, 200).path("phase").asString(),
+        "RECEIVING_DOCUMENTS"::equals);
     return id;
+  }
+
+  JsonNode sendRestoreRequest(String step, long id, int expectedStatus) {
+    return node.sendUntilDefinite("PUT", "/_restores/" + step + "?id=" + id, null)
+        .expectStatus(expectedStatus);
   }
 }

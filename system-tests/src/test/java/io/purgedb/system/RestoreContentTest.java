@@ -69,7 +69,7 @@ class RestoreContentTest extends BackupTestBase {
     sendRequest("POST", "_purge", Map.of("chart", List.of(stemRevision("chart", revision))), 201);
 
     assertThat(node.runCommand(1, "restore", backup, "--replace"))
-        .contains("[chart]", "--drop-ambiguous");
+        .contains("\nchart\n", "--drop-ambiguous");
     assertThat(sendRequest("GET", "chart", null, 200).path("_rev").asString())
         .isEqualTo(CONFLICT_REVISION);
 
@@ -145,7 +145,9 @@ class RestoreContentTest extends BackupTestBase {
     eraseId("visit");
     sendRequest("POST", "_purge", Map.of("purged", "*"), 201);
 
-    node.runCommand(0, "restore", backup + ".second", "--replace");
+    assertThat(node.runCommand(1, "restore", backup + ".second", "--replace"))
+        .contains("\npurged\nvisit\n");
+    node.runCommand(0, "restore", backup + ".second", "--replace", "--drop-unresolved");
     sendRequest("GET", "visit", null, 404);
     sendRequest("GET", "purged", null, 404);
     sendRequest("GET", "spared", null, 200);
@@ -172,12 +174,44 @@ class RestoreContentTest extends BackupTestBase {
     node.runCommand(0, "backup", name, later);
 
     assertThat(node.runCommand(1, "restore", later, "--replace", "--registry", backup + ".standby"))
-        .contains("[visit]", "--drop-ambiguous");
+        .contains("\nvisit\n", "--drop-ambiguous");
     sendRequest("GET", "visit", null, 200);
 
     node.runCommand(
         0, "restore", later, "--replace", "--registry", backup + ".standby", "--drop-ambiguous");
     sendRequest("GET", "visit", null, 404);
+  }
+
+  @Test
+  void keepRestoresOnlyTheListedConflictsWithTheirAttachments() throws IOException {
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    sendRequest("PUT", "%20scan", createAttachment("KEPT"), 201);
+    JsonNode original = sendRequest("GET", "%20scan?attachments=true", null, 200);
+    List.of("dropped", "plain").forEach(this::createDocument);
+    String later = backup + ".later";
+    node.runCommand(0, "backup", name, later);
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+    sendRequest("POST", "_purge", Map.of(" scan", "*", "dropped", "*", "plain", "*"), 201);
+    assertThat(node.runCommand(1, "restore", later, "--replace"))
+        .contains("\n\" scan\"\ndropped\nplain\n");
+    String keepOption =
+        "--keep="
+            + Files.writeString(Path.of(backup + ".keep"), "\uFEFF\" scan\"\r\n\r\nplain \r\n");
+
+    assertThat(node.runCommand(1, "restore", later, "--replace", keepOption))
+        .contains("\ndropped\n")
+        .doesNotContain("\nplain\n");
+    sendRequest("GET", "plain", null, 404);
+    node.runCommand(0, "restore", later, "--replace", keepOption, "--drop-unresolved");
+
+    JsonNode kept = sendRequest("GET", "%20scan?attachments=true", null, 200);
+    assertThat(kept.path("_rev")).isNotEqualTo(original.path("_rev"));
+    assertThat(kept.at("/_attachments/file/data"))
+        .isEqualTo(original.at("/_attachments/file/data"));
+    sendRequest("GET", "plain", null, 200);
+    sendRequest("GET", "dropped", null, 404);
+    node.runCommand(0, "verify", "--database", name);
   }
 
   @Test

@@ -2,11 +2,17 @@ package io.purgedb.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -43,6 +49,37 @@ public final class InMemoryMetadataService implements MetadataService {
   public DatabaseInfo createDatabase(String name, int shardCount) {
     return requireNonNull(
         submit(new MetadataCommand.CreateDatabase(name, shardCount)).join().databases().get(name));
+  }
+
+  /** Returns the command that begins to restore a backup over {@code replaced}. */
+  public static MetadataCommand createRestoreCommand(DatabaseInfo replaced, RestorePhase phase) {
+    return new MetadataCommand.BeginRestore(
+        replaced.name(),
+        replaced.getShardCount(),
+        replaced.hashKey(),
+        replaced.revsLimit(),
+        Map.of(),
+        true,
+        "instance",
+        new DatabaseState.Staging(phase, 0, false, 0));
+  }
+
+  /** Returns a new staging database in {@code phase}, for which no job runs. */
+  public DatabaseInfo beginRestore(DatabaseInfo replaced, RestorePhase phase) {
+    return RestoreRules.getStagingDatabase(
+        submit(createRestoreCommand(replaced, phase)).join(), replaced.name());
+  }
+
+  /** Makes {@code database} a restored one, which has the id of its original by coincidence. */
+  public synchronized DatabaseInfo markRestored(DatabaseInfo database) {
+    DatabaseInfo current = state.getCurrentState(database);
+    DatabaseLifecycle lifecycle = new DatabaseLifecycle("1", true, 0, current.getState(), 0);
+    SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    databases.put(
+        current.name(), current.withLifecycle(lifecycle, current.indexes(), current.properties()));
+    state = MetadataRules.incrementVersion(state.withDatabases(databases));
+    List.copyOf(listeners).forEach(listener -> listener.accept(state));
+    return state.getCurrentState(database);
   }
 
   public void setDiskFull(boolean isDiskFull) {

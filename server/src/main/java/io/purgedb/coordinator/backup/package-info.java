@@ -1,5 +1,5 @@
 /**
- * The cluster's side of backup and restore. The commands drive both, one bounded request at a time.
+ * Reads backups, and runs restores and deletions as jobs whose state is in the metadata.
  * Thread-safe; a future completes on the loop of a worker or of the metadata service.
  */
 @NullMarked

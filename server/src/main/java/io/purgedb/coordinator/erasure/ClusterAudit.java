@@ -225,7 +225,7 @@ record ClusterAudit(
       }
     }
     for (DatabaseInfo staging : RestoreRules.listStagingDatabases(cluster)) {
-      if (RestoreRules.getSurvivorId(staging) == database.id()) {
+      if (staging.lifecycle().replacedId() == database.id()) {
         for (int shard : round.shards()) {
           for (int nodeId : staging.placement().get(shard % staging.getShardCount())) {
             owed.add(new Obligation(nodeId, Obligation.Task.FINISH_RESTORE, null, List.of(shard)));

@@ -31,7 +31,7 @@ public final class ErasedIds {
   }
 
   public static boolean isRestored(DatabaseInfo database) {
-    return database.properties().containsKey(RestoreRules.INSTANCE_PROPERTY);
+    return RestoreRules.isRestored(database);
   }
 
   /** Keeps the ids with {@code keys} out of each backup up to {@code number}. Idempotent. */

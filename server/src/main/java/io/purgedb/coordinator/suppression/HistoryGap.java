@@ -1,8 +1,6 @@
 package io.purgedb.coordinator.suppression;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.DeletionRules;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -32,7 +30,7 @@ public record HistoryGap(long startNumber, long endNumber) {
   public static CompletableFuture<List<Document>> createStates(
       EventLoop loop, DocumentService documents, DatabaseInfo staging, int backupNumber) {
     SuppressionRecords records = new SuppressionRecords(loop, documents, staging);
-    boolean isRecreation = !RestoreRules.isStagingName(staging.name());
+    boolean isRecreation = !staging.getState().isStaging();
     return FormerDocuments.hasEveryRecord(records)
         .thenCompose(
             hasRecords ->
@@ -72,7 +70,7 @@ public record HistoryGap(long startNumber, long endNumber) {
   /** Returns whether {@code database} is, or was created from, the registry of a deleted one. */
   public static CompletableFuture<Boolean> followsDeletion(
       EventLoop loop, DocumentService documents, DatabaseInfo database) {
-    return DeletionRules.isHiddenName(database.name())
+    return !database.getState().isServing()
         ? CompletableFuture.completedFuture(true)
         : new SuppressionRecords(loop, documents, database)
             .readSet(RECREATION_SET_NAME)

@@ -3,7 +3,6 @@ package io.purgedb.coordinator.suppression;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
@@ -21,7 +20,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -75,10 +73,7 @@ record SuppressionRecords(EventLoop loop, DocumentService documents, DatabaseInf
 
   /** A restored database may have the id of its original in another cluster. */
   static Revision getDatabaseElement(DatabaseInfo database) {
-    return new Revision(
-        1,
-        database.id(),
-        Objects.hashCode(database.properties().get(RestoreRules.INSTANCE_PROPERTY)));
+    return new Revision(1, database.id(), database.lifecycle().instanceId().hashCode());
   }
 
   /** Returns the result of {@code edit} on an absent document, for a read-only {@code database}. */

@@ -4,15 +4,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.migration.suppression.LegacyRestoreFilter;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
+import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +40,12 @@ public final class BackupProtocol {
       Map<String, String> properties) {
     private static final String NUMBER_PROPERTY = "_backup_number";
 
-    /** Returns the number that orders the backup among erasure orders; 0 before format 3. */
+    /** Returns the number that orders the backup among the erasure orders of 0.3.0 and 0.4.0. */
     public int getBackupNumber() {
-      return Integer.parseInt(properties.getOrDefault(NUMBER_PROPERTY, "0"));
+      String number = properties.get(NUMBER_PROPERTY);
+      return number == null
+          ? LegacyRestoreFilter.computeMissingNumber(time)
+          : Integer.parseInt(number);
     }
 
     public Header withBackupNumber(int number) {
@@ -57,6 +64,9 @@ public final class BackupProtocol {
       return new Header(databaseId, name, time, hashKey, shardCount, revsLimit, merged);
     }
   }
+
+  /** Documents of a backup, and those of their ids that {@code --keep} lists. */
+  public record Upload(List<Document> documents, Set<String> keepIds) {}
 
   public record Chunk(DocumentKey owner, byte[] bytes) {}
 
@@ -99,7 +109,16 @@ public final class BackupProtocol {
           },
           buffer -> new ChunkAddress(DocumentCodec.readKey(buffer), buffer.readLong()));
 
-  public static final Codec<Integer> NUMBER = new Codec<>(ByteBuf::writeInt, ByteBuf::readInt);
+  public static final Codec<Upload> UPLOAD =
+      new Codec<>(
+          (buffer, upload) -> {
+            StateScan.DOCUMENTS.writer().accept(buffer, upload.documents());
+            Encoding.writeList(buffer, upload.keepIds(), Encoding::writeString);
+          },
+          buffer ->
+              new Upload(
+                  StateScan.DOCUMENTS.reader().apply(buffer),
+                  Set.copyOf(Encoding.readList(buffer, Encoding::readString))));
 
   public static final Codec<long[]> CHUNK_IDS =
       new Codec<>(Encoding::writeLongs, Encoding::readLongs);

@@ -4,19 +4,22 @@ import static io.purgedb.http.backup.BackupProtocol.decodeBody;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.admin.AcceptedLoss;
+import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.backup.BackupService;
-import io.purgedb.coordinator.backup.RegistryRetention;
-import io.purgedb.coordinator.design.IndexSynchronizer;
-import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.backup.RestoreService;
+import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.http.Access;
+import io.purgedb.http.AuditLog;
+import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.Route;
@@ -24,12 +27,9 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
-import io.purgedb.users.UserDeletions;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -52,30 +52,22 @@ public final class BackupRoutes {
   private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
 
   private final BackupService backups;
-  private final RegistryRetention retention;
-  private final QueryService queries;
+  private final RestoreService restores;
   private final MetadataService metadata;
   private final AdminService admin;
 
-  public BackupRoutes(
-      BackupService backups,
-      RegistryRetention retention,
-      QueryService queries,
-      MetadataService metadata,
-      AdminService admin) {
-
-    this.admin = admin;
+  public BackupRoutes(BackupService backups, MetadataService metadata, AdminService admin) {
     this.backups = backups;
-    this.retention = retention;
-    this.queries = queries;
+    this.restores = backups.getRestores();
     this.metadata = metadata;
+    this.admin = admin;
   }
 
   public void addTo(RouteTable routes) {
     routes.add(HttpMethod.GET, "/{db}/_backup", Access.SERVER_ADMIN, this::readHeader);
     routes.add(HttpMethod.PUT, "/{db}/_backup/states", Access.SERVER_ADMIN, this::readStates);
     routes.add(HttpMethod.PUT, "/{db}/_backup/chunk", Access.SERVER_ADMIN, this::readChunk);
-    routes.add(HttpMethod.GET, "/_restores", Access.SERVER_ADMIN, _ -> listRestores());
+    routes.add(HttpMethod.GET, "/_restores", Access.SERVER_ADMIN, this::listRestores);
     routes.add(HttpMethod.PUT, "/_restores", Access.SERVER_ADMIN, this::beginRestore);
     routes.add(HttpMethod.PUT, "/_restores/deletion", Access.SERVER_ADMIN, this::finishDeletions);
     routes.add(
@@ -84,65 +76,58 @@ public final class BackupRoutes {
         Access.SERVER_ADMIN,
         request ->
             backups
-                .allocateBackupNumber(getSource(request))
+                .computeBackupNumber(getSource(request))
                 .thenApply(number -> Response.serializeJson(200, Map.of("number", number))));
     addStep(
         routes,
-        "states",
+        "registry",
         (staging, request) ->
             acknowledgeStep(
-                backups.restoreDocuments(
-                    staging,
-                    getBackupNumber(request),
-                    decodeStates(request),
-                    request.getParameters().getBoolean("drop_ambiguous", false))));
+                restores.uploadRegistry(
+                    staging, decodeBody(StateScan.DOCUMENTS, request.getBody()))));
     addStep(
         routes,
-        "recheck",
+        "rules",
         (staging, request) ->
             acknowledgeStep(
-                backups.recheckDocuments(
-                    staging, getBackupNumber(request), decodeStates(request))));
+                restores.uploadRules(staging, decodeBody(RuleBatch.CODEC, request.getBody()))));
     addStep(
         routes,
-        "erased_ids",
-        (staging, request) ->
-            acknowledgeStep(
-                backups.coverErasedIds(staging, getBackupNumber(request), decodeStates(request))));
-    IndexSynchronizer synchronizer = queries.getDocumentService();
-    addStep(
-        routes,
-        "indexes",
-        (staging, request) ->
-            acknowledgeStep(
-                synchronizer.synchronize(
-                    staging, new String(request.getBody(), StandardCharsets.UTF_8))));
-    addStep(routes, "user", this::applyUserPurges);
+        "finish_registry",
+        (staging, _) -> acknowledgeStep(restores.finishRegistryUpload(staging)));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
+    addStep(routes, "documents", this::storeDocuments);
     addStep(
         routes,
-        "heartbeat",
+        "unfinished_orders",
         (staging, _) ->
-            acknowledgeStep(
-                metadata.submit(
-                    new MetadataCommand.SetDatabaseProperty(
-                        staging.id(), RestoreRules.HEARTBEAT_PROPERTY, createRandomValue()))));
-    addStep(routes, "freeze", (staging, _) -> acknowledgeStep(backups.freezeSurvivor(staging)));
-    addStep(
-        routes,
-        "finish",
-        (staging, request) ->
-            acknowledgeStep(
-                retention
-                    .prepareDatabase(staging, getBackupNumber(request))
-                    .thenCompose(_ -> backups.finishRestore(staging))));
-    routes.add(
-        HttpMethod.PUT,
-        "/_restores/confirm",
-        Access.SERVER_ADMIN,
-        request -> acknowledgeStep(backups.confirmRestore(getDatabaseId(request))));
-    addStep(routes, "abort", (staging, _) -> acknowledgeStep(backups.abortRestore(staging)));
+            restores
+                .listUnfinishedOrders(staging)
+                .thenApply(ids -> Response.serializeJson(200, ids)));
+    addStep(routes, "finish", (database, _) -> acknowledgeStep(restores.finishUpload(database)));
+    addStep(routes, "status", (database, _) -> completedFuture(describePhase(database)));
+    addStep(routes, "confirm", (database, _) -> completedFuture(confirmRestore(database)));
+    addStep(routes, "abort", (database, _) -> acknowledgeStep(restores.abortRestore(database)));
+  }
+
+  private static Response describePhase(DatabaseInfo database) {
+    String phase =
+        switch (database.getState()) {
+          case DatabaseState.Staging staging -> staging.phase().name();
+          case DatabaseState.RestoreFailed(String reason) ->
+              throw DatabaseException.createConflict("Nothing was restored. " + reason);
+          default -> "PUBLISHED";
+        };
+    return Response.serializeJson(200, Map.of("phase", phase));
+  }
+
+  private static Response confirmRestore(DatabaseInfo database) {
+    if (!(database.getState() instanceof DatabaseState.Serving)) {
+      throw DatabaseException.createUnavailable(
+          "A node has not yet confirmed the end of the restore, and may still serve the replaced database.");
+    }
+    return Response.createOk(200);
   }
 
   private void addStep(
@@ -156,13 +141,11 @@ public final class BackupRoutes {
             Access.SERVER_ADMIN,
             BackupProtocol.MAX_BODY_BYTES,
             false,
-            request -> {
-              long id = getDatabaseId(request);
-              ClusterMetadata cached = metadata.getCurrent();
-              return (cached.version() >= id ? completedFuture(cached) : metadata.readLatest())
-                  .thenCompose(
-                      state -> step.apply(RestoreRules.getStagingDatabase(state, id), request));
-            }));
+            request ->
+                restores
+                    .readDatabase(getDatabaseId(request))
+                    .thenComposeAsync(
+                        database -> step.apply(database, request), request.getLoop())));
   }
 
   private CompletableFuture<Response> readHeader(Request request) {
@@ -192,8 +175,8 @@ public final class BackupRoutes {
   private CompletableFuture<Response> readStates(Request request) {
     DatabaseInfo database = getSource(request);
     int shard = request.getParameters().getInt("shard", 0, 0, database.getShardCount() - 1);
-    return queries
-        .readStates(database, shard, decodeBody(StateScan.Request.CODEC, request.getBody()))
+    return backups
+        .readPage(database, shard, decodeBody(StateScan.Request.CODEC, request.getBody()))
         .thenApply(page -> createResponse(StateScan.Page.CODEC, page));
   }
 
@@ -205,9 +188,23 @@ public final class BackupRoutes {
         .thenApply(bytes -> Response.create(200, BINARY_CONTENT_TYPE, bytes));
   }
 
-  /** Maps the target name of each unfinished restore to its id. */
-  private CompletableFuture<Response> listRestores() {
-    return metadata.readLatest().thenApply(BackupRoutes::describeRestores);
+  /**
+   * Maps the target name of each unfinished restore, or of the one with {@code instance}, to its
+   * id.
+   */
+  private CompletableFuture<Response> listRestores(Request request) {
+    String instanceId = request.getParameters().findString("instance");
+    return metadata
+        .readLatest()
+        .thenApply(
+            state ->
+                describeRestores(
+                    RestoreRules.listStagingDatabases(state).stream()
+                        .filter(
+                            staging ->
+                                instanceId == null
+                                    || instanceId.equals(staging.lifecycle().instanceId()))
+                        .toList()));
   }
 
   /**
@@ -217,14 +214,7 @@ public final class BackupRoutes {
    */
   private CompletableFuture<Response> finishDeletions(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
-    MetadataCommand.BeginRestore command =
-        new MetadataCommand.BeginRestore(
-            getTargetName(request, header),
-            header.shardCount(),
-            header.hashKey(),
-            header.revsLimit(),
-            Map.of(),
-            false);
+    MetadataCommand.BeginRestore command = createBeginCommand(request, header);
     return acknowledgeStep(
         metadata
             .readLatest()
@@ -244,13 +234,28 @@ public final class BackupRoutes {
                 }));
   }
 
-  private static String getTargetName(Request request, BackupProtocol.Header header) {
-    return Objects.requireNonNullElse(request.getParameters().findString("name"), header.name());
+  private static MetadataCommand.BeginRestore createBeginCommand(
+      Request request, BackupProtocol.Header header) {
+    Parameters parameters = request.getParameters();
+    return new MetadataCommand.BeginRestore(
+        Objects.requireNonNullElse(parameters.findString("name"), header.name()),
+        header.shardCount(),
+        header.hashKey(),
+        header.revsLimit(),
+        selectSettings(header.properties()),
+        parameters.getBoolean("replace", false),
+        Objects.requireNonNullElseGet(
+            parameters.findString("instance"), () -> UUID.randomUUID().toString()),
+        new DatabaseState.Staging(
+            RestorePhase.RECEIVING_REGISTRY,
+            header.getBackupNumber(),
+            parameters.getBoolean("drop_unresolved", false),
+            0));
   }
 
   private CompletableFuture<Void> finishDeletion(DatabaseInfo deleting) {
     return acceptLoss(deleting)
-        .thenCompose(_ -> retention.finishDeletion(deleting))
+        .thenCompose(_ -> backups.finishDeletion(deleting))
         .thenRun(() -> {})
         .exceptionally(
             failure -> {
@@ -267,74 +272,45 @@ public final class BackupRoutes {
             dryRun ->
                 dryRun.shards().isEmpty()
                     ? completedFuture(dryRun)
-                    : retention
+                    : backups
                         .markRegistryIncomplete(hidden)
                         .thenCompose(_ -> admin.acceptLoss(hidden.name(), false)));
   }
 
   private CompletableFuture<Response> beginRestore(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
-    String name = getTargetName(request, header);
-    boolean replacesSurvivor = request.getParameters().getBoolean("replace", false);
-    // Without a survivor, a node may still hold the deleted database that the backup was taken of.
-    return (replacesSurvivor
-            ? backups.checkMembers()
-            : RestoreRules.trackDatabase(metadata, header.databaseId(), header.shardCount()))
-        .thenCompose(_ -> metadata.readLatest())
-        .thenCompose(
-            state -> {
-              Map<String, String> settings = selectSettings(header.properties());
-              settings.put(RestoreRules.INSTANCE_PROPERTY, createRandomValue());
-              DatabaseInfo survivor = RestoreRules.findSurvivor(state, header.hashKey());
-              if (survivor != null) {
-                settings.put(RestoreRules.REPLACED_PROPERTY, Long.toString(survivor.id()));
-                // Rights that were revoked since the backup stay revoked.
-                settings.compute(
-                    SecurityObject.PROPERTY_NAME, (key, _) -> survivor.properties().get(key));
-              }
-              return metadata.submit(
-                  new MetadataCommand.BeginRestore(
-                      name,
-                      header.shardCount(),
-                      header.hashKey(),
-                      header.revsLimit(),
-                      settings,
-                      replacesSurvivor));
-            })
-        .thenCompose(
-            state ->
-                retention
-                    .mergeRetainedRegistries(state, RestoreRules.getStagingDatabase(state, name))
-                    .thenApply(_ -> describeRestores(state)));
+    return restores
+        .beginRestore(createBeginCommand(request, header), header.databaseId())
+        .thenApply(staging -> describeRestores(List.of(staging)));
   }
 
-  private CompletableFuture<Response> applyUserPurges(DatabaseInfo staging, Request request) {
-    Document backupState = decodeBody(BackupProtocol.DOCUMENT, request.getBody());
-    return acknowledgeStep(
-        queries
-            .getDocumentService()
-            .read(staging, backupState.id(), true)
-            .thenCompose(
-                restored -> {
-                  Document user =
-                      UserDeletions.applyRestoredPurges(backupState, restored, staging.revsLimit());
-                  return backups.storeDocuments(
-                      staging, user.equals(restored) ? List.of() : List.of(user));
-                }));
+  private CompletableFuture<Response> storeDocuments(DatabaseInfo staging, Request request) {
+    BackupProtocol.Upload upload = decodeBody(BackupProtocol.UPLOAD, request.getBody());
+    if (!upload.keepIds().isEmpty()) {
+      AuditLog.logEvent(
+          request, "keep_documents", Map.of("id", staging.id(), "count", upload.keepIds().size()));
+    }
+    return restores
+        .uploadDocuments(staging, upload.documents(), upload.keepIds())
+        .thenApply(
+            result ->
+                Response.create(
+                    200, "application/json", AdminJson.MAPPER.writeValueAsBytes(result)));
   }
 
   private CompletableFuture<Response> findNeededChunks(DatabaseInfo staging, Request request) {
-    return backups
-        .findNeededChunks(
-            staging,
-            getBackupNumber(request),
-            decodeBody(BackupProtocol.DOCUMENT, request.getBody()))
+    BackupProtocol.Upload upload = decodeBody(BackupProtocol.UPLOAD, request.getBody());
+    if (upload.documents().size() != 1) {
+      throw DatabaseException.createBadRequest("The body must hold one document.");
+    }
+    return restores
+        .findNeededChunks(staging, upload.documents().getFirst(), upload.keepIds())
         .thenApply(ids -> createResponse(BackupProtocol.CHUNK_IDS, ids));
   }
 
   private CompletableFuture<Response> storeChunk(DatabaseInfo staging, Request request) {
     BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, request.getBody());
-    return acknowledgeStep(backups.storeChunk(staging, chunk.owner(), chunk.bytes()));
+    return acknowledgeStep(restores.uploadChunk(staging, chunk.owner(), chunk.bytes()));
   }
 
   /** Keeps a scan from continuing on another database of the same name. */
@@ -343,18 +319,6 @@ public final class BackupRoutes {
       throw DatabaseException.createNotFound("The database was deleted or replaced.");
     }
     return request.getDatabase();
-  }
-
-  private static List<Document> decodeStates(Request request) {
-    return decodeBody(StateScan.DOCUMENTS, request.getBody());
-  }
-
-  private static String createRandomValue() {
-    return "\"" + UUID.randomUUID() + "\"";
-  }
-
-  private static int getBackupNumber(Request request) {
-    return request.getParameters().getInt("backup_number", 0, 0, Integer.MAX_VALUE);
   }
 
   private static long getDatabaseId(Request request) {
@@ -367,10 +331,9 @@ public final class BackupRoutes {
     return settings;
   }
 
-  private static Response describeRestores(ClusterMetadata state) {
+  private static Response describeRestores(List<DatabaseInfo> stagingDatabases) {
     Map<String, Long> idsByName = new TreeMap<>();
-    RestoreRules.listStagingDatabases(state)
-        .forEach(staging -> idsByName.put(RestoreRules.getTargetName(staging), staging.id()));
+    stagingDatabases.forEach(staging -> idsByName.put(staging.getPublicName(), staging.id()));
     return Response.serializeJson(200, idsByName);
   }
 

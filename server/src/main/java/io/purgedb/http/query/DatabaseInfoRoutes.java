@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.DeletionRules;
 import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
@@ -79,7 +78,7 @@ final class DatabaseInfoRoutes {
       JsonWriter writer, ClusterMetadata cluster, String name) {
     writer.beginObject().writeName("key").writeString(name);
     DatabaseInfo database = cluster.databases().get(name);
-    return database == null || DeletionRules.isHiddenName(name)
+    return database == null || !database.getState().isServing()
         ? completedFuture(writer.writeName("error").writeString("not_found").endObject())
         : writeInfo(writer.writeName("info"), database).thenApply(JsonWriter::endObject);
   }

@@ -7,7 +7,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataCommand.Conditional;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.http.Access;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
@@ -20,7 +19,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.users.UserDocuments;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Registers the routes of this package, and serves {@code /{db}/_security}. */
@@ -67,19 +65,6 @@ public final class SecurityRoutes {
     // An empty object grants nothing, and an admin's concurrent changes must not block it.
     return metadata
         .submit(object.isEmpty() ? new Conditional(Conditional.ANY_VERSION, change) : change)
-        .thenCompose(
-            state ->
-                RestoreRules.copySecurity(metadata, state, database.id())
-                    .handle((_, failure) -> createChangeResponse(failure)));
-  }
-
-  /** The database has the new object by now, so no 4xx status would be true. */
-  private static Response createChangeResponse(@Nullable Throwable copyFailure) {
-    if (copyFailure != null) {
-      throw DatabaseException.createUnavailable(
-          "The change did not reach a restore of the database: "
-              + DatabaseException.unwrap(copyFailure).getMessage());
-    }
-    return Response.createOk(200);
+        .thenApply(_ -> Response.createOk(200));
   }
 }

@@ -3,7 +3,6 @@ package io.purgedb.migration.suppression;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
@@ -13,6 +12,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
+import io.purgedb.model.Timelines;
 import io.purgedb.model.Verdict;
 import io.purgedb.rule.Term;
 import io.purgedb.runtime.EventLoop;
@@ -22,7 +22,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -73,16 +72,14 @@ record SuppressionRecords(EventLoop loop, DocumentService documents, DatabaseInf
 
   /** A restored database may have the id of its original in another cluster. */
   static Revision getDatabaseElement(DatabaseInfo database) {
-    return new Revision(
-        1,
-        database.id(),
-        Objects.hashCode(database.properties().get(RestoreRules.INSTANCE_PROPERTY)));
+    return new Revision(1, database.id(), database.lifecycle().instanceId().hashCode());
   }
 
   /** Returns the result of {@code edit} on an absent document, for a read-only {@code database}. */
   static Document createState(DatabaseInfo database, Edit edit) {
     Document absent = Document.createAbsent(database.computeKey(edit.id()));
-    return ((Verdict.Admitted) EditRules.evaluate(absent, edit, 1)).mutation().applyTo(absent);
+    return Timelines.toLegacyState(
+        ((Verdict.Admitted) EditRules.evaluate(absent, edit, 1)).mutation().applyTo(absent));
   }
 
   static byte[] createId(String name) {

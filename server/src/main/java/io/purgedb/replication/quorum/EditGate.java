@@ -6,6 +6,8 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.runtime.EventLoop;
@@ -24,7 +26,7 @@ public final class EditGate {
   private final Long2IntOpenHashMap pendingCountsByDatabase = new Long2IntOpenHashMap();
   private Set<Long> readOnlyIds = Set.of();
   private Set<Long> deletingIds = Set.of();
-  private Map<Long, Long> frozenIdsByStagingId = Map.of();
+  private Map<Long, DatabaseLifecycle> hiddenLifecyclesById = Map.of();
   private long metadataVersion;
 
   public EditGate(EventLoop loop) {
@@ -33,7 +35,10 @@ public final class EditGate {
 
   public void applyMetadata(ClusterMetadata metadata) {
     readOnlyIds = RestoreRules.findReadOnlyIds(metadata);
-    frozenIdsByStagingId = RestoreRules.findFrozenSurvivorIds(metadata);
+    hiddenLifecyclesById =
+        metadata.databases().values().stream()
+            .filter(database -> !database.getState().isServing())
+            .collect(Collectors.toMap(DatabaseInfo::id, DatabaseInfo::lifecycle));
     metadataVersion = metadata.version();
     deletingIds =
         metadata.databases().values().stream()
@@ -53,8 +58,25 @@ public final class EditGate {
   public void checkWritable(long databaseId) {
     checkNotDeleting(databaseId);
     if (!readOnlyIds.isEmpty() && readOnlyIds.contains(databaseId)) {
-      throw Refusals.createCopyUnavailable(
-          "A restore is replacing the database. If it was interrupted, run abort-restore.");
+      throw Refusals.createCopyUnavailable("A restore is replacing the database.");
+    }
+  }
+
+  /**
+   * Keeps a delayed request of a restore or deletion from changing a database that serves.
+   *
+   * @param keepsDocument whether the request re-creates a document, which must precede the merge of
+   *     the final registry
+   */
+  void checkAcceptsStates(long databaseId, boolean keepsDocument) {
+    DatabaseState state =
+        hiddenLifecyclesById.getOrDefault(databaseId, DatabaseLifecycle.CREATED).state();
+    boolean isAccepted =
+        state instanceof DatabaseState.Staging staging
+            ? !keepsDocument || staging.phase().acceptsDocuments()
+            : state instanceof DatabaseState.Retained;
+    if (!isAccepted) {
+      throw Refusals.createCopyUnavailable("No restore or deletion is filling the database.");
     }
   }
 
@@ -86,20 +108,19 @@ public final class EditGate {
    * Completes when no edit of the frozen database can get a verdict here, or fails if one still
    * can.
    *
-   * @param operationId the id of the staging database whose survivor is frozen, or of a database
-   *     that is being deleted. The freeze of another restore does not count, because its abort may
-   *     follow
+   * @param operationId the id of the staging database that replaces the frozen one, or of a
+   *     database that is being deleted. The freeze of another restore does not count, because its
+   *     abort may follow
    */
   CompletableFuture<Void> awaitFrozen(long operationId) {
-    long databaseId =
-        deletingIds.contains(operationId)
-            ? operationId
-            : frozenIdsByStagingId.getOrDefault(operationId, 0L);
-    if (databaseId == 0) {
+    DatabaseLifecycle lifecycle =
+        hiddenLifecyclesById.getOrDefault(operationId, DatabaseLifecycle.CREATED);
+    if (!deletingIds.contains(operationId) && !lifecycle.freezesReplacedDatabase()) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable("A node has not yet frozen the database."));
     }
-    return pendingCountsByDatabase.containsKey(databaseId)
+    return pendingCountsByDatabase.containsKey(operationId)
+            || pendingCountsByDatabase.containsKey(lifecycle.replacedId())
         ? loop.delay(POLL_PERIOD_NANOS).thenCompose(_ -> awaitFrozen(operationId))
         : completedFuture(null);
   }

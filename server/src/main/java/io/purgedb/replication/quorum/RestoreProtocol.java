@@ -1,12 +1,11 @@
 package io.purgedb.replication.quorum;
 
-import io.netty.buffer.ByteBuf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
-import io.purgedb.model.RestoreMerge;
-import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
@@ -15,42 +14,83 @@ import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.Vote;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleCodec;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One worker's part in a restore, as coordinator and as copy. Use it on the worker's loop. */
 public final class RestoreProtocol {
-  /** The arguments of {@link RestoreMerge#mergeStates}, without the stored state. */
-  public record MergeInput(Document state, List<Revision> liveRevisions) {}
+  /** Which results of a merge a copy stores. */
+  public enum Mode {
+    DRY_RUN,
+    /** Those without an {@link UnresolvedDocument}. */
+    STORE_RESOLVED,
+    /** Also the conflicts. */
+    STORE_UNAMBIGUOUS,
+    STORE_ALL;
 
-  private record MergeRequest(ShardId shard, List<MergeInput> inputs, boolean dropsAmbiguous) {}
+    private boolean storesResult(@Nullable UnresolvedDocument unresolved) {
+      return switch (this) {
+        case DRY_RUN -> false;
+        case STORE_RESOLVED -> unresolved == null;
+        case STORE_UNAMBIGUOUS ->
+            unresolved == null || unresolved.cause() != UnresolvedDocument.Cause.AMBIGUOUS;
+        case STORE_ALL -> true;
+      };
+    }
+  }
+
+  /** Only a dry run returns {@code chunkIds}, which the merged states need. */
+  public record MergeResult(List<UnresolvedDocument> unresolved, long[] chunkIds) {}
+
+  private record MergeRequest(
+      ShardId shard, List<Rule> rules, List<RestoreInput> inputs, Mode mode) {}
+
+  private record MergeReply(Vote vote, MergeResult result) {}
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Merges states into a copy, which responds after its sync. */
-  private static final Method<MergeRequest, Vote> MERGE_BATCH =
-      new Method<MergeRequest, Vote>(
+  /** Merges rules and then states into a copy, which responds after its sync. */
+  private static final Method<MergeRequest, MergeReply> MERGE_BATCH =
+      new Method<MergeRequest, MergeReply>(
               120,
               new Codec<>(
                   (buffer, request) -> {
                     DocumentCodec.writeShard(buffer, request.shard());
-                    Encoding.writeList(buffer, request.inputs(), RestoreProtocol::writeInput);
-                    buffer.writeBoolean(request.dropsAmbiguous());
+                    Encoding.writeList(buffer, request.rules(), RuleCodec::writeRule);
+                    Encoding.writeList(buffer, request.inputs(), RestoreInput::writeInput);
+                    buffer.writeByte(request.mode().ordinal());
                   },
                   buffer ->
                       new MergeRequest(
                           DocumentCodec.readShard(buffer),
-                          Encoding.readList(buffer, RestoreProtocol::readInput),
-                          buffer.readBoolean())),
-              new Codec<>(Vote::write, Vote::read))
+                          Encoding.readList(buffer, RuleCodec::readRule),
+                          Encoding.readList(buffer, RestoreInput::readInput),
+                          Mode.values()[buffer.readByte()])),
+              new Codec<>(
+                  (buffer, reply) -> {
+                    Vote.write(buffer, reply.vote());
+                    Encoding.writeList(
+                        buffer, reply.result().unresolved(), UnresolvedDocument::writeDocument);
+                    Encoding.writeLongs(buffer, reply.result().chunkIds());
+                  },
+                  buffer ->
+                      new MergeReply(
+                          Vote.read(buffer),
+                          new MergeResult(
+                              Encoding.readList(buffer, UnresolvedDocument::readDocument),
+                              Encoding.readLongs(buffer)))))
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
 
   /** Takes an operation id. The sync keeps a restarted node from applying older metadata. */
@@ -64,12 +104,14 @@ public final class RestoreProtocol {
   private final QuorumContext context;
   private final LocalCopies copies;
   private final CopyWriter writer;
+  private final EditGate gate;
 
   public RestoreProtocol(
       QuorumContext context, Store store, LocalCopies copies, CopyWriter writer, EditGate gate) {
     this.context = context;
     this.copies = copies;
     this.writer = writer;
+    this.gate = gate;
     context.rpc().register(MERGE_BATCH, this::mergeBatch);
     context
         .rpc()
@@ -86,15 +128,20 @@ public final class RestoreProtocol {
             });
   }
 
-  /**
-   * Makes {@code inputs} durable on a quorum, or fails with status 503. It waits for every
-   * responsive copy, so that a restore leaves none behind. Without {@code dropsAmbiguous}, it fails
-   * with {@link RestoreMerge#AMBIGUITY_ERROR} if a merge is ambiguous.
-   */
-  public CompletableFuture<Void> storeDocuments(
-      ReplicaSet replicaSet, List<MergeInput> inputs, boolean dropsAmbiguous) {
-    MergeRequest request = new MergeRequest(replicaSet.getShard(), inputs, dropsAmbiguous);
-    List<Vote> votes = new ArrayList<>();
+  /** Makes the results that {@code mode} selects durable on a quorum, or fails with status 503. */
+  public CompletableFuture<MergeResult> mergeStates(
+      ReplicaSet replicaSet, List<RestoreInput> inputs, Mode mode) {
+    return callCopies(replicaSet, new MergeRequest(replicaSet.getShard(), List.of(), inputs, mode));
+  }
+
+  public CompletableFuture<MergeResult> storeRules(ReplicaSet replicaSet, List<Rule> rules) {
+    return callCopies(
+        replicaSet, new MergeRequest(replicaSet.getShard(), rules, List.of(), Mode.STORE_ALL));
+  }
+
+  /** Waits for every responsive copy, so that a restore leaves none behind. */
+  private CompletableFuture<MergeResult> callCopies(ReplicaSet replicaSet, MergeRequest request) {
+    List<MergeReply> replies = new ArrayList<>();
     List<String> reasons = new ArrayList<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
@@ -105,23 +152,27 @@ public final class RestoreProtocol {
             context
                 .rpc()
                 .call(replicaSet.getNodeId(copyIndex), MERGE_BATCH, request, TIMEOUT_NANOS),
-            vote -> call.complete(votes.add(vote)),
-            error -> {
-              if (error.getError().equals(RestoreMerge.AMBIGUITY_ERROR)) {
-                call.completeExceptionally(error);
-              } else {
-                call.complete(reasons.add(error.getReason()));
-              }
-            });
+            reply -> call.complete(replies.add(reply)),
+            error -> call.complete(reasons.add(error.getReason())));
       }
     }
     return Futures.awaitAll(calls)
-        .thenRun(
-            () -> {
+        .thenApply(
+            _ -> {
+              List<Vote> votes = replies.stream().map(MergeReply::vote).toList();
               if (votes.stream().noneMatch(vote -> vote.completesQuorum(votes))) {
                 throw DatabaseException.createUnavailable(
                     "Shard " + request.shard() + " has no quorum. " + String.join(" ", reasons));
               }
+              return new MergeResult(
+                  replies.stream()
+                      .flatMap(reply -> reply.result().unresolved().stream())
+                      .distinct()
+                      .toList(),
+                  replies.stream()
+                      .flatMapToLong(reply -> Arrays.stream(reply.result().chunkIds()))
+                      .distinct()
+                      .toArray());
             });
   }
 
@@ -137,62 +188,57 @@ public final class RestoreProtocol {
     return context.rpc().call(nodeId, CONFIRM_PUBLISHED, stagingId, TIMEOUT_NANOS);
   }
 
-  private static void writeInput(ByteBuf buffer, MergeInput input) {
-    DocumentCodec.writeKeyedDocument(buffer, input.state());
-    DocumentCodec.writeRevisions(buffer, input.liveRevisions());
-  }
-
-  private static MergeInput readInput(ByteBuf buffer) {
-    return new MergeInput(
-        DocumentCodec.readKeyedDocument(buffer), DocumentCodec.readRevisions(buffer));
-  }
-
   private static Method<Long, Boolean> createDatabaseMethod(int id) {
     return new Method<>(id, Codec.LONG, Codec.BOOLEAN);
   }
 
-  private CompletableFuture<Vote> mergeBatch(MergeRequest request) {
+  private CompletableFuture<MergeReply> mergeBatch(MergeRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
+    long databaseId = request.shard().databaseId();
+    gate.checkAcceptsStates(databaseId, request.inputs().stream().anyMatch(RestoreInput::isKept));
     writer.checkBacklog();
     long continuityId = copy.store.getContinuityId();
-    List<String> ambiguousIds = new ArrayList<>();
-    return Futures.awaitAll(
-            request.inputs().stream()
-                .map(
-                    input ->
-                        copy.store
-                            .load(input.state().key(), true)
-                            .thenCompose(
-                                stored -> {
-                                  Document document = input.state();
-                                  RestoreMerge merge =
-                                      RestoreMerge.mergeStates(
-                                          stored, document, input.liveRevisions());
-                                  if (merge.isAmbiguous() && !request.dropsAmbiguous()) {
-                                    ambiguousIds.add(
-                                        new String(
-                                            (stored.leaves().isEmpty() ? document : stored).id(),
-                                            StandardCharsets.UTF_8));
-                                    return CompletableFuture.completedFuture(stored);
-                                  }
-                                  return writer.merge(copy, merge.state(), document.id());
-                                }))
-                .toList())
+    CompletableFuture<List<RestoreInput.Result>> merges =
+        writer
+            .mergeRules(copy, request.rules())
+            .thenCompose(
+                _ ->
+                    Futures.collectAll(
+                        request.inputs().stream()
+                            .map(input -> mergeInput(copy, input, request.mode()))
+                            .toList()));
+    gate.trackEdit(databaseId, merges);
+    return merges.thenCompose(
+        results -> {
+          if (!copy.isServing() || copy.store.getContinuityId() != continuityId) {
+            throw Refusals.createCopyUnavailable("The copy left service during a restore.");
+          }
+          MergeReply reply =
+              new MergeReply(copy.getVote(), summarizeResults(results, request.mode()));
+          return copy.store.awaitSync().thenApply(_ -> reply);
+        });
+  }
+
+  private CompletableFuture<RestoreInput.Result> mergeInput(
+      ShardCopy copy, RestoreInput input, Mode mode) {
+    return copy.store
+        .load(input.state().key(), true)
         .thenCompose(
-            _ -> {
-              if (!ambiguousIds.isEmpty()) {
-                throw new DatabaseException(
-                    409,
-                    RestoreMerge.AMBIGUITY_ERROR,
-                    "A purged revision may descend from the backup's revision of "
-                        + ambiguousIds
-                        + ".");
-              }
-              if (!copy.isServing() || copy.store.getContinuityId() != continuityId) {
-                throw Refusals.createCopyUnavailable("The copy left service during a restore.");
-              }
-              Vote vote = copy.getVote();
-              return copy.store.awaitSync().thenApply(_ -> vote);
+            stored -> {
+              RestoreInput.Result result = input.mergeInto(stored, copy.rules.getRuleSet());
+              return mode.storesResult(result.unresolved())
+                  ? writer.merge(copy, result.state(), input.state().id()).thenApply(_ -> result)
+                  : completedFuture(result);
             });
+  }
+
+  private static MergeResult summarizeResults(List<RestoreInput.Result> results, Mode mode) {
+    return new MergeResult(
+        results.stream().flatMap(result -> Stream.ofNullable(result.unresolved())).toList(),
+        mode == Mode.DRY_RUN
+            ? results.stream()
+                .flatMapToLong(result -> Chunks.collectIds(result.state()).longStream())
+                .toArray()
+            : new long[0]);
   }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
-import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.shard.ChangeToken;
 import io.purgedb.shard.ShardPosition;
@@ -100,13 +98,7 @@ class ChangeTokenTest {
   void tokenOfTheOriginalRestartsTheFeedOfARestoredDatabaseWithTheSameId() {
     ChangeToken token = ChangeToken.createInitial(database);
     token.setPosition(0, new ShardPosition(0, new long[] {7}));
-    DatabaseInfo restored =
-        metadata
-            .submit(
-                new MetadataCommand.SetDatabaseProperty(
-                    database.id(), RestoreRules.INSTANCE_PROPERTY, "1"))
-            .join()
-            .getCurrentState(database);
+    DatabaseInfo restored = metadata.markRestored(database);
     assertThat(ChangeToken.parse(restored, formatToken(token)).copyPositions())
         .containsOnly(ShardPosition.INITIAL);
   }

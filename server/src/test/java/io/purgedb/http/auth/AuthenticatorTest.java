@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Content;
@@ -637,11 +636,7 @@ final class AuthenticatorTest {
     saveUser("ann", null, "old", "[]");
     String cookie = createCookie("ann:old");
 
-    metadata
-        .submit(
-            new MetadataCommand.SetDatabaseProperty(
-                database.id(), RestoreRules.INSTANCE_PROPERTY, "1"))
-        .join();
+    metadata.markRestored(database);
 
     assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
     assertThat(getCookieCaller(createCookie("ann:old")).usesCookie()).isTrue();

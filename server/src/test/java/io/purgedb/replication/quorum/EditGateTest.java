@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.cluster.RestoreRules;
-import java.util.Map;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import org.junit.jupiter.api.Test;
 
 /** A node whose metadata is older than an operation confirms no step of it. */
@@ -44,13 +43,20 @@ class EditGateTest {
     gate.checkPublished(stagingId);
   }
 
+  @Test
+  void delayedStatesOfARestoreAreRefused() {
+    long stagingId = beginFrozenRestore();
+    gate.applyMetadata(metadata.getCurrent());
+
+    gate.checkAcceptsStates(stagingId, false);
+    assertThatThrownBy(() -> gate.checkAcceptsStates(stagingId, true))
+        .hasMessageContaining("No restore");
+    gate.applyMetadata(metadata.submit(new MetadataCommand.FinishRestore(stagingId)).join());
+    assertThatThrownBy(() -> gate.checkAcceptsStates(stagingId, false))
+        .hasMessageContaining("No restore");
+  }
+
   private long beginFrozenRestore() {
-    metadata
-        .submit(
-            new MetadataCommand.BeginRestore("patients", 1, survivor.hashKey(), 1, Map.of(), true))
-        .join();
-    long stagingId = RestoreRules.getStagingDatabase(metadata.getCurrent(), "patients").id();
-    metadata.submit(RestoreRules.createFreezeCommand(stagingId)).join();
-    return stagingId;
+    return metadata.beginRestore(survivor, RestorePhase.COMPLETING).id();
   }
 }

@@ -8,8 +8,9 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
-import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -29,6 +30,8 @@ import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.replication.quorum.RestoreInput;
+import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -36,7 +39,6 @@ import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -117,17 +119,25 @@ class ErasureOrderTest {
     DatabaseInfo staging = beginRestore(database);
     List<Replication> workers =
         fixture.getNode(0).getWorkers().stream().map(Worker::getReplication).toList();
-    BackupService backups =
-        new BackupService(
-            workers, new DocumentCoordinator(workers, WriteRouting.LOCAL_COPY), metadata);
+    DocumentCoordinator coordinator = new DocumentCoordinator(workers, WriteRouting.LOCAL_COPY);
     byte[] id = ids.getFirst().getBytes(UTF_8);
     Document document =
         fixture.callNode(0, () -> fixture.getNode(0).getDocuments().read(database, id, true));
     fixture.callNode(
-        0, () -> backups.storeDocuments(staging, List.of(document)).thenApply(_ -> true));
+        0,
+        () ->
+            coordinator.runOnWorker(
+                staging.getShard(document.key()),
+                (worker, replicaSet) ->
+                    worker
+                        .getRestoreProtocol()
+                        .mergeStates(
+                            replicaSet,
+                            List.of(new RestoreInput(document, null, false)),
+                            RestoreProtocol.Mode.STORE_ALL)));
     fixture.runForSeconds(5);
     fixture.getNode(2).metadata.setConnected(false);
-    backups.abortRestore(staging).join();
+    RestoreRules.discardStagingDatabase(metadata, staging).join();
     submitOrder(new ErasureService.IdScope(ids));
     fixture.runForSeconds(60);
     assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(2);
@@ -522,19 +532,6 @@ class ErasureOrderTest {
 
   /** Returns the staging database. */
   private DatabaseInfo beginRestore(DatabaseInfo database) {
-    return fixture
-        .cluster
-        .metadata
-        .submit(
-            new MetadataCommand.BeginRestore(
-                database.name(),
-                database.getShardCount(),
-                database.hashKey(),
-                database.revsLimit(),
-                Map.of(),
-                true))
-        .join()
-        .databases()
-        .get("_restore/" + database.name());
+    return fixture.cluster.metadata.beginRestore(database, RestorePhase.RECEIVING_DOCUMENTS);
   }
 }

@@ -54,7 +54,7 @@ class OrderEvidenceTest {
   void orderThatResumesAfterADeletionFailsWithoutAnEntry(long seed) {
     startCluster(seed, 3, 1);
     List<String> ids = saveMatches("visit", 2);
-    int backupNumber = allocateBackupNumber();
+    int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ZERO));
     restartNode(holders.getFirst());
@@ -83,7 +83,7 @@ class OrderEvidenceTest {
     fixture.excludedNode = coordinator;
     fixture.waitForState(orderId, Receipt.State.SAVED);
     List<String> laterIds = saveMatches("later", 1);
-    int backupNumber = allocateBackupNumber();
+    int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
 
     coordinator.getProcess().resume();
@@ -98,7 +98,7 @@ class OrderEvidenceTest {
     startCluster(seed, 3, 1);
     int maxMatchCount = seed % 2 == 0 ? 1 : 10;
     // The counter is then ahead of the clock, so the order waits one second for its fence.
-    IntStream.range(0, 3).forEach(_ -> allocateBackupNumber());
+    IntStream.range(0, 3).forEach(_ -> computeBackupNumber());
     String orderId =
         submitOrder(holders.getFirst(), createScope(maxMatchCount, Duration.ofSeconds(5)));
     cluster.scheduler.runFor(Duration.ofMillis(400));
@@ -121,10 +121,10 @@ class OrderEvidenceTest {
       fixture.saveOrder(SELECTOR);
     }
     Revision old = fixture.pushRevision("corrected", MATCHING);
-    int backupNumber = allocateBackupNumber();
+    int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision("corrected", createContent("{}"), old);
-    IntStream.range(0, 3).forEach(_ -> allocateBackupNumber());
+    IntStream.range(0, 3).forEach(_ -> computeBackupNumber());
     String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ofSeconds(5)));
     cluster.scheduler.runFor(Duration.ofMillis(400));
     saveMatches("visit", 3);
@@ -161,7 +161,7 @@ class OrderEvidenceTest {
   void orderThatHasPurgedItsSelectorFailsOnlyAfterARestore(long seed) {
     startCluster(seed, 3, 1);
     Revision old = fixture.pushRevision("corrected", MATCHING);
-    int backupNumber = allocateBackupNumber();
+    int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision("corrected", createContent("{}"), old);
     cluster.network.setFilter((_, _, message) -> Scenario.getMethodId(message) != AUDIT_METHOD_ID);
@@ -171,7 +171,7 @@ class OrderEvidenceTest {
 
     boolean isRestored = seed % 2 == 0;
     if (isRestored) {
-      fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+      fixture.replaceDatabase(backupNumber, backup);
     } else if (seed % 4 == 1) {
       fixture.recreateDatabase(fixture.deleteDatabase());
     } else {
@@ -187,7 +187,7 @@ class OrderEvidenceTest {
   void orderScansAgainAfterARestoreBetweenItsLastScanAndTheStateSaved(long seed) {
     startCluster(seed, 3, 1);
     Revision old = fixture.pushRevision("corrected", MATCHING);
-    int backupNumber = allocateBackupNumber();
+    int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision("corrected", createContent("{}"), old);
     SimulatedNode coordinator = holders.getFirst();
@@ -202,7 +202,7 @@ class OrderEvidenceTest {
                 .anyMatch(node -> node.disk.containsText("\"search_selector\":\"")));
     restartNode(coordinator);
 
-    fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+    fixture.replaceDatabase(backupNumber, backup);
     Receipt receipt = fixture.waitForState(orderId, Receipt.State.SAVED);
 
     assertThat(countPurged(List.of("corrected"))).isOne().isEqualTo(receipt.purgedCount());
@@ -365,7 +365,7 @@ class OrderEvidenceTest {
   void restoreDuringAnOrderPurgesOnlyWhatTheReceiptCounts() {
     startCluster(1, 3, 1);
     List<String> ids = saveMatches("visit", 1100);
-    int backupNumber = allocateBackupNumber();
+    int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     SimulatedNode coordinator = holders.getFirst();
     String orderId = submitOrder(coordinator, createScope(ids.size(), Duration.ZERO));
@@ -376,7 +376,7 @@ class OrderEvidenceTest {
     }
     restartNode(coordinator);
 
-    fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+    fixture.replaceDatabase(backupNumber, backup);
     readReceipt(orderId);
     runForSeconds(40);
 
@@ -676,8 +676,8 @@ class OrderEvidenceTest {
     return ids.stream().filter(id -> fixture.readDocument(id).leaves().isEmpty()).count();
   }
 
-  private int allocateBackupNumber() {
-    return fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+  private int computeBackupNumber() {
+    return fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
   }
 
   private static Selector parseSelector(String json) {

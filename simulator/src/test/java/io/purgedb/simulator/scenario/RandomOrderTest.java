@@ -49,7 +49,7 @@ class RandomOrderTest {
     List<Revision> revisions = ids.stream().map(id -> fixture.pushRevision(id, MATCHING)).toList();
     Revision otherRevision = fixture.pushRevision(OTHER_ID, createContent("{}"));
     int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+        fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     cluster.network.setLatency(Duration.ofMillis(random.nextInt(10)));
     SimulatedNode holder = cluster.nodes.get(random.nextInt(COPY_COUNT));
@@ -64,7 +64,7 @@ class RandomOrderTest {
     int operationIndex = (int) (seed % 4);
     switch (operationIndex) {
       case 0 -> fixture.recreateDatabase(fixture.deleteDatabase());
-      case 1 -> fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+      case 1 -> fixture.replaceDatabase(backupNumber, backup);
       case 2 -> startMove(cluster.nodes.get(random.nextInt(COPY_COUNT)));
       default -> {
         holder.eraseDisk();

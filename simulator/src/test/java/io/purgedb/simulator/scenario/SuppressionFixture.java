@@ -4,10 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.DeletionRules;
-import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.backup.BackupService;
-import io.purgedb.coordinator.backup.RegistryRetention;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -37,6 +34,7 @@ import java.util.random.RandomGenerator;
 final class SuppressionFixture {
   final SimulatedCluster cluster;
   final RandomGenerator random;
+  final RestoreFixture restores;
 
   /**
    * Includes the submissions that got a 5xx status, each of which may run as another order at any
@@ -51,14 +49,12 @@ final class SuppressionFixture {
   private final IdentityHashMap<QueryService, ErasureService> erasureServices =
       new IdentityHashMap<>();
 
-  private final IdentityHashMap<QueryService, RegistryRetention> retentions =
-      new IdentityHashMap<>();
-
   private final Map<String, ErasedContentDoesNotReturn.Order> ordersById = new HashMap<>();
 
   SuppressionFixture(SimulatedCluster cluster) {
     this.cluster = cluster;
     random = cluster.scheduler.createRandom();
+    restores = new RestoreFixture(this);
   }
 
   static Content createContent(String body) {
@@ -181,85 +177,25 @@ final class SuppressionFixture {
   }
 
   List<Document> scanStates(StateScan.Scope scope) {
-    List<Document> states = new ArrayList<>();
-    StateScan.Cursor cursor = StateScan.Cursor.START;
-    while (!cursor.isFinished()) {
-      StateScan.Request request = new StateScan.Request(scope, cursor);
-      StateScan.Page page =
-          callAnyNode(node -> node.getQueries().readStates(cluster.getDatabase(), 0, request));
-      states.addAll(page.documents());
-      cursor = page.cursor();
-    }
-    return states;
+    return restores.scanStates(scope);
   }
 
   void replaceDatabase(int backupNumber, List<Document> backup) {
-    replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY);
-  }
-
-  /** Restores {@code backup} with the states of the replaced database that are in {@code scope}. */
-  void replaceDatabase(int backupNumber, List<Document> backup, StateScan.Scope scope) {
-    DatabaseInfo survivor = cluster.getDatabase();
-    MetadataCommand begin =
-        new MetadataCommand.BeginRestore(
-            survivor.name(), 1, survivor.hashKey(), survivor.revsLimit(), Map.of(), true);
-    DatabaseInfo staging =
-        cluster.metadata.submit(begin).join().databases().get("_restore/" + survivor.name());
-    cluster.scheduler.runFor(Duration.ofSeconds(1));
-    List<Document> registry = scanStates(scope);
-    callBackups(backups -> backups.storeDocuments(staging, registry));
-    callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup, false));
-    callBackups(backups -> backups.freezeSurvivor(staging));
-    callAnyNode(node -> getRetention(node).prepareDatabase(staging, backupNumber));
-    callBackups(backups -> backups.finishRestore(staging));
-    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    restores.restoreBackup(
+        new RestoreFixture.Backup(cluster.getDatabase(), backupNumber, List.of(), backup));
   }
 
   /** Returns the deleted database. */
   DatabaseInfo deleteDatabase() {
-    DatabaseInfo database = cluster.getDatabase();
-    DatabaseInfo deleting =
-        DeletionRules.findDeleting(
-            cluster.metadata.submit(new MetadataCommand.BeginDeletion(database.name())).join(),
-            database.name());
-    callAnyNode(
-        node ->
-            cluster.metadata.getCurrent().databases().containsKey(deleting.name())
-                ? getRetention(node).finishDeletion(deleting).thenApply(_ -> true)
-                : CompletableFuture.completedFuture(true));
-    return database;
+    return restores.deleteDatabase();
   }
 
   void recreateDatabase(DatabaseInfo deleted) {
-    DatabaseInfo retained =
-        DeletionRules.findRetained(cluster.metadata.getCurrent(), deleted.name());
-    if (retained != null) {
-      callAnyNode(node -> getRetention(node).prepareDatabase(retained, 0));
-    }
-    cluster.metadata.createDatabase(deleted.name(), deleted.getShardCount());
-    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    restores.recreateDatabase(deleted);
   }
 
   <T> T callBackups(Function<BackupService, CompletableFuture<T>> request) {
-    return callAnyNode(node -> request.apply(createBackups(node)));
-  }
-
-  private BackupService createBackups(SimulatedNode node) {
-    return new BackupService(
-        node.getWorkers().stream().map(Worker::getReplication).toList(),
-        createCoordinator(node),
-        cluster.metadata);
-  }
-
-  private RegistryRetention getRetention(SimulatedNode node) {
-    return retentions.computeIfAbsent(
-        node.getQueries(),
-        queries ->
-            new RegistryRetention(
-                node.getWorkers().stream().map(Worker::getReplication).toList(),
-                createBackups(node),
-                queries,
-                node.metadata));
+    return callAnyNode(node -> request.apply(restores.getService(node)));
   }
 
   ErasureService getErasures(SimulatedNode node) {

@@ -138,7 +138,7 @@ class SuppressionTest {
     startCluster(seed);
     Revision old = fixture.pushRevision(ID, MATCHING);
     int firstNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+        fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
     cluster.scheduler.runFor(Duration.ofSeconds(10));
@@ -184,7 +184,7 @@ class SuppressionTest {
     Revision old = fixture.pushRevision(ID, MATCHING);
     fixture.pushRevision("retained", createContent("{\"qzfield\":\"other\"}"));
     int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+        fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
     fixture.saveOrder(SELECTOR);
@@ -202,7 +202,7 @@ class SuppressionTest {
     fixture.saveOrder(SELECTOR);
     Revision revision = fixture.pushRevision(ID, MATCHING);
     int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+        fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
 
     fixture.replaceDatabase(backupNumber, backup);
@@ -219,7 +219,7 @@ class SuppressionTest {
     startCluster(seed);
     fixture.saveOrder("{\"qzfield\":\"earlier\"}");
     int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+        fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     Revision old = fixture.pushRevision(ID, MATCHING);
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
@@ -243,7 +243,7 @@ class SuppressionTest {
     Revision rootRevision = root.path().getFirst();
     fixture.callAnyNode(node -> node.getClientDocuments().edit(cluster.getDatabase(), root));
     int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+        fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     Revision match = fixture.pushRevision(ID, MATCHING, rootRevision);
     fixture.pushRevision(ID, CORRECTED, match, rootRevision);
@@ -348,7 +348,7 @@ class SuppressionTest {
   void documentFromAfterTheOrderIsAdmittedAfterTheRestoreOfAnOlderBackup() {
     startCluster(1);
     int backupNumber =
-        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+        fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.saveOrder(SELECTOR);
     fixture.replaceDatabase(backupNumber, backup);

@@ -1,0 +1,38 @@
+package io.purgedb.cluster.lifecycle;
+
+/** The phases of a staging database. The metadata stores their names. */
+public enum RestorePhase {
+  /** The client uploads covers, rules and erasure records. */
+  RECEIVING_REGISTRY,
+  /** The job merges the registry of the replaced database, and those of deleted ones. */
+  MERGING_REGISTRY,
+  /** The client uploads the documents of the backup. */
+  RECEIVING_DOCUMENTS,
+  /** A document is neither kept nor dropped. The upload continues only to list the others. */
+  LISTING_UNRESOLVED,
+  /** The replaced database refuses edits, and the job waits until every member confirms that. */
+  FREEZING,
+  /** The job merges the final registry of the replaced database, and publishes the staging one. */
+  COMPLETING,
+  /** The command of a release up to 0.4.0 was running the restore. The job discards it. */
+  ORPHANED;
+
+  public boolean acceptsDocuments() {
+    return this == RECEIVING_DOCUMENTS || this == LISTING_UNRESOLVED;
+  }
+
+  /** The log may still hold the publication of an orphaned restore. */
+  public boolean freezesReplacedDatabase() {
+    return this == FREEZING || this == COMPLETING || this == ORPHANED;
+  }
+
+  boolean canChangeTo(RestorePhase next) {
+    return switch (this) {
+      case RECEIVING_REGISTRY -> next == MERGING_REGISTRY;
+      case MERGING_REGISTRY -> next == RECEIVING_DOCUMENTS;
+      case RECEIVING_DOCUMENTS -> next == LISTING_UNRESOLVED || next == FREEZING;
+      case FREEZING -> next == COMPLETING;
+      case LISTING_UNRESOLVED, COMPLETING, ORPHANED -> false;
+    };
+  }
+}

@@ -1,0 +1,155 @@
+package io.purgedb.coordinator.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Document;
+import io.purgedb.model.RestoreMerge;
+import io.purgedb.replication.quorum.RestoreInput;
+import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.replication.quorum.UnresolvedDocument;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSet;
+import io.purgedb.runtime.Futures;
+import io.purgedb.shard.StateScan;
+import io.purgedb.users.UserDeletions;
+import io.purgedb.users.UserDocuments;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Copies covers, rules and erasure records from one database to another with the same hash key.
+ * Every step is idempotent. Thread-safe.
+ */
+final class RegistryTransfer {
+  private final StateReader reader;
+  private final StateWriter writer;
+
+  RegistryTransfer(StateReader reader, StateWriter writer) {
+    this.reader = reader;
+    this.writer = writer;
+  }
+
+  /** Copies into a {@code target} without documents, and returns the digest of the copied rules. */
+  CompletableFuture<Long> copyRegistry(
+      List<StateReader.Source> sources, StateScan.Scope scope, DatabaseInfo target) {
+    return reader
+        .scanSources(
+            sources, scope, (_, states) -> writer.storeStates(target, states).thenApply(_ -> true))
+        .thenCompose(_ -> visitRules(sources, batch -> writer.storeRules(target, batch)))
+        .thenApply(rules -> new RuleSet(target.hashKey(), rules).getRuleDigest());
+  }
+
+  /**
+   * Copies the registry of the frozen database {@code replaced} into {@code staging}, which holds
+   * the backup. Without {@code dropsAmbiguous}, it stops and returns false at an ambiguous
+   * revision.
+   *
+   * @param ruleDigest the result of the {@link #copyRegistry} that preceded the documents
+   */
+  CompletableFuture<Boolean> copyFinalRegistry(
+      DatabaseInfo replaced, DatabaseInfo staging, long ruleDigest, boolean dropsAmbiguous) {
+    List<StateReader.Source> sources = StateReader.listShards(replaced);
+    return visitRules(sources, CompletableFuture::completedFuture)
+        .thenApply(rules -> new RuleSet(staging.hashKey(), rules))
+        .thenCompose(
+            rules ->
+                rules.getRuleDigest() == ruleDigest
+                    ? completedFuture(true)
+                    : purgeViolations(staging, rules))
+        .thenCompose(_ -> visitRules(sources, batch -> writer.storeRules(staging, batch)))
+        .thenCompose(
+            _ ->
+                reader.scanSources(
+                    sources,
+                    StateScan.Scope.REGISTRY_AND_HIDDEN,
+                    (_, entries) -> storeFinalEntries(replaced, staging, entries, dropsAmbiguous)));
+  }
+
+  /** A purge during the restore follows every creation in the backup, so a conflict is decided. */
+  private CompletableFuture<Boolean> storeFinalEntries(
+      DatabaseInfo replaced, DatabaseInfo staging, List<Document> entries, boolean dropsAmbiguous) {
+    List<RestoreInput> inputs =
+        entries.stream().map(entry -> new RestoreInput(entry, null, false)).toList();
+    RestoreProtocol.Mode mode =
+        dropsAmbiguous ? RestoreProtocol.Mode.STORE_ALL : RestoreProtocol.Mode.STORE_UNAMBIGUOUS;
+    return endPurgedAccounts(staging, entries)
+        .thenCompose(_ -> writer.storeInputs(staging, replaced, inputs, mode))
+        .thenApply(
+            unresolved ->
+                dropsAmbiguous
+                    || unresolved.stream()
+                        .noneMatch(each -> each.cause() == UnresolvedDocument.Cause.AMBIGUOUS));
+  }
+
+  /**
+   * Stores those of {@code states} whose merge purges the winning leaf of a user, each with the
+   * tombstones that keep another leaf's password from becoming valid.
+   */
+  CompletableFuture<?> endPurgedAccounts(DatabaseInfo staging, List<Document> states) {
+    if (!staging.getPublicName().equals(DatabaseInfo.USER_DATABASE_NAME)) {
+      return completedFuture(null);
+    }
+    return Futures.awaitAll(
+        states.stream()
+            .map(
+                state ->
+                    writer
+                        .readState(staging, state.key())
+                        .thenCompose(stored -> endPurgedAccount(staging, stored, state)))
+            .toList());
+  }
+
+  private CompletableFuture<List<UnresolvedDocument>> endPurgedAccount(
+      DatabaseInfo staging, Document stored, Document incoming) {
+    Document user = stored.leaves().isEmpty() ? incoming : stored;
+    if (user.leaves().size() < 2
+        || !new String(user.id(), UTF_8).startsWith(UserDocuments.ID_PREFIX)) {
+      return completedFuture(List.of());
+    }
+    Document merged = RestoreMerge.mergeStates(stored, incoming).state();
+    Document ended = UserDeletions.applyRestoredPurges(user, merged, staging.revsLimit());
+    return writer.storeStates(staging, ended.equals(merged) ? List.of() : List.of(ended));
+  }
+
+  private CompletableFuture<Boolean> purgeViolations(DatabaseInfo staging, RuleSet rules) {
+    return reader.scanSources(
+        StateReader.listShards(staging),
+        StateScan.Scope.ALL,
+        (_, states) -> {
+          List<Document> purged =
+              states.stream()
+                  .filter(
+                      state ->
+                          state.leaves().stream()
+                              .anyMatch(
+                                  leaf -> !rules.findViolatedRules(state.id(), leaf).isEmpty()))
+                  .map(state -> RestoreMerge.suppressLeaves(state, _ -> true))
+                  .toList();
+          return writer.storeStates(staging, purged).thenApply(_ -> true);
+        });
+  }
+
+  /** Returns the visited rules that have a selector. */
+  private CompletableFuture<List<Rule>> visitRules(
+      List<StateReader.Source> sources, Function<RuleBatch, CompletableFuture<?>> visitor) {
+    Set<Rule> selectorRules = Collections.synchronizedSet(new LinkedHashSet<>());
+    return reader
+        .scanSources(
+            sources,
+            StateScan.Scope.RULES,
+            (shardIndex, records) -> {
+              RuleBatch batch = RuleBatch.selectRules(shardIndex, records, selectorRules);
+              return visitor
+                  .apply(batch)
+                  .thenRun(() -> selectorRules.addAll(batch.listSelectorRules()))
+                  .thenApply(_ -> true);
+            })
+        .thenApply(_ -> List.copyOf(selectorRules));
+  }
+}

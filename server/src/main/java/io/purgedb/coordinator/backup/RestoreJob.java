@@ -1,0 +1,286 @@
+package io.purgedb.coordinator.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.ServerUuid;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.DatabaseState.Staging;
+import io.purgedb.cluster.lifecycle.RestorePhase;
+import io.purgedb.coordinator.job.Job;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.replication.quorum.UnresolvedDocument;
+import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.shard.StateScan;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Advances a restore through each {@link RestorePhase} that is not an upload, and publishes it. */
+final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJob.Event> {
+  sealed interface Effect {
+    /** Waits until a request of the client changes {@code state}. */
+    record AwaitClient(DatabaseState state) implements Effect {}
+
+    record MergeRegistries(Staging state) implements Effect {}
+
+    record Freeze(Staging state) implements Effect {}
+
+    record Complete(Staging state) implements Effect {}
+
+    record Publish() implements Effect {}
+
+    record ConfirmPublication() implements Effect {}
+
+    /** Resumes the unfinished erasure orders, and makes replicators resend their documents. */
+    record FollowUp() implements Effect {}
+
+    record Discard() implements Effect {}
+  }
+
+  sealed interface Event {
+    record Advanced(DatabaseState state) implements Event {}
+
+    record Completed() implements Event {}
+
+    /** No node serves the replaced database. */
+    record Confirmed() implements Event {}
+
+    record ClientTimedOut() implements Event {}
+
+    record Dropped() implements Event {}
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RestoreJob.class);
+  private static final int MAX_CONCURRENT_RESUMPTION_COUNT = 16;
+  private static final Duration POLL_PERIOD = Duration.ofMillis(50);
+
+  /** Counts polls instead of time, so that a pause of this node adds nothing. */
+  private static final long MAX_POLL_COUNT = Duration.ofMinutes(5).dividedBy(POLL_PERIOD);
+
+  private final BackupContext context;
+  private final MetadataService metadata;
+  private final long databaseId;
+
+  RestoreJob(BackupContext context, long databaseId) {
+    this.context = context;
+    this.metadata = context.metadata();
+    this.databaseId = databaseId;
+  }
+
+  @Override
+  public Step<DatabaseState, Effect> step(DatabaseState state, @Nullable Event event) {
+    return switch (event) {
+      case null -> new Step<>(state, selectFirstEffect(state));
+      case Event.Advanced(DatabaseState next) -> new Step<>(next, selectFirstEffect(next));
+      case Event.Completed _ -> new Step<>(state, new Effect.Publish());
+      case Event.Confirmed _ -> new Step<>(new DatabaseState.Published(), new Effect.FollowUp());
+      case Event.ClientTimedOut _ -> new Step<>(state, new Effect.Discard());
+      case Event.Dropped _ -> new Step<>(state, null);
+    };
+  }
+
+  private static @Nullable Effect selectFirstEffect(DatabaseState state) {
+    return switch (state) {
+      case Staging staging ->
+          switch (staging.phase()) {
+            case RECEIVING_REGISTRY, RECEIVING_DOCUMENTS, LISTING_UNRESOLVED ->
+                new Effect.AwaitClient(state);
+            case MERGING_REGISTRY -> new Effect.MergeRegistries(staging);
+            case FREEZING -> new Effect.Freeze(staging);
+            case COMPLETING -> new Effect.Complete(staging);
+            case ORPHANED -> new Effect.Discard();
+          };
+      case DatabaseState.RestoreFailed _ -> new Effect.AwaitClient(state);
+      case DatabaseState.Published _ -> new Effect.ConfirmPublication();
+      case DatabaseState.Serving _, DatabaseState.Deleting _, DatabaseState.Retained _ -> null;
+    };
+  }
+
+  @Override
+  public CompletableFuture<Event> runEffect(Effect effect, long fencingToken) {
+    DatabaseInfo database = metadata.getCurrent().getDatabase(databaseId);
+    boolean isReplacement = database.lifecycle().replacedId() != 0;
+    return switch (effect) {
+      case Effect.AwaitClient(DatabaseState state) -> {
+        CompletableFuture<Event> event = new CompletableFuture<>();
+        pollState(state, database.lifecycle().stateVersion(), 0, event);
+        yield event;
+      }
+      case Effect.MergeRegistries(Staging state) ->
+          convertFailure(() -> mergeRegistries(database, state));
+      case Effect.Freeze(Staging state) ->
+          convertFailure(
+              () ->
+                  StepRetries.callWithRetries(
+                          context.loop(),
+                          () ->
+                              isReplacement
+                                  ? context.freezes().freezeMembers(databaseId)
+                                  : completedFuture(null))
+                      .thenApply(
+                          _ -> new Event.Advanced(state.withPhase(RestorePhase.COMPLETING))));
+      case Effect.Complete(Staging state) ->
+          convertFailure(() -> completeDatabase(database, state));
+      case Effect.Publish _ -> publishDatabase(database.lifecycle().replacedId());
+      case Effect.ConfirmPublication _ ->
+          isReplacement
+              ? context
+                  .freezes()
+                  .confirmPublication(databaseId)
+                  .thenApply(_ -> new Event.Confirmed())
+              : completedFuture(new Event.Confirmed());
+      case Effect.FollowUp _ ->
+          resumeOrders(database)
+              .thenCompose(
+                  _ -> metadata.submit(ServerUuid.createChangeCommand(metadata.getCurrent())))
+              .thenApply(_ -> new Event.Advanced(new DatabaseState.Serving()));
+      case Effect.Discard _ -> {
+        LOGGER.warn("Discarding restore {}, which has no client", databaseId);
+        yield RestoreRules.discardStagingDatabase(metadata, database)
+            .thenApply(_ -> new Event.Dropped());
+      }
+    };
+  }
+
+  /** A staging database delays erasure orders. Only availability depends on this timeout. */
+  private void pollState(
+      DatabaseState expected, long stateVersion, long pollCount, CompletableFuture<Event> event) {
+    DatabaseInfo database = metadata.getCurrent().findDatabase(databaseId).orElse(null);
+    if (database == null) {
+      event.complete(new Event.Dropped());
+    } else if (!database.getState().equals(expected)) {
+      event.complete(new Event.Advanced(database.getState()));
+    } else if (pollCount == MAX_POLL_COUNT) {
+      event.complete(new Event.ClientTimedOut());
+    } else {
+      long version = database.lifecycle().stateVersion();
+      long nextCount = version == stateVersion ? pollCount + 1 : 0;
+      context
+          .loop()
+          .schedule(POLL_PERIOD.toNanos(), () -> pollState(expected, version, nextCount, event));
+    }
+  }
+
+  /** The unfinished orders of the replaced database still change, so they follow its freeze. */
+  private CompletableFuture<Event> mergeRegistries(DatabaseInfo staging, Staging state) {
+    ClusterMetadata cluster = metadata.getCurrent();
+    DatabaseInfo replaced = RestoreRules.findReplacedDatabase(cluster, staging);
+    List<StateReader.Source> retainedShards =
+        DeletionRules.listRetained(cluster, staging.hashKey()).stream()
+            .flatMap(retained -> StateReader.listShards(retained).stream())
+            .toList();
+    List<StateReader.Source> replacedShards =
+        replaced == null ? List.of() : StateReader.listShards(replaced);
+    RegistryTransfer transfer = context.transfer();
+    return transfer
+        .copyRegistry(retainedShards, StateScan.Scope.REGISTRY_AND_HIDDEN, staging)
+        .thenCompose(_ -> transfer.copyRegistry(replacedShards, StateScan.Scope.REGISTRY, staging))
+        .thenApply(
+            ruleDigest ->
+                new Event.Advanced(
+                    state.withRuleDigest(ruleDigest).withPhase(RestorePhase.RECEIVING_DOCUMENTS)));
+  }
+
+  private CompletableFuture<Event> completeDatabase(DatabaseInfo staging, Staging state) {
+    DatabaseInfo replaced = RestoreRules.findReplacedDatabase(metadata.getCurrent(), staging);
+    return (replaced == null
+            ? completedFuture(true)
+            : context
+                .transfer()
+                .copyFinalRegistry(replaced, staging, state.ruleDigest(), state.dropsUnresolved()))
+        .thenCompose(
+            isComplete -> {
+              if (!isComplete) {
+                throw DatabaseException.createConflict(
+                    "A purge during the restore made a revision of the backup ambiguous. Repeat the restore to list its document.");
+              }
+              return StepRetries.callWithRetries(context.loop(), () -> applyFinalRegistry(state));
+            })
+        .thenApply(_ -> new Event.Completed());
+  }
+
+  /** Removes the indexes of the design documents that were purged since their upload. */
+  private CompletableFuture<List<UnresolvedDocument>> applyFinalRegistry(Staging state) {
+    DatabaseInfo staging = metadata.getCurrent().getDatabase(databaseId);
+    return Futures.awaitAll(
+            staging.indexes().stream()
+                .map(IndexDefinition::designDocumentId)
+                .distinct()
+                .map(designId -> context.indexes().synchronize(staging, designId))
+                .toList())
+        .thenCompose(
+            _ -> context.openLegacySuppression(staging).createRestoreStates(state.backupNumber()))
+        .thenCompose(states -> context.writer().storeStates(staging, states));
+  }
+
+  /**
+   * The command completes once no node serves the replaced database. After status 503 it may be
+   * applied.
+   */
+  private CompletableFuture<Event> publishDatabase(long replacedId) {
+    return (replacedId == 0
+            ? completedFuture(metadata.getCurrent())
+            : metadata.submit(new MetadataCommand.TrackDatabase(replacedId)))
+        .thenCompose(_ -> metadata.submit(new MetadataCommand.FinishRestore(databaseId)))
+        .<Event>thenApply(_ -> new Event.Confirmed())
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.hasStatus(failure, 503)
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(createFailureEvent(failure)));
+  }
+
+  /** A file may hold the receipt of an order without the record by which a search finds it. */
+  private CompletableFuture<Void> resumeOrders(DatabaseInfo database) {
+    TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_RESUMPTION_COUNT);
+    return context
+        .reader()
+        .listUnfinishedOrders(database)
+        .thenComposeAsync(
+            orderIds ->
+                Futures.awaitAll(
+                    orderIds.stream()
+                        .map(
+                            orderId ->
+                                limiter.submitTask(
+                                    () ->
+                                        context
+                                            .erasures()
+                                            .resumeOrder(database, orderId)
+                                            .whenCompleteAsync((_, _) -> {}, context.loop())))
+                        .toList()),
+            context.loop());
+  }
+
+  /**
+   * A failed restore ends its freeze, so no lasting fault keeps the replaced database read-only.
+   */
+  private static CompletableFuture<Event> convertFailure(
+      Supplier<CompletableFuture<Event>> effect) {
+    return completedFuture(effect)
+        .thenCompose(Supplier::get)
+        .exceptionally(RestoreJob::createFailureEvent);
+  }
+
+  /** The message of an unexpected exception could quote a document. */
+  private static Event createFailureEvent(Throwable failure) {
+    Throwable cause = DatabaseException.unwrap(failure);
+    return new Event.Advanced(
+        new DatabaseState.RestoreFailed(
+            cause instanceof DatabaseException error
+                ? error.getReason()
+                : cause.getClass().getName()));
+  }
+}

@@ -1,0 +1,49 @@
+package io.purgedb.coordinator.backup;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.RulePhase;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleCodec;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.transport.Codec;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Rules of one shard on their way to another database. One with a selector is stored in every
+ * shard, because its order may have been applied to only some.
+ */
+public record RuleBatch(int shardIndex, List<Rule> rules) {
+  /** Backup files hold this form. */
+  public static final Codec<RuleBatch> CODEC =
+      new Codec<>(
+          (buffer, batch) ->
+              Encoding.writeList(
+                  buffer.writeInt(batch.shardIndex()), batch.rules(), RuleCodec::writeRule),
+          buffer ->
+              new RuleBatch(buffer.readInt(), Encoding.readList(buffer, RuleCodec::readRule)));
+
+  /**
+   * Returns the transferable rules among {@code records}.
+   *
+   * @param seenRules the rules with a selector that earlier batches hold, which are omitted
+   */
+  public static RuleBatch selectRules(int shardIndex, List<Document> records, Set<Rule> seenRules) {
+    return new RuleBatch(
+        shardIndex,
+        records.stream()
+            .map(RuleCodec::decodeRecord)
+            .filter(rule -> isTransferable(rule) && !seenRules.contains(rule))
+            .toList());
+  }
+
+  /** An undecided order scans again in the other database, and a cancelled one has no effect. */
+  static boolean isTransferable(Rule rule) {
+    return rule.phase() == RulePhase.ENFORCED || rule.phase() == RulePhase.RELEASED;
+  }
+
+  public List<Rule> listSelectorRules() {
+    return rules.stream().filter(rule -> !(rule.selector() instanceof RuleSelector.None)).toList();
+  }
+}

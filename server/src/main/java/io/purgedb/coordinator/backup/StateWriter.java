@@ -1,0 +1,147 @@
+package io.purgedb.coordinator.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.quorum.RestoreInput;
+import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.replication.quorum.UnresolvedDocument;
+import io.purgedb.rule.Rule;
+import io.purgedb.runtime.Futures;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Stores states, rules and chunks in a staging database or a retained registry. Thread-safe. */
+final class StateWriter {
+  private final DocumentCoordinator coordinator;
+
+  StateWriter(DocumentCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  /** Returns the state of {@code key} with its full history. */
+  CompletableFuture<Document> readState(DatabaseInfo database, DocumentKey key) {
+    return coordinator.runOnWorker(
+        database.getShard(key),
+        (worker, replicaSet) -> worker.read(replicaSet, key, new byte[0], true));
+  }
+
+  /** Merges {@code states}, and drops the leaves that are unresolved. */
+  CompletableFuture<List<UnresolvedDocument>> storeStates(
+      DatabaseInfo target, List<Document> states) {
+    return mergeInputs(
+        target,
+        states.stream().map(state -> new RestoreInput(state, null, false)).toList(),
+        RestoreProtocol.Mode.STORE_ALL);
+  }
+
+  /**
+   * Merges {@code inputs}, whose chunks must be stored. It reads a document of {@code replaced}
+   * only if the registry alone leaves its merge ambiguous.
+   */
+  CompletableFuture<List<UnresolvedDocument>> storeInputs(
+      DatabaseInfo staging,
+      @Nullable DatabaseInfo replaced,
+      List<RestoreInput> inputs,
+      RestoreProtocol.Mode mode) {
+    if (replaced == null) {
+      return mergeInputs(staging, inputs, mode);
+    }
+    return mergeInputs(staging, inputs, RestoreProtocol.Mode.STORE_RESOLVED)
+        .thenCompose(
+            unresolved -> {
+              Set<DocumentKey> keys =
+                  unresolved.stream()
+                      .map(each -> staging.computeKey(each.id().getBytes(UTF_8)))
+                      .collect(Collectors.toSet());
+              return Futures.collectAll(
+                  inputs.stream()
+                      .filter(input -> keys.contains(input.state().key()))
+                      .map(input -> addLiveState(replaced, input))
+                      .toList());
+            })
+        .thenCompose(remaining -> mergeInputs(staging, remaining, mode));
+  }
+
+  /** Returns the chunks of the leaves that {@link #storeInputs} would store. */
+  CompletableFuture<long[]> findNeededChunks(
+      DatabaseInfo staging, @Nullable DatabaseInfo replaced, RestoreInput input) {
+    return callCopies(
+            staging.getShard(input.state().key()), List.of(input), RestoreProtocol.Mode.DRY_RUN)
+        .thenCompose(
+            result ->
+                replaced == null || result.unresolved().isEmpty()
+                    ? completedFuture(result.chunkIds())
+                    : addLiveState(replaced, input)
+                        .thenCompose(next -> findNeededChunks(staging, null, next)));
+  }
+
+  CompletableFuture<Void> storeChunk(DatabaseInfo staging, DocumentKey owner, byte[] bytes) {
+    long chunkId = Chunks.computeHash(owner, bytes).id();
+    return coordinator.runOnWorker(
+        staging.getShard(owner),
+        (worker, replicaSet) ->
+            worker
+                .read(replicaSet, owner, new byte[0], false)
+                .thenCompose(
+                    stored ->
+                        worker.getChunkClient().storeChunk(replicaSet, stored, chunkId, bytes)));
+  }
+
+  CompletableFuture<Void> storeRules(DatabaseInfo target, RuleBatch batch) {
+    List<Rule> selectorRules = batch.listSelectorRules();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int index = 0; index < target.getShardCount(); index++) {
+      List<Rule> rules = index == batch.shardIndex() ? batch.rules() : selectorRules;
+      if (!rules.isEmpty()) {
+        calls.add(
+            coordinator.runOnWorker(
+                new ShardId(target.id(), index),
+                (worker, replicaSet) -> worker.getRestoreProtocol().storeRules(replicaSet, rules)));
+      }
+    }
+    return Futures.awaitAll(calls);
+  }
+
+  private CompletableFuture<RestoreInput> addLiveState(DatabaseInfo replaced, RestoreInput input) {
+    return readState(replaced, input.state().key())
+        .thenApply(live -> new RestoreInput(input.state(), live, input.isKept()));
+  }
+
+  private CompletableFuture<List<UnresolvedDocument>> mergeInputs(
+      DatabaseInfo target, List<RestoreInput> inputs, RestoreProtocol.Mode mode) {
+    Map<ShardId, List<RestoreInput>> inputsByShard =
+        inputs.stream()
+            .collect(
+                Collectors.groupingBy(
+                    input -> target.getShard(input.state().key()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    return Futures.concatenateAll(
+        inputsByShard.entrySet().stream()
+            .map(
+                batch ->
+                    callCopies(batch.getKey(), batch.getValue(), mode)
+                        .thenApply(RestoreProtocol.MergeResult::unresolved))
+            .toList());
+  }
+
+  private CompletableFuture<RestoreProtocol.MergeResult> callCopies(
+      ShardId shard, List<RestoreInput> inputs, RestoreProtocol.Mode mode) {
+    return coordinator.runOnWorker(
+        shard,
+        (worker, replicaSet) -> worker.getRestoreProtocol().mergeStates(replicaSet, inputs, mode));
+  }
+}

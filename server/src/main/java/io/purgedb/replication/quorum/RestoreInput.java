@@ -1,0 +1,70 @@
+package io.purgedb.replication.quorum;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.RestoreMerge;
+import io.purgedb.model.RulePhase;
+import io.purgedb.replication.quorum.UnresolvedDocument.Cause;
+import io.purgedb.rule.RuleSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state to merge into a copy of a staging database or of a retained registry.
+ *
+ * @param live the state in the replaced database, if it was read
+ * @param isKept whether the operator admits the leaves that are unresolved
+ */
+public record RestoreInput(Document state, @Nullable Document live, boolean isKept) {
+  /** The state to store. {@code unresolved} is present even if its leaves were kept. */
+  record Result(Document state, @Nullable UnresolvedDocument unresolved) {}
+
+  /**
+   * Returns {@code state}, or only covers if one of its leaves violates a rule. An order purges
+   * whole documents, and without the covers a device could push them after the release.
+   */
+  private static Document purgeViolations(Document state, RuleSet rules) {
+    List<Leaf> violations =
+        state.leaves().stream()
+            .filter(leaf -> !rules.findViolatedRules(state.id(), leaf).isEmpty())
+            .toList();
+    return violations.isEmpty() ? state : RestoreMerge.suppressLeaves(state, violations::contains);
+  }
+
+  Result mergeInto(Document stored, RuleSet rules) {
+    RestoreMerge merge = RestoreMerge.mergeStates(stored, purgeViolations(state, rules), live);
+    byte[] id = (stored.leaves().isEmpty() ? state : stored).id();
+    if (merge.outcome() == RestoreMerge.Outcome.CLEAN || HiddenIds.isHidden(id)) {
+      return new Result(merge.state(), null);
+    }
+    String idText = new String(id, UTF_8);
+    if (isKept
+        && merge.state().covers().orderIds().stream()
+            .anyMatch(orderId -> rules.findPhase(orderId) != RulePhase.RELEASED)) {
+      return new Result(merge.state(), new UnresolvedDocument(idText, Cause.STANDING_ORDER));
+    }
+    Cause cause =
+        merge.outcome() == RestoreMerge.Outcome.CONFLICT ? Cause.CONFLICT : Cause.AMBIGUOUS;
+    return new Result(
+        isKept ? merge.keepDroppedLeaves() : merge.state(), new UnresolvedDocument(idText, cause));
+  }
+
+  static void writeInput(ByteBuf buffer, RestoreInput input) {
+    DocumentCodec.writeKeyedDocument(buffer, input.state);
+    Encoding.writeNullable(buffer, input.live, DocumentCodec::writeKeyedDocument);
+    buffer.writeBoolean(input.isKept);
+  }
+
+  static RestoreInput readInput(ByteBuf buffer) {
+    return new RestoreInput(
+        DocumentCodec.readKeyedDocument(buffer),
+        Encoding.readNullable(buffer, DocumentCodec::readKeyedDocument),
+        buffer.readBoolean());
+  }
+}

@@ -1,0 +1,146 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.rule.RuleCoordinator;
+import io.purgedb.model.Revision;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.selector.Selector;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Erasure orders keep their effect through backups, restores and deletions. */
+class RestoredRuleTest extends RestoreTestBase {
+  /** How a database is replaced. */
+  enum Transfer {
+    OLDER_BACKUP,
+    OLDER_BACKUP_AFTER_DELETION,
+    LATER_BACKUP_IN_NEW_CLUSTER,
+    RECREATION
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ordersStandUntilTheirRelease(Transfer transfer) {
+    startCluster(1);
+    Revision match = pushRevision("corrected", MATCH);
+    pushRevision("named", "{}");
+    RestoreFixture.Backup older = restores.takeBackup();
+    pushRevision("corrected", "{}", match);
+    List<String> orderIds = List.of(saveSelectorOrder(), saveIdOrder("named"));
+
+    switch (transfer) {
+      case OLDER_BACKUP -> restores.restoreBackup(older);
+      case OLDER_BACKUP_AFTER_DELETION -> {
+        restores.deleteDatabase();
+        restores.restoreBackup(older);
+      }
+      case LATER_BACKUP_IN_NEW_CLUSTER -> {
+        RestoreFixture.Backup later = restores.takeBackup();
+        restores.eraseDatabase();
+        restores.restoreBackup(later);
+      }
+      case RECREATION -> restores.recreateDatabase(restores.deleteDatabase());
+    }
+
+    assertThat(readRevisions("corrected")).doesNotContain(match);
+    assertThat(readRevisions("named")).isEmpty();
+    assertRefused("named", "{}");
+    IntStream.range(0, 12).forEach(index -> assertRefused("new" + index, MATCH));
+    orderIds.forEach(this::releaseOrder);
+    assertThat(saveDocument("named", null, MATCH)).isIn(readRevisions("named"));
+    orderIds.forEach(fixture::waitUntilErased);
+  }
+
+  @SeededTest
+  void matchThatWasAdmittedAfterTheReleaseIsRestored(long seed) {
+    startCluster(seed);
+    releaseOrder(saveSelectorOrder());
+    Revision admitted = saveDocument("visit", null, MATCH);
+
+    restores.restoreBackup(restores.takeBackup());
+
+    assertThat(readRevisions("visit")).containsExactly(admitted);
+  }
+
+  @SeededTest
+  void backupFromBeforeAReleaseDoesNotUndoIt(long seed) {
+    startCluster(seed);
+    List<String> orderIds = List.of(saveSelectorOrder(), saveIdOrder("named"));
+    RestoreFixture.Backup backup = restores.takeBackup();
+    orderIds.forEach(this::releaseOrder);
+
+    restores.restoreBackup(backup);
+
+    assertThat(saveDocument("named", null, MATCH)).isIn(readRevisions("named"));
+  }
+
+  @SeededTest
+  void ruleOfOneShardAppliesToEveryShard(long seed) {
+    startCluster(seed);
+    List<String> ids = IntStream.range(0, 12).mapToObj(index -> "visit" + index).toList();
+    ids.forEach(id -> pushRevision(id, MATCH));
+    RestoreFixture.Backup backup = restores.takeBackup();
+    saveSelectorOrder();
+    List<RuleBatch> rules = restores.takeBackup().rules().subList(0, 1);
+    restores.eraseDatabase();
+
+    restores.restoreBackup(
+        new RestoreFixture.Backup(backup.source(), backup.number(), rules, backup.states()));
+
+    assertThat(ids).flatMap(this::readRevisions).isEmpty();
+  }
+
+  @SeededTest
+  void orderDuringARestoreRemovesEveryLoadedLeafOfAMatch(long seed) {
+    startCluster(seed);
+    Revision match = pushRevision("visit", MATCH);
+    pushRevision("visit", "{}");
+    Revision other = pushRevision("other", "{}");
+    RestoreFixture.Backup backup = restores.takeBackup();
+    pushRevision("visit", "{}", match);
+    long id = loadBackup(backup);
+
+    saveSelectorOrder();
+
+    assertThat(restores.finishRestore(id)).isEqualTo(new DatabaseState.Serving());
+    assertThat(readRevisions("visit")).isEmpty();
+    assertThat(readRevisions("other")).containsExactly(other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockedRuleStaysBehind(boolean isDeleted) {
+    startCluster(1);
+    RestoreFixture.Backup backup = restores.takeBackup();
+    DatabaseInfo database = cluster.getDatabase();
+    RuleSelector selector =
+        RuleSelector.hashSelector(Selector.parseExact(MATCH.getBytes(UTF_8)), database.hashKey());
+    List<Rule> rules = List.of(new Rule(new RuleId(1, 1), RulePhase.BLOCKED, selector));
+    ShardId shard = database.getShard(database.computeKey("visit".getBytes(UTF_8)));
+    fixture.callAnyNode(
+        node ->
+            new RuleCoordinator(fixture.createCoordinator(node))
+                .applyRules(shard, List.of(), rules));
+
+    if (isDeleted) {
+      purgeId("other");
+      restores.recreateDatabase(restores.deleteDatabase());
+    } else {
+      restores.restoreBackup(backup);
+    }
+
+    assertThat(saveDocument("visit", null, MATCH)).isIn(readRevisions("visit"));
+  }
+}
