@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
@@ -11,10 +12,12 @@ import io.purgedb.replication.copy.Vote;
 import io.purgedb.replication.rule.RuleProtocol.ApplyRequest;
 import io.purgedb.replication.rule.RuleProtocol.IdRequest;
 import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleTarget;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,8 +35,31 @@ public record RuleClient(QuorumContext context, ReplicaSet replicaSet) {
    * Completes once two copies have synced the covers of {@code targets}, and then {@code rules}.
    */
   public CompletableFuture<Void> applyRules(List<RuleTarget> targets, List<Rule> rules) {
-    return awaitQuorum(
-        copyIndex -> applyPages(copyIndex, RuleProtocol.ANY_INCARNATION, targets, rules));
+    return addSavedSelectors(rules)
+        .thenCompose(
+            completeRules ->
+                awaitQuorum(
+                    copyIndex ->
+                        applyPages(
+                            copyIndex, RuleProtocol.ANY_INCARNATION, targets, completeRules)));
+  }
+
+  /** Only its selector tells a copy that a release follows an Apply, which it may have missed. */
+  private CompletableFuture<List<Rule>> addSavedSelectors(List<Rule> rules) {
+    Map<RuleId, Rule> rulesById = new LinkedHashMap<>();
+    rules.forEach(rule -> rulesById.merge(rule.id(), rule, Rule::mergeRule));
+    List<RuleId> releasedIds =
+        rules.stream()
+            .filter(rule -> rule.phase() == RulePhase.RELEASED)
+            .filter(rule -> rule.selector() instanceof RuleSelector.None)
+            .map(Rule::id)
+            .toList();
+    return releasedIds.isEmpty()
+        ? completedFuture(rules)
+        : readRules(releasedIds)
+            .thenAccept(
+                saved -> saved.forEach(rule -> rulesById.merge(rule.id(), rule, Rule::mergeRule)))
+            .thenApply(_ -> List.copyOf(rulesById.values()));
   }
 
   private CompletableFuture<Vote> applyPages(

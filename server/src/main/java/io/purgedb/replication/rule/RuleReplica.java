@@ -92,12 +92,13 @@ public final class RuleReplica {
   }
 
   /**
-   * A release and the erasure of a selector repeat neither the covers nor the selector, so a copy
-   * that has missed the saved Apply pulls it first.
+   * A release and the erasure of a selector do not repeat the covers, so a copy that has missed the
+   * saved Apply pulls it first.
    */
   private CompletableFuture<Void> awaitEarlierPhases(ShardCopy copy, List<Rule> rules) {
     boolean hasEarlierPhases =
         rules.stream()
+            .filter(rule -> !(rule.selector() instanceof RuleSelector.None))
             .filter(
                 rule ->
                     rule.phase() == RulePhase.RELEASED

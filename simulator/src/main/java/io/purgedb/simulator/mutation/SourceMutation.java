@@ -19,7 +19,9 @@ public record SourceMutation(String name, String testName, List<Patch> patches) 
         Stream.of(RemovedRule.values())
             .map(rule -> new SourceMutation(rule.name(), rule.testName, rule.patches))
             .toList();
-    return Stream.of(removedRules, RuleSyncMutations.MUTATIONS).flatMap(List::stream).toList();
+    return Stream.of(removedRules, CopyRuleMutations.MUTATIONS, RuleSyncMutations.MUTATIONS)
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
