@@ -1,7 +1,9 @@
 package io.purgedb.simulator;
 
 import io.purgedb.simulator.cluster.Coverage;
+import io.purgedb.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -16,19 +18,24 @@ public final class SeedBatch {
 
   private final Coverage coverage = new Coverage();
   private final SortedMap<Long, Throwable> failures = new TreeMap<>();
+  private final WorkloadKind workload;
   private final int maxFailureCount;
   private final BiConsumer<Long, Throwable> failureListener;
   private long passedCount;
   private Duration simulatedTime = Duration.ZERO;
 
   /** The batch stops early after {@code maxFailureCount} failures. */
-  public SeedBatch(int maxFailureCount, BiConsumer<Long, Throwable> failureListener) {
+  public SeedBatch(
+      WorkloadKind workload, int maxFailureCount, BiConsumer<Long, Throwable> failureListener) {
+    this.workload = workload;
     this.maxFailureCount = maxFailureCount;
     this.failureListener = failureListener;
   }
 
-  public static String formatReplayCommand(long seed) {
-    return "bin/simulate --seed " + seed;
+  public List<Coverage.Event> listMissingEvents() {
+    return workload.getRequiredEvents().stream()
+        .filter(event -> coverage.getCount(event) == 0)
+        .toList();
   }
 
   public void runSeeds(long firstSeed, long seedCount, int threadCount) {
@@ -65,22 +72,22 @@ public final class SeedBatch {
 
   private void runSeed(long seed) {
     try {
-      Simulation simulation = Simulation.runRandom(seed, null);
+      SimulatedCluster cluster = workload.runSeed(seed, null);
       if (seed % DETERMINISM_CHECK_INTERVAL == 0
-          && Simulation.runRandom(seed, null).scheduler.getTraceHash()
-              != simulation.scheduler.getTraceHash()) {
+          && workload.runSeed(seed, null).scheduler.getTraceHash()
+              != cluster.scheduler.getTraceHash()) {
         throw new AssertionError("two runs of the seed differ");
       }
-      recordSuccess(simulation);
+      recordSuccess(cluster);
     } catch (RuntimeException | Error failure) {
       recordFailure(seed, failure);
     }
   }
 
-  private synchronized void recordSuccess(Simulation simulation) {
+  private synchronized void recordSuccess(SimulatedCluster cluster) {
     passedCount++;
-    coverage.add(simulation.cluster.coverage);
-    simulatedTime = simulatedTime.plusNanos(simulation.scheduler.getNanos());
+    coverage.add(cluster.coverage);
+    simulatedTime = simulatedTime.plusNanos(cluster.scheduler.getNanos());
   }
 
   private synchronized void recordFailure(long seed, Throwable failure) {

@@ -29,6 +29,9 @@ import picocli.CommandLine.Option;
 public final class SimulateCommand implements Callable<Integer> {
   private static final int PROGRESS_PERIOD_SECONDS = 15;
 
+  @Option(names = "--orders", description = "Runs the workload of erasure orders.")
+  private boolean runsOrders;
+
   @Option(names = "--seeds", description = "The number of seeds.")
   private long seedCount = 1000;
 
@@ -60,11 +63,15 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException, ExecutionException {
     if (replaySeed != null) {
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "info");
-      Simulation.runRandom(replaySeed, System.out::println);
+      getWorkload().runSeed(replaySeed, System.out::println);
       System.out.println("Seed " + replaySeed + " passed.");
       return 0;
     }
     return runsMutations ? runMutations() : runBatch();
+  }
+
+  private WorkloadKind getWorkload() {
+    return runsOrders ? WorkloadKind.ORDERS : WorkloadKind.DOCUMENTS;
   }
 
   private int runMutations() throws InterruptedException, ExecutionException {
@@ -98,11 +105,12 @@ public final class SimulateCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     SeedBatch batch =
         new SeedBatch(
+            getWorkload(),
             maxFailureCount,
             (seed, failure) ->
                 System.out.println(
                     "FAILED "
-                        + SeedBatch.formatReplayCommand(seed)
+                        + getWorkload().formatReplayCommand(seed)
                         + " # "
                         + failure.getMessage()));
     try (ScheduledExecutorService progress = Executors.newSingleThreadScheduledExecutor()) {
@@ -113,7 +121,7 @@ public final class SimulateCommand implements Callable<Integer> {
           TimeUnit.SECONDS);
       batch.runSeeds(firstSeed, seedCount, threadCount);
     }
-    for (Coverage.Event event : Coverage.Event.values()) {
+    for (Coverage.Event event : getWorkload().getRequiredEvents()) {
       System.out.printf(
           "%,14d %s%n",
           batch.getCoverage().getCount(event),
@@ -126,7 +134,7 @@ public final class SimulateCommand implements Callable<Integer> {
         (System.nanoTime() - startNanos) / 1e9,
         threadCount,
         batch.getSimulatedTime().toSeconds() / 3600.0);
-    List<Coverage.Event> missingEvents = batch.getCoverage().getMissingEvents();
+    List<Coverage.Event> missingEvents = batch.listMissingEvents();
     if (!missingEvents.isEmpty()) {
       System.out.println("FAILED: these events never occurred: " + missingEvents);
     }

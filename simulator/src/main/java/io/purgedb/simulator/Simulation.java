@@ -9,10 +9,10 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.DocumentHistory;
 import io.purgedb.simulator.history.History;
 import io.purgedb.simulator.history.InvariantViolation;
+import io.purgedb.simulator.workload.Requests;
 import io.purgedb.simulator.workload.Workload;
 import io.purgedb.simulator.workload.WorkloadClient;
 import io.purgedb.testing.Scheduler;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,9 +25,6 @@ public final class Simulation {
   private static final int REQUEST_COUNT = 200;
   private static final int SEQUENTIAL_EDIT_COUNT = 80;
   private static final int SEQUENTIAL_SEED_PERIOD = 8;
-
-  /** Above the 60 seconds for which a query waits for a response that the network lost. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(3);
 
   public final Scheduler scheduler;
   public final SimulatedCluster cluster;
@@ -66,8 +63,9 @@ public final class Simulation {
     workload.start(REQUEST_COUNT);
     simulation.scheduler.runUntil(workload::hasSentAllRequests);
     faults.stop();
-    if (!simulation.scheduler.tryRunUntil(() -> workload.getPendingCount() == 0, REQUEST_TIMEOUT)) {
-      throw new InvariantViolation("I1", "after " + REQUEST_TIMEOUT, "a request has no response");
+    if (!simulation.scheduler.tryRunUntil(
+        () -> workload.getPendingCount() == 0, Requests.TIMEOUT)) {
+      throw new InvariantViolation("I1", "after " + Requests.TIMEOUT, "a request has no response");
     }
     simulation.checkConvergence();
     reports.checkFinalState();
@@ -88,14 +86,8 @@ public final class Simulation {
     }
   }
 
-  /** Repeats {@code request} until it succeeds; fails after {@link #REQUEST_TIMEOUT}. */
+  /** See {@link Requests#awaitSuccess}. */
   public void awaitSuccess(Supplier<CompletableFuture<Boolean>> request) {
-    long deadlineNanos = scheduler.getNanos() + REQUEST_TIMEOUT.toNanos();
-    while (!scheduler.await(request.get())) {
-      if (scheduler.getNanos() > deadlineNanos) {
-        throw new InvariantViolation("I6", "after " + REQUEST_TIMEOUT, "a request still fails");
-      }
-      scheduler.runFor(Duration.ofMillis(100));
-    }
+    new Requests(cluster).awaitSuccess(request);
   }
 }

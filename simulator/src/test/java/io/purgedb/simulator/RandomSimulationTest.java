@@ -5,21 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RandomSimulationTest {
-  @Test
-  void invariantsHoldAndEveryEventOccursInABatchOfSeeds() {
-    SeedBatch batch = new SeedBatch(1, (_, _) -> {});
-    batch.runSeeds(1, 300, Math.min(6, Runtime.getRuntime().availableProcessors()));
+  @ParameterizedTest
+  @CsvSource({"DOCUMENTS, 300", "ORDERS, 100"})
+  void invariantsHoldAndEveryEventOccursInABatchOfSeeds(WorkloadKind workload, int seedCount) {
+    SeedBatch batch = new SeedBatch(workload, 1, (_, _) -> {});
+    batch.runSeeds(1, seedCount, Math.min(6, Runtime.getRuntime().availableProcessors()));
     batch
         .getFailures()
         .forEach(
             (seed, failure) -> {
               throw new AssertionError(
-                  "Replay with: " + SeedBatch.formatReplayCommand(seed), failure);
+                  "Replay with: " + workload.formatReplayCommand(seed), failure);
             });
-    assertThat(batch.getPassedCount()).isEqualTo(300);
-    assertThat(batch.getCoverage().getMissingEvents()).isEmpty();
+    assertThat(batch.getPassedCount()).isEqualTo(seedCount);
+    assertThat(batch.listMissingEvents()).isEmpty();
   }
 
   @Test

@@ -53,32 +53,7 @@ public final class SyncProtocol {
       long purgeCursor,
       long checkpoint,
       long registryCursor,
-      boolean isRecovering) {
-    public Position(
-        ShardId shard,
-        int copyIndex,
-        int generation,
-        Incarnation incarnation,
-        int sourceIncarnation,
-        long updateCursor,
-        long durableUpdateCursor,
-        long purgeCursor,
-        long checkpoint,
-        long registryCursor) {
-      this(
-          shard,
-          copyIndex,
-          generation,
-          incarnation,
-          sourceIncarnation,
-          updateCursor,
-          durableUpdateCursor,
-          purgeCursor,
-          checkpoint,
-          registryCursor,
-          false);
-    }
-  }
+      boolean isRecovering) {}
 
   /**
    * Asks for at most {@code maxPurgeCount} purges and {@code maxChangeCount} changes after each
@@ -145,11 +120,7 @@ public final class SyncProtocol {
    *
    * @param ruleIdDigest that of the target's rules; a source with another one returns no document
    */
-  public record FetchRequest(ShardId shard, long ruleIdDigest, List<Document> registryEntries) {
-    public FetchRequest(ShardId shard, List<Document> registryEntries) {
-      this(shard, 0, registryEntries);
-    }
-  }
+  public record FetchRequest(ShardId shard, long ruleIdDigest, List<Document> registryEntries) {}
 
   public record IncarnationRequest(ShardId shard, int copyIndex, int generation) {}
 

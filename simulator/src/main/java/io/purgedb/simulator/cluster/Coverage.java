@@ -1,13 +1,11 @@
 package io.purgedb.simulator.cluster;
 
-import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 
 /** Counts the events that show which paths a run exercised. */
 public final class Coverage {
-  /** A batch of seeds fails unless each of these occurs. */
+  /** A batch of seeds fails unless each event of its workload occurs. */
   public enum Event {
     SAVED_WRITE,
     SAVED_PURGE,
@@ -50,7 +48,12 @@ public final class Coverage {
     TORN_BLOCK,
     FULL_DISK,
     IO_ERROR,
-    CLOCK_JUMP
+    CLOCK_JUMP,
+    ERASED_ORDER,
+    CANCELLED_ORDER,
+    RELEASED_ORDER,
+    PENDING_LEAF,
+    EXEMPTION
   }
 
   private final Map<Event, Long> counts = new EnumMap<>(Event.class);
@@ -65,9 +68,5 @@ public final class Coverage {
 
   public void add(Coverage other) {
     other.counts.forEach((event, count) -> counts.merge(event, count, Long::sum));
-  }
-
-  public List<Event> getMissingEvents() {
-    return Arrays.stream(Event.values()).filter(event -> getCount(event) == 0).toList();
   }
 }

@@ -49,6 +49,7 @@ public final class SimulatedNode {
   private AttachmentService attachments;
   private EditPipeline pipeline;
   private Runnable crashListener = () -> {};
+  private Runnable startListener = () -> {};
   private int unprovenDiskCount;
 
   /** The value of {@link #unprovenDiskCount} at the last return to a former machine. */
@@ -317,6 +318,11 @@ public final class SimulatedNode {
     return "node" + id;
   }
 
+  /** {@code listener} runs in each later process, once its services exist. */
+  public void setStartListener(Runnable listener) {
+    startListener = listener;
+  }
+
   void setCrashListener(Runnable listener) {
     crashListener = listener;
   }
@@ -351,6 +357,7 @@ public final class SimulatedNode {
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
     pipeline =
         EditPipeline.createForNode(workers.getFirst().getLoop(), documents, queries, attachments);
+    startListener.run();
   }
 
   private void handleCrash() {

@@ -1,13 +1,7 @@
 package io.purgedb.simulator.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import io.purgedb.coordinator.changes.ChangeFeed;
-import io.purgedb.coordinator.range.RangeReader;
-import io.purgedb.index.search.IdRange;
-import io.purgedb.model.Content;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
@@ -18,28 +12,20 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.DocumentHistory;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.History;
-import io.purgedb.simulator.history.InvariantViolation;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.simulator.history.Observation;
 import io.purgedb.simulator.history.Observation.Scope;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Sends requests to a node's coordinator and records the responses. A future yields whether the
  * request succeeded; a read or query may only fail with a 5xx status.
  */
 public final class WorkloadClient {
-  private static final String DESIGN_ID = "_design/search";
-  private static final String INDEX_NAME = "text";
-  private static final int SEARCH_LIMIT = 200;
-
+  private final Requests requests;
   private final SimulatedCluster cluster;
   private final History history;
   private final Map<DocumentHistory, List<KnownRevision>> feedState = new HashMap<>();
@@ -49,21 +35,19 @@ public final class WorkloadClient {
   public WorkloadClient(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
+    requests = new Requests(cluster);
   }
 
   public CompletableFuture<Boolean> createTextIndex(SimulatedNode node) {
-    byte[] body = "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}".getBytes(UTF_8);
-    Edit edit =
-        new Edit.Update(DESIGN_ID.getBytes(UTF_8), null, new Content(false, body, new byte[0]));
-    return send(
-        node, () -> node.getClientDocuments().edit(cluster.getDatabase(), edit), _ -> {}, _ -> {});
+    return requests.createTextIndex(node);
   }
 
   public CompletableFuture<EditRequest> sendEdit(SimulatedNode node, Edit edit) {
     EditRequest request = history.startEdit(edit);
     boolean isPurge = edit instanceof Edit.Purge || edit instanceof Edit.PurgeAll;
     cluster.trace(node, request);
-    return send(
+    return requests
+        .sendRequest(
             node,
             () -> node.getClientDocuments().edit(cluster.getDatabase(), edit),
             result -> {
@@ -83,7 +67,7 @@ public final class WorkloadClient {
   public CompletableFuture<Boolean> readDocument(
       SimulatedNode node, DocumentHistory document, boolean needsFullHistory) {
     long startTime = history.advanceTime();
-    return sendQuery(
+    return requests.sendQuery(
         node,
         Event.READ,
         () ->
@@ -106,15 +90,8 @@ public final class WorkloadClient {
 
   public CompletableFuture<Boolean> listDocuments(SimulatedNode node) {
     long startTime = history.advanceTime();
-    return sendQuery(
+    return requests.listDocuments(
         node,
-        Event.QUERY,
-        () -> {
-          RangeReader reader =
-              requireNonNull(node.getQueries())
-                  .openRange(cluster.getDatabase(), IdRange.ALL, 0, Long.MAX_VALUE, true);
-          return readBatches(reader::isFinished, reader::readBatch, new ArrayList<>());
-        },
         rows -> {
           Map<DocumentHistory, List<KnownRevision>> winners = new HashMap<>();
           for (Document row : rows) {
@@ -127,7 +104,7 @@ public final class WorkloadClient {
   /** Searches for the term that every body holds. */
   public CompletableFuture<Boolean> searchAll(SimulatedNode node) {
     long startTime = history.advanceTime();
-    return search(
+    return requests.searchTerm(
         node,
         Contents.COMMON_TERM,
         result -> {
@@ -136,7 +113,8 @@ public final class WorkloadClient {
             DocumentHistory document = history.getDocument(new String(hit.id(), UTF_8));
             winners.put(document, List.of(History.getRevision(document, hit.revision())));
           }
-          Scope scope = result.totalCount() < SEARCH_LIMIT ? Scope.LIVE_WINNER : Scope.SOME_LEAVES;
+          Scope scope =
+              result.totalCount() < Requests.SEARCH_LIMIT ? Scope.LIVE_WINNER : Scope.SOME_LEAVES;
           recordAll("search", startTime, scope, winners);
         });
   }
@@ -145,7 +123,7 @@ public final class WorkloadClient {
   public CompletableFuture<Boolean> searchMarker(SimulatedNode node, KnownRevision revision) {
     long startTime = history.advanceTime();
     DocumentHistory document = revision.request.document;
-    return search(
+    return requests.searchTerm(
         node,
         KnownRevision.getMarker(revision.content),
         result -> {
@@ -171,25 +149,17 @@ public final class WorkloadClient {
     }
     isReadingFeed = true;
     long startTime = history.advanceTime();
-    ChangeFeed.Options options = new ChangeFeed.Options(feedToken, limit, 1, true);
-    List<ChangeFeed.Row> rows = new ArrayList<>();
-    return sendQuery(
+    return requests
+        .readChanges(
             node,
-            Event.QUERY,
-            () ->
-                requireNonNull(node.getQueries())
-                    .openChanges(cluster.getDatabase(), options)
-                    .thenCompose(
-                        feed ->
-                            readBatches(feed::isFinished, feed::readBatch, rows)
-                                .thenApply(_ -> feed)),
-            feed -> {
+            feedToken,
+            limit,
+            (rows, token) -> {
               Map<DocumentHistory, List<KnownRevision>> changes = new HashMap<>();
-              rows.forEach(row -> putLeaves(changes, row.document().id(), row.document().leaves()));
+              rows.forEach(row -> putLeaves(changes, row.id(), row.leaves()));
               recordAll("_changes", startTime, Scope.SOME_LEAVES, changes);
               feedState.putAll(changes);
-              feedToken = new String(feed.formatToken(), UTF_8);
-              cluster.trace(node, "feed token", feedToken, "after rows", rows.size());
+              feedToken = token;
               if (rows.size() < limit) {
                 recordAll("_changes since 0", startTime, Scope.FEED_STATE, feedState);
               }
@@ -197,21 +167,10 @@ public final class WorkloadClient {
         .whenComplete((_, _) -> isReadingFeed = false);
   }
 
-  private CompletableFuture<Boolean> search(
-      SimulatedNode node, String term, Consumer<SearchHits> onResult) {
-    return sendQuery(
-        node,
-        Event.QUERY,
-        () ->
-            requireNonNull(node.getQueries())
-                .search(cluster.getDatabase(), DESIGN_ID, INDEX_NAME, term, SEARCH_LIMIT, null),
-        onResult);
-  }
-
   private void putLeaves(
       Map<DocumentHistory, List<KnownRevision>> rows, byte[] idBytes, List<Leaf> leaves) {
     String id = new String(idBytes, UTF_8);
-    if (!id.equals(DESIGN_ID)) {
+    if (!id.equals(Requests.DESIGN_ID)) {
       DocumentHistory document = history.getDocument(id);
       // A row carries the body of its winner only.
       History.resolveLeaves(document, leaves.subList(0, 1));
@@ -232,68 +191,5 @@ public final class WorkloadClient {
       }
       history.recordObservation(observation);
     }
-  }
-
-  private static <T> CompletableFuture<List<T>> readBatches(
-      BooleanSupplier isFinished, Supplier<CompletableFuture<List<T>>> readBatch, List<T> rows) {
-    if (isFinished.getAsBoolean()) {
-      return CompletableFuture.completedFuture(rows);
-    }
-    return readBatch
-        .get()
-        .thenCompose(
-            batch -> {
-              rows.addAll(batch);
-              return readBatches(isFinished, readBatch, rows);
-            });
-  }
-
-  private <T> CompletableFuture<Boolean> sendQuery(
-      SimulatedNode node,
-      Event event,
-      Supplier<CompletableFuture<T>> request,
-      Consumer<T> onResult) {
-    cluster.trace(node, event, "starts");
-    return send(
-        node,
-        request,
-        result -> {
-          cluster.coverage.record(event);
-          onResult.accept(result);
-        },
-        error -> {
-          cluster.trace(node, event, error.getStatus(), error.getReason());
-          if (error.getStatus() < 500) {
-            throw new InvariantViolation(
-                "I3", node, "a valid request failed: " + error.getReason());
-          }
-        });
-  }
-
-  /** Runs the callbacks outside the node's process, so that their exceptions end the run. */
-  private <T> CompletableFuture<Boolean> send(
-      SimulatedNode node,
-      Supplier<CompletableFuture<T>> request,
-      Consumer<T> onResult,
-      Consumer<DatabaseException> onError) {
-    CompletableFuture<Boolean> isSuccess = new CompletableFuture<>();
-    node.call(request)
-        .whenComplete(
-            (result, failure) ->
-                cluster.scheduler.schedule(
-                    0,
-                    () -> {
-                      if (failure == null) {
-                        onResult.accept(result);
-                      } else if (DatabaseException.unwrap(failure)
-                          instanceof DatabaseException error) {
-                        onError.accept(error);
-                      } else {
-                        throw new AssertionError(
-                            "a request to " + node + " failed: " + failure, failure);
-                      }
-                      isSuccess.complete(failure == null);
-                    }));
-    return isSuccess;
   }
 }

@@ -48,7 +48,8 @@ class ChunkSyncTest extends AttachmentTestBase {
             0,
             source.store().getPurgeLog().getSequence(),
             0,
-            PeerLink.NO_RESEED);
+            PeerLink.NO_RESEED,
+            false);
     SyncProtocol.PullResponse response =
         callSecond(
             SyncProtocol.PULL, new SyncProtocol.PullRequest(List.of(position), 100, 100, true, 0));
@@ -63,7 +64,7 @@ class ChunkSyncTest extends AttachmentTestBase {
     List<Document> documents =
         callSecond(
             SyncProtocol.FETCH,
-            new SyncProtocol.FetchRequest(Scenario.getCopy(second).getShard(), List.of(entry)));
+            new SyncProtocol.FetchRequest(Scenario.getCopy(second).getShard(), 0, List.of(entry)));
     assertThat(documents).singleElement().matches(document -> document.leaves().isEmpty());
   }
 
