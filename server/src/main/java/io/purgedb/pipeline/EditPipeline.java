@@ -2,6 +2,7 @@ package io.purgedb.pipeline;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.document.EditChain;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The path of every edit that a client requests. */
 public final class EditPipeline {
@@ -77,15 +79,22 @@ public final class EditPipeline {
     return new CallerDocuments(caller, true);
   }
 
+  /** Saves an edit whose attachments were streamed, except for the chunks in {@code deferred}. */
+  public CompletableFuture<EditResult> saveUpload(
+      DatabaseInfo database, EditCaller caller, Edit edit, DeferredChunks deferred) {
+    return createChain(database, caller, false, deferred).edit(database, edit);
+  }
+
   /** See {@link EditStage#checkUpload}. */
   public CompletableFuture<Void> checkUpload(
       DatabaseInfo database, EditCaller caller, Document owner, Edit edit) {
-    return createChain(database, caller, false).checkUpload(owner, edit);
+    return createChain(database, caller, false, null).checkUpload(owner, edit);
   }
 
-  private EditChain createChain(DatabaseInfo database, EditCaller caller, boolean isBulk) {
+  private EditChain createChain(
+      DatabaseInfo database, EditCaller caller, boolean isBulk, @Nullable DeferredChunks deferred) {
     return new EditChain(
-        new EditContext(database, caller, isBulk, nanoClock.getAsLong() + TIMEOUT_NANOS),
+        new EditContext(database, caller, isBulk, nanoClock.getAsLong() + TIMEOUT_NANOS, deferred),
         stages,
         0,
         documents);
@@ -108,7 +117,7 @@ public final class EditPipeline {
 
     @Override
     public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-      return createChain(database, caller, isBulk).edit(database, edit);
+      return createChain(database, caller, isBulk, null).edit(database, edit);
     }
   }
 }

@@ -103,7 +103,8 @@ final class FormatCompatibilityTest {
         sample.checkSecondRelease();
       }
       if (!isFirstRelease && !archive.endsWith("0.2.0.zip")) {
-        new ThirdReleaseData(cluster).checkAll();
+        new ThirdReleaseData(cluster)
+            .checkAll(archive.endsWith("0.3.0.zip") || archive.endsWith("0.4.0.zip"));
       }
     } finally {
       System.setErr(standardError);

@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
-import io.purgedb.testing.KnownBugs;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -18,19 +17,20 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** An upload whose body arrives after an erasure order. */
+/** An upload whose body arrives after a purge or an erasure order. */
 @Timeout(120)
 final class StalledUploadTest {
-  /** Exceeds the 250 ms within which a purge can count as preceding a request. */
-  private static final long SLOW_BODY_MILLIS = 260;
 
   private static final String DOCUMENT_PART =
       "--B\r\nContent-Type: application/json\r\n\r\n"
@@ -99,9 +99,9 @@ final class StalledUploadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void chunksOfAnUploadThatIsRefusedForItsDigestAreErased(
-      boolean isMultipart, @TempDir Path directory) throws Exception {
-    String scan = "qzscan".repeat(2000);
+  void uploadThatIsRefusedForItsDigestLeavesNoChunk(boolean isMultipart, @TempDir Path directory)
+      throws Exception {
+    String scan = "qzscan".repeat(400_000);
     String digest =
         Base64.getEncoder()
             .encodeToString(AttachmentUpload.createMd5().digest(scan.getBytes(UTF_8)));
@@ -115,15 +115,8 @@ final class StalledUploadTest {
             + "Expect: 100-continue\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
                 .formatted(
                     isMultipart ? "multipart/related; boundary=B" : "image/png", body.length());
-    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
-      assertUploadIsRefused(
-          cluster, head, body, "{\"_attachments.scan.digest\":\"md5-" + digest + "\"}");
-
-      // Unused chunks expire after 10 minutes, which exceeds the timeout of the test.
-      while (mayContainScan(directory)) {
-        Thread.sleep(200);
-      }
-    }
+    assertRefusedWithoutChunk(
+        directory, head, body, "{\"_attachments.scan.digest\":\"md5-" + digest + "\"}");
   }
 
   private static boolean mayContainScan(Path directory) throws IOException {
@@ -160,7 +153,7 @@ final class StalledUploadTest {
       assertThat(response.readLine()).isEmpty();
       eraseMatches(cluster, selector);
       upload.getOutputStream().write(body.substring(8000).getBytes(UTF_8));
-      assertThat(response.readLine()).startsWith("HTTP/1.1 503");
+      assertThat(response.readLine()).startsWith("HTTP/1.1 403");
     }
   }
 
@@ -186,7 +179,7 @@ final class StalledUploadTest {
                     .filter(line -> line.startsWith("HTTP/1.1 "))
                     .findFirst()
                     .orElseThrow())
-            .startsWith("HTTP/1.1 503");
+            .startsWith("HTTP/1.1 403");
       }
       assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
     }
@@ -239,11 +232,6 @@ final class StalledUploadTest {
     assertThat(mayContainScan(directory)).isFalse();
   }
 
-  private static String sendSlowBody(
-      LocalCluster cluster, String target, String body, String purgedId) throws Exception {
-    return sendSlowBody(cluster, target, "application/json", body, purgedId, SLOW_BODY_MILLIS);
-  }
-
   /** Purges {@code purgedId} between the head and {@code body}, and returns the response. */
   private static String sendSlowBody(
       LocalCluster cluster,
@@ -273,25 +261,120 @@ final class StalledUploadTest {
     }
   }
 
-  @Test
-  void retryOutlastsAnAttemptThatOverlappedAnUnrelatedOrder(@TempDir Path directory)
-      throws Exception {
-    assertThat(sendRetryDuringFailedUpload(directory, "{\"patient\":\"p1\"}"))
-        .isEqualTo("HTTP/1.1 201");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"patient\":\"p1\"}", "{\"_attachments.other.length\":1}"})
+  void retryOutlastsAFailedAttempt(String selector, @TempDir Path directory) throws Exception {
+    assertThat(sendRetryDuringFailedUpload(directory, selector)).isEqualTo("HTTP/1.1 201");
   }
 
   @Test
-  void expectedFailureRetryOutlastsAnAttemptThatOverlappedAnOrderOnAttachments(
-      @TempDir Path directory) throws Exception {
-    String statusLine = sendRetryDuringFailedUpload(directory, "{\"_attachments.other.length\":1}");
+  void uploadThatMatchesNoRuleIsStoredFromTheSpool(@TempDir Path directory) throws Exception {
+    String scan =
+        IntStream.range(0, 500_000).mapToObj(Integer::toString).collect(Collectors.joining());
+    try (LocalCluster cluster = new LocalCluster(directory, 3)) {
+      cluster.startNodes().createDatabase("db");
+      eraseMatches(cluster, "{\"_attachments.scan.length\":1}");
 
-    assertThat(statusLine).isIn("HTTP/1.1 201", "HTTP/1.1 503");
-    KnownBugs.expectFailure("N303", () -> assertThat(statusLine).isEqualTo("HTTP/1.1 201"));
+      cluster.send(0, ADMIN, "PUT", "/db/visit/scan", scan).expectStatus(201);
+
+      assertThat(cluster.sendGet(1, ADMIN, "/db/visit/scan").response().body()).isEqualTo(scan);
+    }
   }
 
   /**
-   * An upload overlaps an order with {@code selector}, and fails during its retry. Returns the
-   * retry's status line.
+   * The only valid order is "purge, then create", and the new revision must not be the purged one.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "PUT /db/visit|{}|0",
+        "PUT /db/visit|{}|300",
+        "POST /db|{\"_id\":\"visit\"}|300",
+        "POST /db/_bulk_docs|{\"docs\":[{\"_id\":\"visit\"}]}|300"
+      })
+  void creationThatOverlapsAPurgeFollowsIt(
+      String target, String body, long delayMillis, @TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      String purgedRevision = createVisit(cluster);
+
+      String response =
+          sendSlowBody(cluster, target, "application/json", body, "visit", delayMillis);
+
+      assertCreatedAfterPurge(cluster, response, purgedRevision);
+    }
+  }
+
+  @Test
+  void pipelinedCreationThatOverlapsAPurgeFollowsIt(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      String purgedRevision = createVisit(cluster);
+      cluster.createDatabase("idle");
+      try (Socket socket = openSocket(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
+        socket
+            .getOutputStream()
+            .write((LONG_POLL_REQUEST.replace("/db/", "/idle/") + WRITE_REQUEST).getBytes(UTF_8));
+        assertThat(response.readLine()).startsWith("HTTP/1.1 200");
+
+        cluster.send(0, ADMIN, "POST", "/db/_purge", "{\"visit\":\"*\"}").expectStatus(201);
+        cluster.send(0, ADMIN, "PUT", "/idle/other", "{}").expectStatus(201);
+
+        assertCreatedAfterPurge(cluster, response.readAllAsString(), purgedRevision);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,409", "false,403"})
+  void editOfTheRevisionThatAnOverlappingPurgeRemovedIsRefused(
+      boolean isNewEdit, int expectedStatus, @TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      String body = "{\"_rev\":\"" + createVisit(cluster) + "\"}";
+
+      String response =
+          sendSlowBody(
+              cluster,
+              "PUT /db/visit?new_edits=" + isNewEdit,
+              "application/json",
+              body,
+              "visit",
+              0);
+
+      assertThat(response).startsWith("HTTP/1.1 " + expectedStatus);
+      cluster.sendGet(0, ADMIN, "/db/visit").expectStatus(404);
+    }
+  }
+
+  /** Starts {@code cluster}, and returns the revision of its only document. */
+  private static String createVisit(LocalCluster cluster) throws Exception {
+    cluster.startNodes().createDatabase("db");
+    return cluster
+        .send(0, ADMIN, "PUT", "/db/visit", "{}")
+        .expectStatus(201)
+        .required("rev")
+        .asString();
+  }
+
+  private static void assertCreatedAfterPurge(
+      LocalCluster cluster, String response, String purgedRevision) throws Exception {
+    JsonNode leaves =
+        cluster.sendGet(0, ADMIN, "/db/visit?open_revs=all&revs=true").expectStatus(200);
+    assertThat(leaves).hasSize(1);
+    assertThat(leaves.at("/0/ok/_revisions/ids")).hasSize(1);
+    assertThat(response)
+        .contains("HTTP/1.1 201", leaves.requiredAt("/0/ok/_rev").asString())
+        .doesNotContain(purgedRevision);
+    cluster.sendGet(0, ADMIN, "/db/visit?rev=" + purgedRevision).expectStatus(404);
+    cluster
+        .send(0, ADMIN, "PUT", "/db/visit?new_edits=false", "{\"_rev\":\"" + purgedRevision + "\"}")
+        .expectStatus(403);
+  }
+
+  /**
+   * An upload overlaps an order with {@code selector} unless that is empty, and fails during its
+   * retry. Returns the retry's status line.
    */
   private static String sendRetryDuringFailedUpload(Path directory, String selector)
       throws Exception {
@@ -309,12 +392,15 @@ final class StalledUploadTest {
             .write((head + wrongDigestHeader + "\r\nExpect: 100-continue\r\n\r\n").getBytes(UTF_8));
         assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
         assertThat(response.readLine()).isEmpty();
-        eraseMatches(cluster, selector);
+        if (!selector.isEmpty()) {
+          eraseMatches(cluster, selector);
+        }
         try (Socket retry = openSocket(cluster)) {
           retry
               .getOutputStream()
               .write((head + "\r\n" + scan.substring(0, scan.length() - 1)).getBytes(UTF_8));
-          while (!mayContainScan(directory)) {
+          // With a rule, the retry stores no chunk before its last byte.
+          while (selector.isEmpty() && !mayContainScan(directory)) {
             Thread.sleep(50);
           }
           attempt.getOutputStream().write(scan.getBytes(UTF_8));

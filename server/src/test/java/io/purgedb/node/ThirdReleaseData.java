@@ -44,9 +44,9 @@ final class ThirdReleaseData {
     writePartitions();
   }
 
-  void checkAll() throws Exception {
+  void checkAll(boolean hasLegacyEntry) throws Exception {
     checkDeletedDatabase();
-    checkSuppressionEntry();
+    checkSuppressionEntry(hasLegacyEntry);
     checkReceipt();
     checkCovers();
     checkPartitions();
@@ -72,18 +72,19 @@ final class ThirdReleaseData {
     suppressed.storeLeaf("superseded", "a", ",'patient':'p1'", 201);
     suppressed.storeLeaf("superseded", "ba", 201);
     suppressed.storeLeaf("fenced", "a", 201);
-    suppressed.submitOrder("{'selector':%s,'reference':'case 20'}".formatted(SELECTOR), "erased");
+    suppressed.submitOrder(
+        "{'selector':%s,'reference':'case 20','standing':false}".formatted(SELECTOR), "erased");
     // Only the fence history of this leaf shows that its parent was superseded after the order.
     suppressed.storeLeaf("fenced", "ba", 201);
   }
 
-  private void checkSuppressionEntry() throws Exception {
+  private void checkSuppressionEntry(boolean hasLegacyEntry) throws Exception {
     assertThat(suppressed.readResource("_all_docs").findValuesAsString("id"))
         .containsExactly("fenced", "superseded");
     suppressed.verifyCopies(1);
     suppressed.storeLeaf("superseded", "ca", ",'patient':'p1'", 403);
     suppressed.storeLeaf("superseded", "da", ",'patient':'p2'", 201);
-    suppressed.storeLeaf("fenced", "ca", ",'patient':'p1'", 201);
+    suppressed.storeLeaf("fenced", "ca", ",'patient':'p1'", hasLegacyEntry ? 201 : 403);
   }
 
   private void checkReceipt() throws Exception {

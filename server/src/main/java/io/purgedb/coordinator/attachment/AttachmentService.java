@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.ChunkService;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.EditChain;
 import io.purgedb.coordinator.document.EditContext;
 import io.purgedb.coordinator.document.EditStage;
 import io.purgedb.model.Attachment;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -16,9 +18,11 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Mutation;
 import io.purgedb.model.Revision;
 import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
+import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,30 +75,17 @@ public final class AttachmentService implements EditStage {
    * Starts to store the bytes of {@code declared}.
    *
    * @param owner the result of a {@link #read} that preceded the upload
-   * @param edit the write that will use the attachment
+   * @param deferred must be part of the {@link EditContext} of the write that uses the attachment
    */
   public AttachmentUpload startUpload(
-      DatabaseInfo database, Document owner, Edit edit, Attachment declared) {
-    return new AttachmentUpload(chunks, sizes, database, owner, edit, declared);
+      DatabaseInfo database, Document owner, DeferredChunks deferred, Attachment declared) {
+    return new AttachmentUpload(chunks, sizes, database, owner, deferred, declared);
   }
 
-  /**
-   * Runs {@code write}, which adds each upload of its edit to its argument. If it fails with status
-   * 403, their chunks are erased before the result fails. Other unused chunks expire, because a
-   * concurrent upload of the same bytes shares them.
-   */
-  public <T> CompletableFuture<T> runUploads(
-      DatabaseInfo database, Function<List<AttachmentUpload>, CompletableFuture<T>> write) {
-    List<AttachmentUpload> uploads = new ArrayList<>();
-    CompletableFuture<T> result = write.apply(uploads);
-    return result.exceptionallyCompose(
-        failure ->
-            !DatabaseException.hasStatus(failure, 403)
-                ? result
-                : Futures.awaitAll(
-                        uploads.stream().map(AttachmentUpload::eraseUnusedChunks).toList())
-                    .exceptionally(_ -> null)
-                    .thenCompose(_ -> result));
+  /** As the other overload, for a database without erasure rules. */
+  public AttachmentUpload startUpload(
+      DatabaseInfo database, Document owner, Edit unusedEdit, Attachment declared) {
+    return startUpload(database, owner, new DeferredChunks(null), declared);
   }
 
   /**
@@ -199,28 +190,70 @@ public final class AttachmentService implements EditStage {
 
   private CompletableFuture<EditResult> saveEdit(
       EditChain next, Document owner, Edit edit, List<Attachment> attachments) {
-    return runUploads(
-        next.context().database(),
-        startedUploads -> saveEdit(next, owner, edit, attachments, startedUploads));
-  }
-
-  private CompletableFuture<EditResult> saveEdit(
-      EditChain next,
-      Document owner,
-      Edit edit,
-      List<Attachment> attachments,
-      List<AttachmentUpload> startedUploads) {
+    DeferredChunks deferred = new DeferredChunks(null);
     DatabaseInfo database = next.context().database();
     List<Attachment> stored = new ArrayList<>();
     CompletableFuture<Void> uploads = completedFuture(null);
     for (Attachment attachment : attachments) {
       uploads =
           uploads
-              .thenCompose(_ -> storeAttachment(database, owner, edit, attachment, startedUploads))
+              .thenCompose(_ -> storeAttachment(database, owner, deferred, attachment))
               .thenAccept(stored::add);
     }
-    return uploads.thenCompose(
-        _ -> next.edit(database, withAttachments(edit, verifyPositions(owner, edit, stored))));
+    return uploads
+        .thenApply(_ -> withAttachments(edit, verifyPositions(owner, edit, stored)))
+        .thenCompose(
+            write ->
+                storeDeferredChunks(database, write, deferred)
+                    .thenCompose(
+                        _ -> storeDeferredChunks(database, write, next.context().deferredChunks()))
+                    .thenCompose(_ -> next.edit(database, write)));
+  }
+
+  /**
+   * Stops at a refusal by the copies' rules, and leaves the verdict to the admission of {@code
+   * edit}.
+   */
+  private CompletableFuture<Void> storeDeferredChunks(
+      DatabaseInfo database, Edit edit, @Nullable DeferredChunks deferred) {
+    Document owner = deferred == null ? null : deferred.findOwner();
+    if (deferred == null || owner == null) {
+      return completedFuture(null);
+    }
+    return read(database, edit.id(), true)
+        .thenCompose(
+            current -> {
+              if (!(EditRules.evaluate(current, edit, database.revsLimit())
+                  instanceof Verdict.Admitted(Mutation.AddLeaf write, _))) {
+                return completedFuture(null);
+              }
+              ChunkPermit permit = ChunkPermit.createForWrite(write);
+              return Futures.awaitAll(
+                  Stream.generate(() -> storeNextChunks(database, owner, deferred, permit))
+                      .limit(WINDOW_CHUNK_COUNT)
+                      .toList());
+            });
+  }
+
+  private CompletableFuture<Void> storeNextChunks(
+      DatabaseInfo database, Document owner, DeferredChunks deferred, ChunkPermit permit) {
+    return deferred
+        .takeChunk()
+        .thenCompose(
+            bytes ->
+                bytes.length == 0
+                    ? completedFuture(false)
+                    : chunks.storeChunk(
+                        database,
+                        owner,
+                        Chunks.computeHash(owner.key(), bytes).id(),
+                        bytes,
+                        permit))
+        .thenCompose(
+            isStored ->
+                isStored
+                    ? storeNextChunks(database, owner, deferred, permit)
+                    : completedFuture(null));
   }
 
   private static boolean claimsInheritance(Edit edit, Attachment attachment) {
@@ -260,11 +293,7 @@ public final class AttachmentService implements EditStage {
   }
 
   private CompletableFuture<Attachment> storeAttachment(
-      DatabaseInfo database,
-      Document owner,
-      Edit edit,
-      Attachment attachment,
-      List<AttachmentUpload> uploads) {
+      DatabaseInfo database, Document owner, DeferredChunks deferred, Attachment attachment) {
     if (attachment.location() instanceof Attachment.Following) {
       throw DatabaseException.createBadRequest(
           "An attachment with `follows` needs a multipart/related request.");
@@ -273,8 +302,7 @@ public final class AttachmentService implements EditStage {
         || !(attachment.location() instanceof Attachment.Inline(byte[] bytes))) {
       return completedFuture(attachment);
     }
-    AttachmentUpload upload = startUpload(database, owner, edit, attachment);
-    uploads.add(upload);
+    AttachmentUpload upload = startUpload(database, owner, deferred, attachment);
     CompletableFuture<Void> progress = completedFuture(null);
     for (int offset = 0; offset < bytes.length; offset += sizes.chunkSizeBytes()) {
       int start = offset;

@@ -4,11 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.ChunkService;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.Edit;
+import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -26,7 +27,7 @@ public final class AttachmentUpload {
   private final AttachmentService.Sizes sizes;
   private final DatabaseInfo database;
   private final Document owner;
-  private final Edit edit;
+  private final DeferredChunks deferred;
   private final Attachment declared;
   private final MessageDigest md5 = createMd5();
   private final LongList chunkIds = new LongArrayList();
@@ -40,18 +41,14 @@ public final class AttachmentUpload {
       AttachmentService.Sizes sizes,
       DatabaseInfo database,
       Document owner,
-      Edit edit,
+      DeferredChunks deferred,
       Attachment declared) {
     this.chunks = chunks;
     this.sizes = sizes;
     this.database = database;
     this.owner = owner.toRegistryEntry();
-    this.edit = edit;
+    this.deferred = deferred;
     this.declared = declared;
-  }
-
-  Edit getEdit() {
-    return edit;
   }
 
   /**
@@ -75,7 +72,18 @@ public final class AttachmentUpload {
     chunkIds.add(hash.id());
     checksums.add(hash.checksumHigh());
     checksums.add(hash.checksumLow());
-    pendingStores.add(chunks.storeChunk(database, owner, hash.id(), bytes));
+    if (deferred.tryDeferChunk(bytes)) {
+      return completedFuture(null);
+    }
+    pendingStores.add(
+        chunks
+            .storeChunk(database, owner, hash.id(), bytes, ChunkPermit.UNTESTED)
+            .thenAccept(
+                isStored -> {
+                  if (!isStored) {
+                    deferred.addRefusedChunk(owner, bytes);
+                  }
+                }));
     return pendingStores.size() < AttachmentService.WINDOW_CHUNK_COUNT
         ? completedFuture(null)
         : pendingStores.remove();
@@ -98,16 +106,6 @@ public final class AttachmentUpload {
                 : new Attachment.Chunked(
                     sizes.chunkSizeBytes(), chunkIds.toLongArray(), checksums.toLongArray()));
     return Futures.collectAll(List.copyOf(pendingStores)).thenApply(_ -> stored);
-  }
-
-  /** Erases the chunks of this upload that no leaf uses, after those in flight are stored. */
-  CompletableFuture<Void> eraseUnusedChunks() {
-    return chunkIds.isEmpty()
-        ? completedFuture(null)
-        : Futures.awaitAll(pendingStores)
-            .exceptionally(_ -> null)
-            .thenCompose(
-                _ -> chunks.eraseUnusedChunks(database, owner.key(), chunkIds.toLongArray()));
   }
 
   public static MessageDigest createMd5() {

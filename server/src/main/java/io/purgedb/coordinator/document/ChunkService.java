@@ -3,6 +3,7 @@ package io.purgedb.coordinator.document;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.chunk.ChunkPermit;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -10,15 +11,12 @@ import java.util.function.Predicate;
 public interface ChunkService {
   /**
    * Makes a chunk available to a following edit of {@code owner}, which is a state that was read
-   * before the upload. Fails with status 503 if a purge has followed that state, and with 409 if
-   * {@code chunkId} is in use for other bytes.
+   * before the upload. Returns false if {@code permit} does not satisfy the erasure rules. Fails
+   * with status 503 if a purge has followed that state, and with 409 if {@code chunkId} is in use
+   * for other bytes.
    */
-  CompletableFuture<Void> storeChunk(
-      DatabaseInfo database, Document owner, long chunkId, byte[] bytes);
-
-  /** Erases those of {@code chunkIds} that no leaf uses from the responsive copies. */
-  CompletableFuture<Void> eraseUnusedChunks(
-      DatabaseInfo database, DocumentKey owner, long[] chunkIds);
+  CompletableFuture<Boolean> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkPermit permit);
 
   /**
    * Returns a chunk that passes {@code isExpected}, from a copy that may not know of a purge: check

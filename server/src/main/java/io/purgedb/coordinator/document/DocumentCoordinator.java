@@ -11,6 +11,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
+import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.quorum.EditProtocol;
@@ -102,12 +103,12 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   }
 
   @Override
-  public CompletableFuture<Void> storeChunk(
-      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
+  public CompletableFuture<Boolean> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkPermit permit) {
     return runOnWorker(
         database.getShard(owner.key()),
         (worker, replicaSet) ->
-            worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes));
+            worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes, permit));
   }
 
   @Override
@@ -123,15 +124,6 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
                     database,
                     failure,
                     replacement -> readChunk(replacement, owner, chunkId, isExpected)));
-  }
-
-  @Override
-  public CompletableFuture<Void> eraseUnusedChunks(
-      DatabaseInfo database, DocumentKey owner, long[] chunkIds) {
-    return runOnWorker(
-        database.getShard(owner),
-        (worker, replicaSet) ->
-            worker.getChunkClient().eraseUnusedChunks(replicaSet, owner, chunkIds));
   }
 
   /** Runs {@code operation} on the loop of the worker that owns {@code shard}. */

@@ -5,7 +5,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentDownload;
 import io.purgedb.coordinator.attachment.AttachmentService;
-import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
@@ -33,8 +33,11 @@ final class AttachmentRoutes {
 
   private final EditPipeline pipeline;
   private final AttachmentService attachments;
+  private final SpoolDirectory spoolDirectory;
 
-  AttachmentRoutes(EditPipeline pipeline, AttachmentService attachments) {
+  AttachmentRoutes(
+      EditPipeline pipeline, AttachmentService attachments, SpoolDirectory spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
     this.pipeline = pipeline;
     this.attachments = attachments;
   }
@@ -171,12 +174,10 @@ final class AttachmentRoutes {
   }
 
   private CompletableFuture<Response> putAttachment(Request request) {
-    return attachments.runUploads(
-        request.getDatabase(), uploads -> saveAttachment(request, uploads));
+    return ChunkSpool.runUpload(spoolDirectory, deferred -> saveAttachment(request, deferred));
   }
 
-  private CompletableFuture<Response> saveAttachment(
-      Request request, List<AttachmentUpload> uploads) {
+  private CompletableFuture<Response> saveAttachment(Request request, DeferredChunks deferred) {
     byte[] id = getId(request);
     String contentType =
         Objects.requireNonNullElse(
@@ -213,10 +214,10 @@ final class AttachmentRoutes {
               next.removeIf(inherited -> inherited.name().equals(declared.name()));
               next.add(
                   UploadStream.storeAttachment(
-                      attachments, request, owner, edit, declared, body, uploads));
+                      attachments, request, owner, declared, body, deferred));
               return AttachmentService.withAttachments(edit, next);
             })
-        .thenCompose(edit -> DocumentResponses.saveEdit(pipeline, request, edit, 201));
+        .thenCompose(edit -> DocumentResponses.saveUpload(pipeline, request, edit, deferred));
   }
 
   private CompletableFuture<Response> deleteAttachment(Request request) {

@@ -1,5 +1,6 @@
 package io.purgedb.http.document;
 
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
@@ -22,14 +23,21 @@ final class DocumentResponses {
     return pipeline
         .bindCaller(request.getEditCaller())
         .edit(request.getDatabase(), edit)
-        .thenApply(
-            result -> {
-              Response response =
-                  Response.renderJson(status, writer -> writeSavedRow(writer, edit, result));
-              return Document.isLocalId(edit.id())
-                  ? response
-                  : response.setEntityTag(result.revisions().getFirst());
-            });
+        .thenApply(result -> createSavedResponse(edit, result, status));
+  }
+
+  static CompletableFuture<Response> saveUpload(
+      EditPipeline pipeline, Request request, Edit edit, DeferredChunks deferred) {
+    return pipeline
+        .saveUpload(request.getDatabase(), request.getEditCaller(), edit, deferred)
+        .thenApply(result -> createSavedResponse(edit, result, 201));
+  }
+
+  private static Response createSavedResponse(Edit edit, EditResult result, int status) {
+    Response response = Response.renderJson(status, writer -> writeSavedRow(writer, edit, result));
+    return Document.isLocalId(edit.id())
+        ? response
+        : response.setEntityTag(result.revisions().getFirst());
   }
 
   static JsonWriter writeSavedRow(JsonWriter writer, Edit edit, EditResult result) {

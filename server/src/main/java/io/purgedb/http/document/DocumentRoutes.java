@@ -33,14 +33,14 @@ public final class DocumentRoutes {
     this.attachments = attachments;
     this.pipeline = pipeline;
     documents = pipeline.getDocuments();
-    writes = new WriteHandlers(pipeline, attachments);
+    writes = new WriteHandlers(pipeline, attachments, spoolDirectory);
   }
 
   public void addTo(RouteTable routes) {
     addSingleDocumentRoutes(routes, "/{db}/{id}", Access.MEMBER);
     addSingleDocumentRoutes(routes, "/{db}/_design/{name}", Access.DATABASE_ADMIN);
     addSingleDocumentRoutes(routes, "/{db}/_local/{name}", Access.MEMBER);
-    new AttachmentRoutes(pipeline, attachments).addTo(routes);
+    new AttachmentRoutes(pipeline, attachments, spoolDirectory).addTo(routes);
     routes.add(
         HttpMethod.POST,
         "/{db}/_bulk_get",

@@ -3,7 +3,7 @@ package io.purgedb.http.document;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
-import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.http.Request;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Covers;
@@ -48,7 +48,7 @@ final class MultipartUpload {
   private final EditPipeline pipeline;
   private final AttachmentService attachments;
   private final Request request;
-  private final List<AttachmentUpload> uploads;
+  private final DeferredChunks deferred;
   private final Covers initialCovers;
 
   /** The default monitor would refuse a part without headers. A truncated part still fails. */
@@ -58,12 +58,12 @@ final class MultipartUpload {
       EditPipeline pipeline,
       AttachmentService attachments,
       Request request,
-      List<AttachmentUpload> uploads,
+      DeferredChunks deferred,
       Covers initialCovers) {
     this.pipeline = pipeline;
     this.attachments = attachments;
     this.request = request;
-    this.uploads = uploads;
+    this.deferred = deferred;
     this.initialCovers = initialCovers;
   }
 
@@ -79,14 +79,14 @@ final class MultipartUpload {
       AttachmentService attachments,
       Request request,
       byte[] id,
-      List<AttachmentUpload> uploads,
+      DeferredChunks deferred,
       Function<ParsedDocument, Edit> editFactory) {
     return UploadStream.readBody(
         request,
         attachments,
         id,
         (body, initialCovers) ->
-            new MultipartUpload(pipeline, attachments, request, uploads, initialCovers)
+            new MultipartUpload(pipeline, attachments, request, deferred, initialCovers)
                 .readToEnd(body, editFactory));
   }
 
@@ -122,7 +122,7 @@ final class MultipartUpload {
     for (Attachment declared : Attachment.decodeAll(AttachmentService.getContent(edit))) {
       stored.add(
           declared.location() instanceof Attachment.Following(boolean isCompressed)
-              ? storePart(owner, edit, declared, isCompressed)
+              ? storePart(owner, declared, isCompressed)
               : declared);
     }
     if (advanceToNextPart()) {
@@ -131,17 +131,16 @@ final class MultipartUpload {
     return AttachmentService.withAttachments(edit, stored);
   }
 
-  private Attachment storePart(Document owner, Edit edit, Attachment declared, boolean isCompressed)
+  private Attachment storePart(Document owner, Attachment declared, boolean isCompressed)
       throws IOException {
     Attachment stored =
         UploadStream.storeAttachment(
             attachments,
             request,
             owner,
-            edit,
             declared,
             UploadStream.decompress(getNextPart(), isCompressed),
-            uploads);
+            deferred);
     // CouchDB reports the compressed length of an attachment that was uploaded compressed.
     if (!isCompressed && declared.length() >= 0 && declared.length() != stored.length()) {
       throw DatabaseException.createBadRequest(

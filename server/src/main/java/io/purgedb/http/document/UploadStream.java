@@ -3,6 +3,7 @@ package io.purgedb.http.document;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.http.BodySource;
 import io.purgedb.http.ContentMd5;
 import io.purgedb.http.Request;
@@ -11,14 +12,12 @@ import io.purgedb.model.Attachment;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.Edit;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.DigestInputStream;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
@@ -139,21 +138,17 @@ final class UploadStream extends InputStream {
     return isCompressed ? StrictGzipStream.openStream(input) : input;
   }
 
-  /**
-   * Stores the rest of {@code input} as the bytes of {@code declared}. Adds its upload to {@code
-   * uploads}. Blocks.
-   */
+  /** Stores the rest of {@code input} as the bytes of {@code declared}. Blocks. */
   static Attachment storeAttachment(
       AttachmentService attachments,
       Request request,
       Document owner,
-      Edit edit,
       Attachment declared,
       InputStream input,
-      List<AttachmentUpload> uploads)
+      DeferredChunks deferred)
       throws IOException {
-    AttachmentUpload upload = attachments.startUpload(request.getDatabase(), owner, edit, declared);
-    uploads.add(upload);
+    AttachmentUpload upload =
+        attachments.startUpload(request.getDatabase(), owner, deferred, declared);
     for (byte[] chunk = input.readNBytes(attachments.getChunkSizeBytes());
         chunk.length > 0;
         chunk = input.readNBytes(attachments.getChunkSizeBytes())) {

@@ -16,8 +16,11 @@ import java.util.concurrent.CompletableFuture;
 final class WriteHandlers {
   private final EditPipeline pipeline;
   private final AttachmentService attachments;
+  private final SpoolDirectory spoolDirectory;
 
-  WriteHandlers(EditPipeline pipeline, AttachmentService attachments) {
+  WriteHandlers(
+      EditPipeline pipeline, AttachmentService attachments, SpoolDirectory spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
     this.pipeline = pipeline;
     this.attachments = attachments;
   }
@@ -37,17 +40,18 @@ final class WriteHandlers {
     public CompletableFuture<Response> handle(Request request) {
       byte[] id = DocumentRequests.getId(request);
       if (MultipartUpload.isMultipart(request)) {
-        return attachments.runUploads(
-            request.getDatabase(),
-            uploads ->
+        return ChunkSpool.runUpload(
+            spoolDirectory,
+            deferred ->
                 MultipartUpload.readEdit(
                         pipeline,
                         attachments,
                         request,
                         id,
-                        uploads,
+                        deferred,
                         document -> createEdit(request, id, document))
-                    .thenCompose(edit -> DocumentResponses.saveEdit(pipeline, request, edit, 201)));
+                    .thenCompose(
+                        edit -> DocumentResponses.saveUpload(pipeline, request, edit, deferred)));
       }
       request.requireUtf8Charset();
       return DocumentResponses.saveEdit(

@@ -9,13 +9,10 @@ import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
-import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Stores and reads chunks for the coordinator of one worker. */
 public final class ChunkClient {
@@ -24,8 +21,6 @@ public final class ChunkClient {
 
   /** Keeps a slow peer's queue from filling up. It fetches what it missed with the leaf. */
   private static final int MAX_PENDING_COUNT_PER_NODE = 32;
-
-  private static final long ERASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final QuorumContext context;
   private final Int2IntMap pendingCountsByNode = new Int2IntOpenHashMap();
@@ -42,11 +37,18 @@ public final class ChunkClient {
    */
   public CompletableFuture<Void> storeChunk(
       ReplicaSet replicaSet, Document owner, long chunkId, byte[] bytes) {
+    return storeChunk(replicaSet, owner, chunkId, bytes, ChunkPermit.EXEMPT).thenApply(_ -> null);
+  }
+
+  /** As the other overload, but returns false if the rules of a copy prevent a majority. */
+  public CompletableFuture<Boolean> storeChunk(
+      ReplicaSet replicaSet, Document owner, long chunkId, byte[] bytes, ChunkPermit permit) {
     Upload upload =
         new Upload(
             replicaSet,
-            new ChunkStoreProtocol.Request(
-                new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId), bytes));
+            new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId),
+            bytes,
+            permit);
     upload.sendToCopies();
     return upload.result;
   }
@@ -68,23 +70,6 @@ public final class ChunkClient {
         0,
         result);
     return result;
-  }
-
-  /** Asks each responsive copy once, and fails if one of those does not confirm the erasure. */
-  public CompletableFuture<Void> eraseUnusedChunks(
-      ReplicaSet replicaSet, DocumentKey owner, long[] chunkIds) {
-    ChunkProtocol.EraseRequest request =
-        new ChunkProtocol.EraseRequest(replicaSet.getShard(), owner, chunkIds);
-    return Futures.awaitAll(
-        IntStream.range(0, replicaSet.getCopyCount())
-            .filter(replicaSet::isResponsive)
-            .map(replicaSet::getNodeId)
-            .mapToObj(
-                nodeId ->
-                    context
-                        .rpc()
-                        .call(nodeId, ChunkProtocol.ERASE_UNUSED, request, ERASE_TIMEOUT_NANOS))
-            .toList());
   }
 
   private void askCopy(
@@ -119,10 +104,12 @@ public final class ChunkClient {
 
   /** The attempts to store one chunk. */
   private final class Upload {
-    final CompletableFuture<Void> result = new CompletableFuture<>();
+    final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
     private final ReplicaSet replicaSet;
-    private final ChunkStoreProtocol.Request request;
+    private final ChunkAddress address;
+    private final byte[] bytes;
+    private final ChunkPermit permit;
     private final long startNanos = context.loop().getNanos();
     private DatabaseException lastError =
         Refusals.createCopyUnavailable("The copies are overloaded.");
@@ -131,12 +118,15 @@ public final class ChunkClient {
     private int pendingCopies;
     private int storedCopies;
     private int purgedCopies;
+    private int refusingCopies;
 
     private boolean isRetryScheduled;
 
-    Upload(ReplicaSet replicaSet, ChunkStoreProtocol.Request request) {
+    Upload(ReplicaSet replicaSet, ChunkAddress address, byte[] bytes, ChunkPermit permit) {
       this.replicaSet = replicaSet;
-      this.request = request;
+      this.address = address;
+      this.bytes = bytes;
+      this.permit = permit;
     }
 
     void sendToCopies() {
@@ -145,7 +135,8 @@ public final class ChunkClient {
           copyIndex < replicaSet.getCopyCount() && !result.isDone();
           copyIndex++) {
         int nodeId = replicaSet.getNodeId(copyIndex);
-        if (((pendingCopies | storedCopies | purgedCopies) & 1 << copyIndex) != 0) {
+        if (((pendingCopies | storedCopies | purgedCopies | refusingCopies) & 1 << copyIndex)
+            != 0) {
           continue;
         }
         if (!replicaSet.isResponsive(copyIndex)) {
@@ -160,17 +151,22 @@ public final class ChunkClient {
     private void sendToCopy(int copyBit, int nodeId) {
       pendingCopies |= copyBit;
       pendingCountsByNode.mergeInt(nodeId, 1, Integer::sum);
+      long testedDigest = permit.testedDigestsByNodeId.get(nodeId);
+      ChunkStoreProtocol.Request request =
+          new ChunkStoreProtocol.Request(
+              address,
+              bytes,
+              permit.isExempt,
+              testedDigest == 0 ? permit.write : null,
+              testedDigest);
       context.handleOutcome(
           context
               .rpc()
               .call(nodeId, ChunkStoreProtocol.STORE, request, ChunkProtocol.TIMEOUT_NANOS),
-          isStored -> {
-            if (isStored) {
-              storedCopies |= copyBit;
-            } else {
-              purgedCopies |= copyBit;
-            }
+          response -> {
             finishCall(copyBit, nodeId);
+            receiveResponse(copyBit, nodeId, response);
+            checkProgress();
           },
           error -> {
             lastError = error;
@@ -178,21 +174,46 @@ public final class ChunkClient {
               result.completeExceptionally(error);
             }
             finishCall(copyBit, nodeId);
+            checkProgress();
           });
+    }
+
+    private void receiveResponse(int copyBit, int nodeId, ChunkStoreProtocol.Response response) {
+      boolean hasPassedTest = response.testedDigest() != 0;
+      switch (response.outcome()) {
+        case STORED -> {
+          storedCopies |= copyBit;
+          if (hasPassedTest) {
+            permit.testedDigestsByNodeId.put(nodeId, response.testedDigest());
+          }
+        }
+        case PURGED -> purgedCopies |= copyBit;
+        case NOT_PERMITTED -> {
+          if (hasPassedTest && !result.isDone()) {
+            // The rules have changed since the test.
+            permit.testedDigestsByNodeId.remove(nodeId);
+            sendToCopy(copyBit, nodeId);
+          } else {
+            refusingCopies |= copyBit;
+          }
+        }
+      }
     }
 
     private void finishCall(int copyBit, int nodeId) {
       pendingCopies &= ~copyBit;
       pendingCountsByNode.mergeInt(nodeId, -1, Integer::sum);
-      checkProgress();
     }
 
     private void checkProgress() {
       int minorityCount = replicaSet.getCopyCount() / 2;
       if (Integer.bitCount(storedCopies) > minorityCount) {
-        result.complete(null);
+        result.complete(true);
       } else if (purgedCopies != 0) {
         result.completeExceptionally(DatabaseException.createUnavailable(PURGE_OVERLAP_REASON));
+      } else if (refusingCopies != 0
+          && Integer.bitCount(storedCopies | pendingCopies) <= minorityCount) {
+        result.complete(false);
       } else if (!isRetryScheduled
           && !result.isDone()
           && Integer.bitCount(storedCopies | pendingCopies) <= minorityCount) {

@@ -77,7 +77,7 @@ public final class ChunkMaintenance {
     return last;
   }
 
-  static CompletableFuture<Void> eraseChunksIfUnused(
+  private static CompletableFuture<Void> eraseChunksIfUnused(
       ShardCopy copy, DocumentKey owner, LongSet chunkIds) {
     return loadOwners(copy, owner)
         .thenAccept(

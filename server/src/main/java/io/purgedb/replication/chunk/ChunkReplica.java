@@ -5,15 +5,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Mutation;
+import io.purgedb.replication.chunk.ChunkStoreProtocol.Outcome;
+import io.purgedb.replication.chunk.ChunkStoreProtocol.Request;
+import io.purgedb.replication.chunk.ChunkStoreProtocol.Response;
 import io.purgedb.replication.copy.ChunkProtocol;
 import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.rule.RuleAdmission;
 import io.purgedb.transport.Rpc;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Serves the {@link ChunkProtocol} from the local copies. */
 public final class ChunkReplica {
@@ -30,29 +35,62 @@ public final class ChunkReplica {
   public void registerMethods(Rpc rpc) {
     rpc.register(ChunkStoreProtocol.STORE, this::storeChunk);
     rpc.register(ChunkProtocol.READ, this::readChunk);
-    rpc.register(ChunkProtocol.ERASE_UNUSED, this::eraseUnusedChunks);
   }
 
-  private CompletableFuture<Boolean> eraseUnusedChunks(ChunkProtocol.EraseRequest request) {
-    ShardCopy copy = copies.getServingCopy(request.shard());
-    return ChunkMaintenance.eraseChunksIfUnused(
-            copy, request.owner(), new LongOpenHashSet(request.chunkIds()))
-        .thenCompose(_ -> copy.store.awaitSync())
-        .thenApply(_ -> true);
-  }
-
-  private CompletableFuture<Boolean> storeChunk(ChunkStoreProtocol.Request request) {
+  private CompletableFuture<Response> storeChunk(Request request) {
     ChunkAddress address = request.address();
     ShardCopy copy = copies.getServingCopy(address.shard());
     return applyCovers(copy, address.owner())
         .thenCompose(
             _ ->
-                writer.storeChunk(
-                    copy,
-                    address.owner(),
-                    address.chunkId(),
-                    request.bytes(),
-                    MergePolicy.DEFAULT));
+                request.write() == null
+                    ? storeIfPermitted(copy, request, request.testedDigest())
+                    : testAndStore(copy, request, request.write()));
+  }
+
+  private CompletableFuture<Response> testAndStore(
+      ShardCopy copy, Request request, Mutation.AddLeaf write) {
+    return copy.store
+        .load(request.address().owner().key(), true)
+        .thenCompose(
+            owner -> {
+              RuleAdmission admission = copy.rules.getAdmission();
+              return admission.findRefusal(owner, admission.addExemptions(owner, write)) == null
+                  ? storeIfPermitted(copy, request, admission.rules().getIdDigest())
+                  : completedFuture(new Response(Outcome.NOT_PERMITTED, 0));
+            });
+  }
+
+  /**
+   * The audit of an order erases the unused chunks that preceded its rule on this copy, but no
+   * later ones.
+   */
+  private CompletableFuture<Response> storeIfPermitted(
+      ShardCopy copy, Request request, long testedDigest) {
+    RuleAdmission admission = copy.rules.getAdmission();
+    Document owner = request.address().owner();
+    BooleanSupplier isPermitted =
+        () ->
+            request.isExempt()
+                || (admission.findStandingOrder(owner) == null
+                    && (!admission.rules().hasSelector()
+                        || admission.rules().getIdDigest() == testedDigest));
+    if (!isPermitted.getAsBoolean()) {
+      return completedFuture(new Response(Outcome.NOT_PERMITTED, testedDigest));
+    }
+    return writer
+        .storeChunk(
+            copy,
+            owner,
+            request.address().chunkId(),
+            request.bytes(),
+            MergePolicy.DEFAULT,
+            isPermitted)
+        .thenApply(
+            isStored -> {
+              Outcome refusal = isPermitted.getAsBoolean() ? Outcome.PURGED : Outcome.NOT_PERMITTED;
+              return new Response(isStored ? Outcome.STORED : refusal, testedDigest);
+            });
   }
 
   /** A copy that refuses service answers too: it may be the source of a recovery or a move. */

@@ -117,7 +117,7 @@ public final class ChunkFetcher {
   private CompletableFuture<Boolean> storeChunk(
       ShardCopy copy, ChunkAddress address, byte[] bytes, MergePolicy policy) {
     return writer
-        .storeChunk(copy, address.owner(), address.chunkId(), bytes, policy)
+        .storeChunk(copy, address.owner(), address.chunkId(), bytes, policy, () -> true)
         .thenApply(
             isStored -> {
               if (!isStored) {

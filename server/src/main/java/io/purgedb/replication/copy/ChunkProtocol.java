@@ -3,7 +3,6 @@ package io.purgedb.replication.copy;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
@@ -22,8 +21,6 @@ public final class ChunkProtocol {
    *     receiver applies its covers first, so the chunk of a purged revision is not sent or stored
    */
   public record ChunkAddress(ShardId shard, Document owner, long chunkId) {}
-
-  public record EraseRequest(ShardId shard, DocumentKey owner, long[] chunkIds) {}
 
   /**
    * The answer of one copy.
@@ -44,24 +41,6 @@ public final class ChunkProtocol {
                   },
                   buffer -> new ReadResponse(Encoding.readBytes(buffer), buffer.readBoolean())))
           .withRouting(WorkerRouting.toOwner(ChunkAddress::shard));
-
-  /** Erases those of the chunks that no leaf of the receiver uses. */
-  public static final Method<EraseRequest, Boolean> ERASE_UNUSED =
-      new Method<EraseRequest, Boolean>(
-              98,
-              new Codec<>(
-                  (buffer, request) -> {
-                    DocumentCodec.writeShard(buffer, request.shard());
-                    DocumentCodec.writeKey(buffer, request.owner());
-                    Encoding.writeLongs(buffer, request.chunkIds());
-                  },
-                  buffer ->
-                      new EraseRequest(
-                          DocumentCodec.readShard(buffer),
-                          DocumentCodec.readKey(buffer),
-                          Encoding.readLongs(buffer))),
-              Codec.BOOLEAN)
-          .withRouting(WorkerRouting.toOwner(EraseRequest::shard));
 
   private ChunkProtocol() {}
 

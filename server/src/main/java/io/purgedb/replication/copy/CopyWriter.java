@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -216,7 +217,12 @@ public final class CopyWriter {
    * @return whether the chunk was stored
    */
   public CompletableFuture<Boolean> storeChunk(
-      ShardCopy copy, Document owner, long chunkId, byte[] bytes, MergePolicy policy) {
+      ShardCopy copy,
+      Document owner,
+      long chunkId,
+      byte[] bytes,
+      MergePolicy policy,
+      BooleanSupplier isPermitted) {
     CompletableFuture<Void> capacity =
         store.isOverloaded() ? store.awaitSync() : CompletableFuture.completedFuture(null);
     return capacity
@@ -224,7 +230,7 @@ public final class CopyWriter {
         .thenCompose(
             current -> {
               checkActive(copy);
-              if (!current.covers().equals(owner.covers())) {
+              if (!current.covers().equals(owner.covers()) || !isPermitted.getAsBoolean()) {
                 return CompletableFuture.completedFuture(false);
               }
               reserve.checkSpace(bytes.length, policy);
@@ -234,7 +240,8 @@ public final class CopyWriter {
               }
               CompletableFuture<Void> allocation = allocateMissingSpace(bytes.length, false);
               if (allocation != null) {
-                return allocation.thenCompose(_ -> storeChunk(copy, owner, chunkId, bytes, policy));
+                return allocation.thenCompose(
+                    _ -> storeChunk(copy, owner, chunkId, bytes, policy, isPermitted));
               }
               boolean isNew = !copy.chunks.hasChunk(owner.key(), chunkId);
               copy.chunks.putChunk(owner.key(), chunkId, bytes, clock.getAsLong());

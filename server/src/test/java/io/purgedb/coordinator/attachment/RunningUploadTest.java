@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.query.QueryCluster;
@@ -32,7 +33,7 @@ class RunningUploadTest {
         attachments.startUpload(
             database,
             cluster.await(attachments.read(database, "scan".getBytes(UTF_8), false)),
-            new Edit.Update("scan".getBytes(UTF_8), null, QueryCluster.createContent("{}")),
+            new DeferredChunks(null),
             PHOTO);
     Attachment uploaded =
         cluster.await(upload.appendChunk(BYTES).thenCompose(_ -> upload.finishUpload()));

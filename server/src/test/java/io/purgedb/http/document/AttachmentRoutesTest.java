@@ -22,6 +22,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.pipeline.TestPipelines;
+import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -62,20 +63,13 @@ final class AttachmentRoutesTest implements ChunkService {
   private TestConnection client;
 
   @Override
-  public CompletableFuture<Void> eraseUnusedChunks(
-      DatabaseInfo database, DocumentKey owner, long[] chunkIds) {
-    throw new AssertionError(
-        "chunkIds are erased although no selector order overlapped the upload");
-  }
-
-  @Override
-  public CompletableFuture<Void> storeChunk(
-      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
+  public CompletableFuture<Boolean> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkPermit permit) {
     if (refusesChunks) {
       return CompletableFuture.failedFuture(DatabaseException.createUnavailable("No quorum."));
     }
     chunksById.put(chunkId, bytes);
-    return completedFuture(null);
+    return completedFuture(true);
   }
 
   @Override

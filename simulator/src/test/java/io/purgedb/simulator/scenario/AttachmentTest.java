@@ -13,6 +13,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
@@ -274,7 +275,8 @@ class AttachmentTest extends AttachmentTestBase {
                     cluster.getDatabase(),
                     Document.createAbsent(collidingKey),
                     Chunks.computeHash(collidingKey, bytes).id(),
-                    bytes));
+                    bytes,
+                    ChunkPermit.UNTESTED));
 
     // No id with such a key is known, so the purge goes to the copy by key.
     SimulatedCopy copy = Scenario.getCopy(second);
@@ -303,7 +305,11 @@ class AttachmentTest extends AttachmentTestBase {
             () ->
                 getChunks(node)
                     .storeChunk(
-                        cluster.getDatabase(), Document.createAbsent(key), chunkId, bytes)));
+                        cluster.getDatabase(),
+                        Document.createAbsent(key),
+                        chunkId,
+                        bytes,
+                        ChunkPermit.UNTESTED)));
   }
 
   private void sendRandomRequests(CompletableFuture<Void> completion) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.coordinator.attachment.AttachmentDownload;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.coordinator.document.ChunkService;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.model.Attachment;
@@ -118,10 +119,7 @@ abstract class AttachmentTestBase {
           AttachmentUpload upload =
               node.getAttachments()
                   .startUpload(
-                      cluster.getDatabase(),
-                      owner,
-                      new Edit.Update(owner.id(), null, Content.TOMBSTONE),
-                      createData(name));
+                      cluster.getDatabase(), owner, new DeferredChunks(null), createData(name));
           return upload.appendChunk(createBytes(name)).thenCompose(_ -> upload.finishUpload());
         });
   }

@@ -1,0 +1,64 @@
+package io.purgedb.coordinator.document;
+
+import io.purgedb.model.Document;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks of one write that wait at its coordinator. An erasure rule may read the digest of an
+ * attachment, so a copy with rules stores no chunk before it has tested the complete write.
+ * Thread-safe.
+ */
+public final class DeferredChunks {
+  /** Holds chunks outside the heap, in a form that needs no erasure. */
+  public interface Spool {
+    /** May block. */
+    void appendChunk(byte[] bytes);
+
+    /** Removes a chunk, or returns no bytes after the last one. */
+    CompletableFuture<byte[]> takeChunk();
+  }
+
+  private final @Nullable Spool spool;
+  private final Queue<byte[]> bufferedChunks = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable Document owner;
+
+  /** {@code spool} is null if the attachments are in memory anyway. */
+  public DeferredChunks(@Nullable Spool spool) {
+    this.spool = spool;
+  }
+
+  /** Returns the state that was read before the upload, or null while no chunk is deferred. */
+  public @Nullable Document findOwner() {
+    return owner;
+  }
+
+  /** Adds a chunk that was in flight, and that the copies refused. Never blocks. */
+  public void addRefusedChunk(Document chunkOwner, byte[] bytes) {
+    bufferedChunks.add(bytes);
+    owner = chunkOwner;
+  }
+
+  /** Adds {@code bytes} and returns true if an earlier chunk was refused. May block. */
+  public boolean tryDeferChunk(byte[] bytes) {
+    if (owner == null) {
+      return false;
+    }
+    if (spool == null) {
+      bufferedChunks.add(bytes);
+    } else {
+      spool.appendChunk(bytes);
+    }
+    return true;
+  }
+
+  /** Removes any chunk, or returns no bytes after the last one. */
+  public CompletableFuture<byte[]> takeChunk() {
+    byte[] bytes = bufferedChunks.poll();
+    return bytes == null && spool != null
+        ? spool.takeChunk()
+        : CompletableFuture.completedFuture(bytes == null ? new byte[0] : bytes);
+  }
+}

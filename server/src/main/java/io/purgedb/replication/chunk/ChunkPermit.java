@@ -1,0 +1,35 @@
+package io.purgedb.replication.chunk;
+
+import io.purgedb.model.Mutation;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the copies need to decide whether their erasure rules permit the chunks of one write. Use it
+ * on the loop of the worker that owns the shard.
+ */
+public final class ChunkPermit {
+  /** For bytes that no rule tests, or that a restore has already tested. */
+  public static final ChunkPermit EXEMPT = new ChunkPermit(true, null);
+
+  /** For a write that is still incomplete. A copy whose rules might refuse it stores nothing. */
+  public static final ChunkPermit UNTESTED = new ChunkPermit(false, null);
+
+  final boolean isExempt;
+  final Mutation.@Nullable AddLeaf write;
+
+  /**
+   * The digest of the rules that {@link #write} has passed on each node, so it is sent only once.
+   */
+  final Int2LongMap testedDigestsByNodeId = new Int2LongArrayMap();
+
+  private ChunkPermit(boolean isExempt, Mutation.@Nullable AddLeaf write) {
+    this.isExempt = isExempt;
+    this.write = write;
+  }
+
+  public static ChunkPermit createForWrite(Mutation.AddLeaf write) {
+    return new ChunkPermit(false, write);
+  }
+}
