@@ -106,6 +106,11 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   }
 
   @Override
+  public boolean readsSelectableLeaves(Request request) {
+    return request.scope() == Scope.ALL;
+  }
+
+  @Override
   public CompletableFuture<Page> evaluate(Evaluation evaluation, Request request) {
     ShardStore copy = evaluation.getCopies().getFirst();
     int copyIndex = evaluation.getCopyIndex(copy);

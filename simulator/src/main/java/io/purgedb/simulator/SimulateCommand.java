@@ -52,6 +52,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Removes each safety rule in turn and reports which tests notice.")
   private boolean runsMutations;
 
+  @Option(
+      names = "--test-prefix",
+      description = "Limits --mutations to those whose scripted test starts with this text.")
+  private String testPrefix = "";
+
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
   boolean isHelpRequested;
 
@@ -77,7 +82,9 @@ public final class SimulateCommand implements Callable<Integer> {
   private int runMutations() throws InterruptedException, ExecutionException {
     List<Callable<Boolean>> tasks = new ArrayList<>();
     for (SourceMutation rule : SourceMutation.listMutations()) {
-      tasks.add(() -> reportMutation(rule));
+      if (rule.testName().startsWith(testPrefix)) {
+        tasks.add(() -> reportMutation(rule));
+      }
     }
     boolean areAllDetected = true;
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
@@ -92,7 +99,8 @@ public final class SimulateCommand implements Callable<Integer> {
       throws IOException, ReflectiveOperationException {
     Mutant mutant = new Mutant(rule);
     Optional<String> scripted = mutant.runScriptedTest().map(Mutant.Detection::toString);
-    Optional<String> random = mutant.runRandomSeeds(seedCount).map(Mutant.Detection::toString);
+    Optional<String> random =
+        mutant.runRandomSeeds(getWorkload(), seedCount).map(Mutant.Detection::toString);
     System.out.printf(
         "%s%n  scripted test: %.200s%n  random seeds:  %.200s%n",
         rule,

@@ -93,10 +93,22 @@ record FinalCopyCheck(SimulatedCluster cluster, OrderHistory history, DocumentCl
 
   private @Nullable String findLeak() {
     for (RecordedWrite write : history.listWrites()) {
+      // The chunks of a failed upload stay for minutes, unless a later order erases them.
+      boolean precedesOrder =
+          history.orders.stream()
+              .anyMatch(
+                  order ->
+                      order.matchesWrite(write)
+                          && order.hasState(Receipt.State.ERASED)
+                          && write.startTime < order.startTime);
+      String text =
+          write.content.hasAttachments() && !precedesOrder
+              ? new String(write.content.body(), UTF_8)
+              : write.marker;
       for (SimulatedNode node : cluster.nodes) {
-        if (mustBeErased(write, node) && node.disk.containsText(write.marker)) {
+        if (mustBeErased(write, node) && node.disk.containsText(text)) {
           return "the files %s of %s hold %s"
-              .formatted(node.disk.findFilesContaining(write.marker), node, write);
+              .formatted(node.disk.findFilesContaining(text), node, write);
         }
       }
     }

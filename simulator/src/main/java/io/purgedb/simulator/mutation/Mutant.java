@@ -1,6 +1,6 @@
 package io.purgedb.simulator.mutation;
 
-import io.purgedb.simulator.Simulation;
+import io.purgedb.simulator.WorkloadKind;
 import io.purgedb.simulator.scenario.Seeds;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
@@ -44,13 +44,13 @@ public final class Mutant {
   }
 
   /** Returns the first failure of the random simulation among the seeds 1 to {@code seedCount}. */
-  public Optional<Detection> runRandomSeeds(long seedCount) throws ReflectiveOperationException {
-    Method method =
-        loader
-            .loadClass(Simulation.class.getName())
-            .getMethod("runRandom", long.class, Consumer.class);
+  public Optional<Detection> runRandomSeeds(WorkloadKind workload, long seedCount)
+      throws ReflectiveOperationException {
+    Class<?> type = loader.loadClass(WorkloadKind.class.getName());
+    Object patchedWorkload = type.getField(workload.name()).get(null);
+    Method method = type.getMethod("runSeed", long.class, Consumer.class);
     return findFirstFailure(
-        LongStream.rangeClosed(1, seedCount), seed -> method.invoke(null, seed, null));
+        LongStream.rangeClosed(1, seedCount), seed -> method.invoke(patchedWorkload, seed, null));
   }
 
   private static Optional<Detection> findFirstFailure(LongStream seeds, SeededRun run)
