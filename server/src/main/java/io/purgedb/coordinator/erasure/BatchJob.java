@@ -250,14 +250,15 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
                     () -> new RuleChanges(records.database(), requests, decisionsByOrderId)),
             loop)
         .thenCompose(changes -> changes.applyTo(resources.rules()))
+        .thenCompose(_ -> resources.awaitUserLeases(records.database()))
         .thenCompose(_ -> mapConcurrently(decisions, this::recordSavedOutcome));
   }
 
   private CompletableFuture<OrderRecord> recordSavedOutcome(BatchState.Decision decision) {
-    String time = OrderRecord.formatTime(loop);
+    OrderRecord.Saved phase = records.createSavedPhase(loop);
     return records.updateRecord(
         decision.orderId(),
-        order -> order.isRunning() ? order.withSavedOutcome(decision.outcome(), time) : order);
+        order -> order.isRunning() ? order.withSavedOutcome(decision.outcome(), phase) : order);
   }
 
   private CompletableFuture<OrderRecord> recordDecidedOutcome(BatchState.Decision decision) {

@@ -263,7 +263,7 @@ final class DatabaseAudit {
         submission.id(),
         order ->
             order.phase() instanceof OrderRecord.Saved saved
-                ? order.withPhase(new OrderRecord.Saved(saved.savedAt(), owed, disks))
+                ? order.withPhase(saved.withFindings(owed, disks))
                 : order);
   }
 }

@@ -260,7 +260,7 @@ public final class ErasureService {
   private static OrderRecord replaceObligations(
       OrderRecord order, @Nullable List<Obligation> owed) {
     return owed != null && order.phase() instanceof OrderRecord.Saved saved
-        ? order.withPhase(new OrderRecord.Saved(saved.savedAt(), owed, saved.unerasedDisks()))
+        ? order.withPhase(saved.withFindings(owed, saved.unerasedDisks()))
         : order;
   }
 

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
@@ -34,7 +35,7 @@ final class OrderJob
   sealed interface Event {}
 
   /** The purges are saved, and an order that is not standing is released. */
-  record Purged(OrderRecord.Outcome outcome, String time) implements Event {}
+  record Purged(OrderRecord.Outcome outcome, OrderRecord.Saved phase) implements Event {}
 
   /** A batch or another owner may have advanced the record to {@code order}. */
   record Reloaded(OrderRecord order) implements Event {}
@@ -43,6 +44,8 @@ final class OrderJob
 
   enum Result implements Event {
     REQUEST_PURGED,
+    /** The request is purged, and a restore may have returned matches. */
+    MATCHES_RESTORED,
     COPY_UNAVAILABLE,
     COPIES_AVAILABLE,
     RULE_ENFORCED,
@@ -53,6 +56,9 @@ final class OrderJob
   /** A registry export has the records of orders, but not their requests. */
   private static final String LOST_REQUEST_ERROR =
       "The database was restored from a file that was written before the order was saved. Submit the order again.";
+
+  private static final String RESTORE_ERROR =
+      "The database was restored before this `leaves_only` order was erased, so it may have matches again. Submit the order again.";
 
   /** The record is updated after this many purges. */
   private static final int PROGRESS_INTERVAL_COUNT = 4096;
@@ -88,10 +94,15 @@ final class OrderJob
       // A restore may combine an erased record with the request of an earlier backup.
       case null ->
           new Step<>(order, order.isRunning() ? Effect.PURGE_DOCUMENTS : Effect.PURGE_REQUEST);
-      case Purged purged -> step(order.withSavedOutcome(purged.outcome, purged.time), null);
+      case Purged purged -> step(order.withSavedOutcome(purged.outcome, purged.phase), null);
       case Reloaded reloaded -> step(reloaded.order, null);
       case Result.REQUEST_PURGED, Result.COPIES_AVAILABLE ->
           new Step<>(order, selectErasureEffect(order));
+      case Result.MATCHES_RESTORED ->
+          step(
+              order.withOutcome(
+                  order.outcome().withError(RESTORE_ERROR, order.outcome().hasNoRule())),
+              Result.REQUEST_PURGED);
       case Result.COPY_UNAVAILABLE -> new Step<>(order, Effect.AWAIT_COPIES);
       case Result.RULE_ENFORCED ->
           new Step<>(
@@ -126,7 +137,15 @@ final class OrderJob
         scheduler.countAsSaved(orderId);
         yield resources
             .recordSteps()
-            .submitStep(() -> records.purgeRequest(orderId).thenApply(_ -> Result.REQUEST_PURGED));
+            .submitStep(
+                () ->
+                    records
+                        .purgeRequest(orderId)
+                        .thenApply(
+                            _ ->
+                                mayHaveRestoredMatches(order)
+                                    ? Result.MATCHES_RESTORED
+                                    : Result.REQUEST_PURGED));
       }
       case ENFORCE_RULE ->
           scheduler
@@ -167,6 +186,15 @@ final class OrderJob
   public CompletableFuture<?> saveState(OrderRecord order, long fencingToken) {
     lastRecord = order;
     return resources.recordSteps().submitStep(() -> records.mergeRecord(order));
+  }
+
+  /** A restore cannot test a selector that is already erased. */
+  private boolean mayHaveRestoredMatches(OrderRecord order) {
+    return order.submission().isLeavesOnly()
+        && order.outcome().error() == null
+        && order.phase() instanceof OrderRecord.Saved saved
+        && RestoreRules.isRestored(records.database())
+        && !records.computeDatabaseInstance().equals(saved.databaseInstance());
   }
 
   private CompletableFuture<Event> purgeDocuments(OrderRecord order) {
@@ -224,8 +252,10 @@ final class OrderJob
         order.submission().isStanding()
             ? completedFuture(null)
             : resources.releaseRule(records.database(), order);
-    return release.thenApplyAsync(
-        _ -> new Purged(outcome, OrderRecord.formatTime(resources.loop())), resources.loop());
+    return release
+        .thenCompose(_ -> resources.awaitUserLeases(records.database()))
+        .thenApplyAsync(
+            _ -> new Purged(outcome, records.createSavedPhase(resources.loop())), resources.loop());
   }
 
   private CompletableFuture<Void> purgeTargets(

@@ -82,9 +82,21 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
   /** The outcome is that of a decision, which a restore may interrupt before every shard has it. */
   record Decided() implements Phase {}
 
-  /** {@code owed} and {@code unerasedDisks} are the findings of a recent audit. */
-  record Saved(String savedAt, List<Obligation> owed, @Nullable List<UnerasedDisk> unerasedDisks)
-      implements Phase {}
+  /**
+   * {@code owed} and {@code unerasedDisks} are the findings of a recent audit.
+   *
+   * @param databaseInstance identifies the database that saved the order; null if that is unknown
+   */
+  record Saved(
+      String savedAt,
+      @Nullable String databaseInstance,
+      List<Obligation> owed,
+      @Nullable List<UnerasedDisk> unerasedDisks)
+      implements Phase {
+    Saved withFindings(List<Obligation> newOwed, @Nullable List<UnerasedDisk> newDisks) {
+      return new Saved(savedAt, databaseInstance, newOwed, newDisks);
+    }
+  }
 
   record Erased(String savedAt, String erasedAt, @Nullable List<UnerasedDisk> unerasedDisks)
       implements Phase {}
@@ -143,13 +155,13 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
   }
 
   /** An order that is not standing must have been released, which this records. */
-  OrderRecord withSavedOutcome(Outcome finalOutcome, String time) {
+  OrderRecord withSavedOutcome(Outcome finalOutcome, Saved saved) {
     return new OrderRecord(
         submission,
         finalOutcome,
-        new Saved(time, List.of(), List.of()),
+        saved,
         submission.isStanding || finalOutcome.hasNoRule
             ? null
-            : new Release(submission.user, time));
+            : new Release(submission.user, saved.savedAt));
   }
 }

@@ -18,6 +18,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import java.util.ArrayList;
@@ -70,6 +71,11 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** Returns a value that differs for a restored database and for a retained registry. */
   String computeDatabaseInstance() {
     return queries.computeInstanceStartTime(database);
+  }
+
+  OrderRecord.Saved createSavedPhase(EventLoop loop) {
+    return new OrderRecord.Saved(
+        OrderRecord.formatTime(loop), computeDatabaseInstance(), List.of(), List.of());
   }
 
   DigestKey deriveDigestKey(String orderId) {

@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.RulePhase;
@@ -8,6 +10,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.users.UserDocuments;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +43,15 @@ record OrderResources(
   CompletableFuture<?> mergeSelector(
       DatabaseInfo database, OrderRecord order, RuleSelector selector) {
     return applyRule(database, order, RulePhase.ENFORCED, selector);
+  }
+
+  /** Completes on the loop once no node can authenticate a user that was purged before the call. */
+  CompletableFuture<Void> awaitUserLeases(DatabaseInfo database) {
+    return completedFuture(database.name().equals(DatabaseInfo.USER_DATABASE_NAME))
+        .thenComposeAsync(
+            hasUsers ->
+                hasUsers ? loop.delay(UserDocuments.LEASE_EXPIRY_NANOS) : completedFuture(null),
+            loop);
   }
 
   private CompletableFuture<?> applyRule(

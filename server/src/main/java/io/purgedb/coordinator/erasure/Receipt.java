@@ -94,7 +94,7 @@ public record Receipt(
           case OrderRecord.Accepted _, OrderRecord.Decided _ -> null;
           case OrderRecord.Saved phase -> phase;
           case OrderRecord.Erased phase ->
-              new OrderRecord.Saved(phase.savedAt(), List.of(), phase.unerasedDisks());
+              new OrderRecord.Saved(phase.savedAt(), null, List.of(), phase.unerasedDisks());
         };
     String erasedAt = order.phase() instanceof OrderRecord.Erased phase ? phase.erasedAt() : null;
     State state = saved == null ? State.RUNNING : erasedAt == null ? State.SAVED : State.ERASED;

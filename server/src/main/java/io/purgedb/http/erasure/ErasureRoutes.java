@@ -57,15 +57,6 @@ public final class ErasureRoutes {
                         exporter.formatPublicKey()))));
     routes.add(
         HttpMethod.POST, "/{db}/_erasures/{id}/release", Access.DATABASE_ADMIN, this::releaseOrder);
-    // Part of the private protocol of the restore command.
-    routes.add(
-        HttpMethod.PUT,
-        "/{db}/_backup/resume/{id}",
-        Access.SERVER_ADMIN,
-        request ->
-            erasures
-                .resumeOrder(request.getDatabase(), request.getSegments().getLast())
-                .thenApply(_ -> Response.createOk(202)));
     routes.add(
         HttpMethod.GET,
         "/{db}/_erasures/{id}",

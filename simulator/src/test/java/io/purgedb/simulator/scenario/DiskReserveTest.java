@@ -43,11 +43,10 @@ class DiskReserveTest {
   @SeededTest
   void orderCannotTakeTheSpaceOfPurges(long seed) {
     startCluster(seed, 0, 1, 2);
-    List<String> longIds =
-        IntStream.range(0, RESERVE_BYTES / 2000)
-            .mapToObj(index -> "x".repeat(1000) + index)
-            .toList();
-    assertRefused(() -> submitOrder(new ErasureService.IdScope(longIds)));
+    // An order stores about 60 bytes for each id, so this one needs half of the reserve.
+    List<String> manyIds =
+        IntStream.range(0, RESERVE_BYTES / 120).mapToObj(index -> "x" + index).toList();
+    assertRefused(() -> submitOrder(new ErasureService.IdScope(manyIds)));
     assertErased(new ErasureService.IdScope(ids));
   }
 

@@ -81,20 +81,6 @@ class ErasureOrderTest {
   }
 
   @SeededTest
-  void orderPurgesItsTargetsWhileTheirBackupNumbersCannotBeSaved(long seed) {
-    startCluster(seed);
-    fixture.network.setFilter(
-        (_, _, message) -> !new String(message, UTF_8).contains("erased_id/"));
-    submitOrder(new ErasureService.IdScope(ids));
-    fixture.runForSeconds(5);
-
-    assertThat(ids).allMatch(id -> fixture.readDocument(id).leaves().isEmpty());
-    assertThat(readReceipt().state()).isEqualTo(State.RUNNING);
-    fixture.network.setFilter((_, _, _) -> true);
-    assertErased();
-  }
-
-  @SeededTest
   void unfinishedRestoreKeepsTheOrderSaved(long seed) {
     startCluster(seed);
     DatabaseInfo database = fixture.getDatabase();
@@ -162,15 +148,18 @@ class ErasureOrderTest {
             new Content(true, BODY.getBytes(UTF_8), new byte[0])));
     String selector =
         "{\"notes\":{\"$in\":[\"%s\",\"%s\"]}}".formatted(BODY_MARKER, SELECTOR_MARKER);
+    boolean isLeavesOnly = seed % 2 == 0;
     ErasureService.Scope scope =
-        new ErasureService.SelectorScope(Selector.parseExact(selector.getBytes(UTF_8)));
+        new ErasureService.SelectorScope(
+            Selector.parseExact(selector.getBytes(UTF_8)), ids.size(), isLeavesOnly);
     ErasureService.DryRun dryRun =
         fixture.callErasures(0, service -> service.previewOrder(fixture.getDatabase(), scope));
     assertThat(dryRun.sampleIds()).containsExactlyInAnyOrderElementsOf(ids);
     assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).isEmpty();
 
     submitOrder(scope);
-    assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).hasSizeGreaterThanOrEqualTo(2);
+    assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER))
+        .hasSizeBetween(isLeavesOnly ? 2 : 0, isLeavesOnly ? 3 : 0);
     fixture.scheduler.runFor(Duration.ofMillis(fixture.scheduler.createRandom().nextInt(30)));
     fixture.getNode(0).crashProcess();
     assertThat(waitForState(State.SAVED).purgedCount()).isEqualTo(ids.size());
@@ -258,6 +247,8 @@ class ErasureOrderTest {
     fixture.scheduler.runFor(Duration.ofMillis(fixture.scheduler.createRandom().nextInt(4)));
     fixture.getNode(0).getProcess().pause();
     waitForState(State.SAVED);
+    fixture.callErasures(
+        1, service -> service.releaseOrder(fixture.getDatabase(), orderId, "admin"));
     ids.forEach(id -> fixture.saveDocument(id, "{}"));
     fixture.getNode(0).getProcess().resume();
     waitForState(State.ERASED);

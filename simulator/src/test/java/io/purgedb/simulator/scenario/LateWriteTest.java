@@ -6,28 +6,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
-import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedFileSystem;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A write from before a selector order does not outlast it, and a write after it is retained. */
+/**
+ * A write from before a selector order does not outlast it, and a write after its release is
+ * retained.
+ */
 class LateWriteTest {
   private static final String ID = "visit";
   private static final String SELECTOR = "{\"qzfield\":\"qzvalue\"}";
@@ -40,7 +42,6 @@ class LateWriteTest {
   private static final int COPIED_FILE_ID = 2;
   private static final int PROPOSE_METHOD_ID = 1;
   private static final int MERGE_METHOD_ID = 2;
-  private static final int FIRST_QUERY_METHOD_ID = 32;
 
   private SuppressionFixture fixture;
   private SimulatedCluster cluster;
@@ -73,7 +74,7 @@ class LateWriteTest {
   }
 
   @SeededTest
-  void delayedProposalOnACopyThatMissedTheFenceIsPurged(long seed) {
+  void delayedProposalOnACopyThatMissedTheOrderIsPurged(long seed) {
     startCluster(seed);
     SimulatedNode lagging = holders.getLast();
     fixture.abandonWrite(holders.getFirst(), LATE_CREATE, LATE_BODY);
@@ -96,6 +97,7 @@ class LateWriteTest {
     storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), old, LATE));
     Revision corrected = fixture.pushRevision(ID, CORRECTED, old);
     String orderId = fixture.saveOrder(SELECTOR);
+    releaseOrder(orderId);
     Revision laterMatch = fixture.pushRevision("later", MATCHING);
     Revision laterConflict = fixture.pushRevision("later", CORRECTED);
 
@@ -110,11 +112,12 @@ class LateWriteTest {
   }
 
   @SeededTest
-  void orderWithoutAnEntryPurgesAnUnsavedMatchAndErasesItsSelector(long seed) {
+  void leavesOnlyOrderDropsAnUnsavedMatchAndErasesItsSelector(long seed) {
     startCluster(seed);
     storeOnLastHolderOnly(LATE_CREATE);
 
     String orderId = fixture.saveOrder("{\"qzfield\":{\"$gt\":\"qzbound\"}}", true);
+    releaseOrder(orderId);
     Revision laterMatch = fixture.pushRevision("later", MATCHING);
     cluster.nodes.stream().filter(SimulatedNode::isRunning).forEach(this::restartNode);
     holders.getLast().start();
@@ -126,47 +129,60 @@ class LateWriteTest {
   }
 
   @SeededTest
-  void receiptListsADocumentWhoseOnlyLeafWasAnUnsavedMatch(long seed) {
+  void unsavedMatchOfAReturningCopyIsNeverServed(long seed) {
     startCluster(seed);
     storeOnLastHolderOnly(
         seed % 4 < 2 ? LATE_CREATE : fixture.createExternalEdit(ID, LATE, new Revision(1, 1, 1)));
 
     String orderId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
     holders.getLast().start();
-    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
-
-    assertLatePurgeListed(receipt);
+    assertEveryReadReturns();
+    fixture.waitUntilErased(orderId);
     assertLeaves();
   }
 
   @SeededTest
-  void orderRacesTheReplicationOfAnUnsavedMatchThatReplacedASavedLeaf(long seed) {
+  void unsavedMatchIsDroppedAndItsSavedParentIsRetained(long seed) {
     startCluster(seed);
     Revision saved = fixture.pushRevision(ID, CORRECTED);
     storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), saved, LATE));
 
     String orderId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
     holders.getLast().start();
-    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
-
-    if (receipt.state() == Receipt.State.ERASED) {
-      // The purge preceded the replication, so the other copies retain the parent.
-      assertLatePurgeListed(receipt);
-      assertLeaves(saved);
-    } else {
-      assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
-      assertThat(receipt.error()).contains("submit the order again");
-      assertThat(receipt.latePurgeDigests()).isNull();
-      String repeatedId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
-      assertThat(fixture.waitForState(repeatedId, Receipt.State.ERASED).purgedCount()).isOne();
-      assertLeaves();
-    }
+    assertEveryReadReturns(saved);
+    fixture.waitUntilErased(orderId);
+    assertLeaves(saved);
   }
 
-  private void assertLatePurgeListed(Receipt receipt) {
-    DigestKey key = DigestKey.deriveForOrder(cluster.getDatabase().hashKey(), receipt.id());
-    assertThat(AdminJson.MAPPER.valueToTree(receipt).path("late_purge_digests").toString())
-        .isEqualTo("[\"%s\"]", key.digestTargets(key.multiplyIds(BigInteger.ONE, List.of(ID))));
+  @SeededTest
+  void matchThatWaitsAtAPausedNodeIsRefusedAfterTheOrder(long seed) {
+    startCluster(seed);
+    fixture.excludedNode = coordinator;
+    coordinator.getProcess().pause();
+    CompletableFuture<?> write = sendEdit(coordinator, LATE_CREATE);
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+
+    coordinator.getProcess().resume();
+
+    scheduler.runUntil(write::isDone);
+    assertThat(write.exceptionNow()).hasMessageContaining("standing erasure order");
+    assertLeaves();
+  }
+
+  @SeededTest
+  void missedLeavesOnlyOrderDoesNotRefuseAnUnrelatedWrite(long seed) {
+    startCluster(seed);
+    SimulatedNode node = holders.getFirst();
+    node.crashProcess();
+    String orderId = fixture.saveOrder(SELECTOR, true);
+    node.start();
+    fixture.waitUntilErased(orderId);
+    holders.subList(1, 3).forEach(this::restartNode);
+    fixture.saveOrder(SELECTOR);
+
+    Edit unrelated = new Edit.Update(ID.getBytes(UTF_8), null, CORRECTED);
+
+    assertLeaves(scheduler.await(sendEdit(node, unrelated)).revisions().getFirst());
   }
 
   @SeededTest
@@ -196,7 +212,7 @@ class LateWriteTest {
     SimulatedNode source = holders.getLast();
     source.unmountDirectory();
     source.start();
-    fixture.waitForState(fixture.saveOrder(SELECTOR), Receipt.State.ERASED);
+    releaseOrder(fixture.waitForState(fixture.saveOrder(SELECTOR), Receipt.State.ERASED).id());
     Revision laterMatch = fixture.pushRevision("later", MATCHING);
 
     cluster.metadata.submit(new ChangeNodes(List.of(), List.of(source.id), false)).join();
@@ -319,7 +335,7 @@ class LateWriteTest {
   void stalledExternalRevisionIsTestedAgainAfterTheOrder(long seed) {
     startCluster(seed);
     Revision old = fixture.pushRevision(ID, MATCHING);
-    // The first test finds either a branch without an entry, or an edit of a leaf.
+    // The write starts as either a branch or an edit of a leaf.
     Revision corrected = seed % 2 == 0 ? fixture.pushRevision(ID, CORRECTED, old) : null;
     Edit edit = fixture.createExternalEdit(ID, LATE, old);
     DocumentService guard = coordinator.getClientDocuments();
@@ -333,8 +349,7 @@ class LateWriteTest {
     releaseMessages();
 
     assertThat(push).isCompletedExceptionally();
-    assertThat(push.exceptionNow())
-        .hasMessageContaining("superseded revision and matches an erasure order");
+    assertThat(push.exceptionNow()).hasMessageContaining("matches the standing erasure order");
     assertLeaves(corrected);
   }
 
@@ -359,26 +374,20 @@ class LateWriteTest {
     assertThat(lateWrite).isCompletedExceptionally();
     assertThat(unrelatedWrite).isCompleted();
     assertLeaves();
-    // This coordinator also learns the fence number from a refusal.
-    SimulatedNode node = holders.getFirst();
-    scheduler.await(node.call(() -> node.getClientDocuments().edit(cluster.getDatabase(), late)));
   }
 
   @SeededTest
-  void repeatedUnsavedMatchIsNotAcknowledgedAndThenPurged(long seed) {
+  void repeatedUnsavedMatchIsRefusedByTheCopyThatHoldsIt(long seed) {
     startCluster(seed);
     Edit.Replicate edit = fixture.createExternalEdit(ID, LATE);
     storeOnLastHolderOnly(edit);
     String orderId = fixture.saveOrder(SELECTOR);
-    // The order's search is a query, which waits until the leaf has spread and the write is
-    // repeated.
     cluster.network.holdMessagesUnless(
-        (_, _, message) -> Scenario.getMethodId(message) < FIRST_QUERY_METHOD_ID);
+        (_, _, message) -> Scenario.getMethodId(message) != SyncProtocol.PULL.id());
     holders.getLast().start();
-    scheduler.runUntil(() -> holders.stream().allMatch(node -> node.disk.containsText(LATE_BODY)));
+    scheduler.runFor(Duration.ofSeconds(1));
 
-    CompletableFuture<?> write =
-        coordinator.call(() -> coordinator.getClientDocuments().edit(cluster.getDatabase(), edit));
+    CompletableFuture<?> write = sendEdit(holders.getLast(), edit);
     scheduler.runUntil(write::isDone);
     cluster.network.releaseHeldMessages();
     fixture.waitUntilErased(orderId);
@@ -481,7 +490,25 @@ class LateWriteTest {
     node.start();
     scheduler.runUntil(() -> node.getQueries() != null);
     fixture.getErasures(node);
+    assertEveryReadReturns();
     scheduler.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Reads {@link #ID} through random nodes for at least a second. */
+  private void assertEveryReadReturns(Revision... expected) {
+    for (int count = 0; count < 200; count++) {
+      assertThat(fixture.readDocument(ID).leaves()).map(Leaf::revision).containsExactly(expected);
+      scheduler.runFor(Duration.ofMillis(5));
+    }
+  }
+
+  private CompletableFuture<EditResult> sendEdit(SimulatedNode node, Edit edit) {
+    return node.call(() -> node.getClientDocuments().edit(cluster.getDatabase(), edit));
+  }
+
+  private void releaseOrder(String orderId) {
+    fixture.callAnyNode(
+        node -> fixture.getErasures(node).releaseOrder(cluster.getDatabase(), orderId, "admin"));
   }
 
   private void restartNode(SimulatedNode node) {

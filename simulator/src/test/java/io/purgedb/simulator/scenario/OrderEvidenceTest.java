@@ -15,18 +15,20 @@ import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
-import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.Scheduler;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -36,13 +38,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** An order acts and reports only on what its scans, searches and audits have covered. */
+/** An order acts and reports only on what its scans and audits have covered. */
 class OrderEvidenceTest {
   private static final String SELECTOR = "{\"qzfield\":\"qzvalue\"}";
   private static final Content MATCHING = createContent(SELECTOR);
   private static final int PROPOSE_METHOD_ID = 1;
   private static final int AUDIT_METHOD_ID = 104;
-  private static final int COUNT_METHOD_ID = 111;
+  private static final int POLL_ORDER_METHOD_ID = 187;
 
   private SuppressionFixture fixture;
   private SimulatedCluster cluster;
@@ -51,7 +53,7 @@ class OrderEvidenceTest {
   private List<SimulatedNode> holders;
 
   @SeededTest
-  void orderThatResumesAfterADeletionFailsWithoutAnEntry(long seed) {
+  void orderThatResumesAfterADeletionFailsWithoutARule(long seed) {
     startCluster(seed, 3, 1);
     List<String> ids = saveMatches("visit", 2);
     int backupNumber = computeBackupNumber();
@@ -75,13 +77,16 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
-  void pausedCoordinatorDoesNotExtendTheEntryOfASavedOrder(long seed) {
+  void pausedCoordinatorRetainsMatchesThatFollowTheRelease(long seed) {
     startCluster(seed, 3, 1);
     SimulatedNode coordinator = holders.getLast();
     String orderId = submitOrder(coordinator, createScope(1, Duration.ofSeconds(5)));
     coordinator.getProcess().pause();
     fixture.excludedNode = coordinator;
     fixture.waitForState(orderId, Receipt.State.SAVED);
+    callNode(
+        holders.getFirst(),
+        service -> service.releaseOrder(cluster.getDatabase(), orderId, "admin"));
     List<String> laterIds = saveMatches("later", 1);
     int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
@@ -94,40 +99,14 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
-  void writesThatAreSavedBeforeTheFenceAreCountedAndBounded(long seed) {
+  void failedOrderRefusesNoBranchAndNoBackup(long seed) {
     startCluster(seed, 3, 1);
-    int maxMatchCount = seed % 2 == 0 ? 1 : 10;
-    // The counter is then ahead of the clock, so the order waits one second for its fence.
-    IntStream.range(0, 3).forEach(_ -> computeBackupNumber());
-    String orderId =
-        submitOrder(holders.getFirst(), createScope(maxMatchCount, Duration.ofSeconds(5)));
-    cluster.scheduler.runFor(Duration.ofMillis(400));
-
-    List<String> ids = saveMatches("visit", 3);
-    runForSeconds(20);
-
-    Receipt receipt = readReceipt(orderId);
-    assertThat(countPurged(ids))
-        .isEqualTo(receipt.purgedCount())
-        .isEqualTo(maxMatchCount == 1 ? 0 : 3);
-    assertThat(receipt.state())
-        .isEqualTo(maxMatchCount == 1 ? Receipt.State.FAILED : Receipt.State.ERASED);
-  }
-
-  @SeededTest
-  void orderThatFailsInItsFinalScanSuppressesNothing(long seed) {
-    startCluster(seed, 3, 1);
-    if (seed % 2 == 0) {
-      fixture.saveOrder(SELECTOR);
-    }
     Revision old = fixture.pushRevision("corrected", MATCHING);
     int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision("corrected", createContent("{}"), old);
-    IntStream.range(0, 3).forEach(_ -> computeBackupNumber());
-    String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ofSeconds(5)));
-    cluster.scheduler.runFor(Duration.ofMillis(400));
     saveMatches("visit", 3);
+    String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ZERO));
     assertThat(fixture.waitForState(orderId, Receipt.State.SAVED).error()).contains("max_matches");
 
     Revision branch = fixture.pushRevision("corrected", MATCHING, old);
@@ -135,26 +114,6 @@ class OrderEvidenceTest {
 
     assertThat(countPurged(List.of("corrected"))).isZero();
     assertThat(branch).isNotNull();
-  }
-
-  @SeededTest
-  void orderWaitsForALaterOrderThatHoldsItsId(long seed) {
-    startCluster(seed, 4, 1);
-    SimulatedNode blocked = blockScansOfNodeWithoutCopy();
-    holders.getLast().crashProcess();
-    String orderId =
-        submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of("qzvalue")));
-    runForSeconds(10);
-
-    submitOrder(blocked, createScope(1, Duration.ZERO));
-    holders.getLast().start();
-    runForSeconds(15);
-
-    assertThat(holders).anyMatch(node -> node.disk.containsText("qzvalue"));
-    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
-    cluster.network.setFilter((_, _, _) -> true);
-    fixture.waitUntilErased(orderId);
-    assertThat(holders).noneMatch(node -> node.disk.containsText("qzvalue"));
   }
 
   @SeededTest
@@ -184,7 +143,7 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
-  void orderScansAgainAfterARestoreBetweenItsLastScanAndTheStateSaved(long seed) {
+  void orderScansAgainAfterARestoreBetweenItsScanAndItsApply(long seed) {
     startCluster(seed, 3, 1);
     Revision old = fixture.pushRevision("corrected", MATCHING);
     int backupNumber = computeBackupNumber();
@@ -199,7 +158,7 @@ class OrderEvidenceTest {
         () ->
             holders.stream()
                 .skip(1)
-                .anyMatch(node -> node.disk.containsText("\"search_selector\":\"")));
+                .anyMatch(node -> node.disk.containsText(seed % 4 < 2 ? "Preparing" : "Applying")));
     restartNode(coordinator);
 
     fixture.replaceDatabase(backupNumber, backup);
@@ -240,7 +199,7 @@ class OrderEvidenceTest {
 
     String orderId = stallOrderAfterPurge(id);
 
-    KnownBugs.expectFailure("P37", () -> assertNoFileContains(id));
+    assertNoFileContains(id);
     finishStalledOrder(orderId, id);
   }
 
@@ -255,7 +214,7 @@ class OrderEvidenceTest {
 
     assertThat(countPurged(List.of(id))).isOne();
     assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.RUNNING);
-    KnownBugs.expectFailure("P37", () -> assertNoFileContains(id));
+    assertNoFileContains(id);
     finishStalledOrder(orderId, id);
   }
 
@@ -266,13 +225,15 @@ class OrderEvidenceTest {
   /** Returns an order that has purged {@code id}, and has waited a minute for another purge. */
   private String stallOrderAfterPurge(String id) {
     String blockedId = "qzblocked";
+    DocumentKey key = cluster.getDatabase().computeKey(blockedId.getBytes(UTF_8));
+    String keyText =
+        new String(
+            ByteBuffer.allocate(Long.BYTES).putLong(key.low()).array(),
+            StandardCharsets.ISO_8859_1);
     cluster.network.setFilter(
-        (_, _, message) -> {
-          String text = new String(message, UTF_8);
-          return Scenario.getMethodId(message) != PROPOSE_METHOD_ID
-              || !text.contains(blockedId)
-              || text.contains("targets");
-        });
+        (_, _, message) ->
+            Scenario.getMethodId(message) != PROPOSE_METHOD_ID
+                || !new String(message, StandardCharsets.ISO_8859_1).contains(keyText));
     String orderId =
         submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id, blockedId)));
     runForSeconds(60);
@@ -340,8 +301,7 @@ class OrderEvidenceTest {
       submitOrder(holders.getFirst(), scope);
     }
 
-    KnownBugs.expectFailure(
-        "N37", () -> assertThat(holders).noneMatch(node -> node.disk.containsText("qzvalue")));
+    assertNoFileContains("qzvalue");
   }
 
   @SeededTest
@@ -361,19 +321,21 @@ class OrderEvidenceTest {
     assertThat(listOrderIds(Receipt.State.SAVED)).isEmpty();
   }
 
-  @Test
-  void restoreDuringAnOrderPurgesOnlyWhatTheReceiptCounts() {
-    startCluster(1, 3, 1);
+  @SeededTest
+  void restoreDuringAnOrderPurgesOnlyWhatTheReceiptCounts(long seed) {
+    startCluster(seed, 3, 1);
     List<String> ids = saveMatches("visit", 1100);
     int backupNumber = computeBackupNumber();
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     SimulatedNode coordinator = holders.getFirst();
     String orderId = submitOrder(coordinator, createScope(ids.size(), Duration.ZERO));
-    while (callNode(coordinator, service -> service.readReceipt(cluster.getDatabase(), orderId))
-            .purgedCount()
-        == 0) {
-      cluster.scheduler.runFor(Duration.ofMillis(1));
-    }
+    SimulatedNode peer = holders.getLast();
+    DocumentKey key = cluster.getDatabase().computeKey(ids.getFirst().getBytes(UTF_8));
+    ShardStore store = Scenario.getCopy(peer).store();
+    long digest = store.getDigest(key);
+    cluster.scheduler.runUntil(() -> store.getDigest(key) != digest);
+    // The crash interrupts the covers, precedes the saved receipt, or follows it.
+    cluster.scheduler.runFor(Duration.ofMillis(seed % 8 * 2));
     restartNode(coordinator);
 
     fixture.replaceDatabase(backupNumber, backup);
@@ -458,27 +420,19 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
-  void orderWaitsForARunningOrderThatHoldsItsId(long seed) {
+  void orderIsErasedWhileARunningSelectorOrderNamesItsId(long seed) {
     startCluster(seed, 4, 1);
-    SimulatedNode blocked = blockScansOfNodeWithoutCopy();
-    submitOrder(blocked, createScope(1, Duration.ZERO));
+    String runningId = submitOrder(blockScansOfNodeWithoutCopy(), createScope(1, Duration.ZERO));
 
-    String orderId =
-        submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of("qzvalue")));
-    runForSeconds(15);
+    fixture.waitUntilErased(
+        submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of("qzvalue"))));
 
-    assertThat(holders).anyMatch(node -> node.disk.containsText("qzvalue"));
-    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
-    assertThat(readReceipt(orderId).owed())
-        .map(each -> each.task().name())
-        .containsExactly("AWAIT_ORDERS");
-    cluster.network.setFilter((_, _, _) -> true);
-    fixture.waitUntilErased(orderId);
-    assertThat(holders).noneMatch(node -> node.disk.containsText("qzvalue"));
+    assertThat(readReceipt(runningId).state()).isEqualTo(Receipt.State.RUNNING);
+    assertNoFileContains("qzvalue");
   }
 
   @Test
-  void acceptedOrdersWhoseEntriesExceedTheFieldSetFail() {
+  void concurrentOrdersOnManyFieldsAreErased() {
     startCluster(1, 3, 1);
     List<ErasureService.Scope> scopes =
         IntStream.range(0, 6)
@@ -506,8 +460,7 @@ class OrderEvidenceTest {
 
     assertThat(receipts)
         .map(receipt -> readReceipt(receipt.id()))
-        .allMatch(receipt -> receipt.erasedAt() != null)
-        .anySatisfy(receipt -> assertThat(receipt.error()).contains("suppression entry"));
+        .allMatch(receipt -> receipt.state() == Receipt.State.ERASED);
   }
 
   @Test
@@ -643,10 +596,9 @@ class OrderEvidenceTest {
   private SimulatedNode blockScansOfNodeWithoutCopy() {
     SimulatedNode blocked =
         cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
-    Set<Integer> scanMethodIds = Set.of(COUNT_METHOD_ID, ChangesEvaluator.METHOD.method().id());
     cluster.network.setFilter(
         (sourceId, _, message) ->
-            sourceId != blocked.id || !scanMethodIds.contains(Scenario.getMethodId(message)));
+            sourceId != blocked.id || Scenario.getMethodId(message) != POLL_ORDER_METHOD_ID);
     return blocked;
   }
 
