@@ -137,7 +137,9 @@ class RuleSyncTest {
 
   @SeededTest
   void emptyDiskTakesNoMatchFromTheThirdCopyBeforeItHasTheRule(long seed) {
-    Revision parent = saveOrderWithoutThird(seed);
+    startCluster(seed);
+    fixture.storeOnOneCopy(third, List.of(fixture.createWrite(ID, null, MATCH)));
+    assertThat(fixture.saveOrder()).isEmpty();
     first.eraseDisk();
     first.start();
     network.heal();
@@ -148,8 +150,7 @@ class RuleSyncTest {
 
     network.isolate(second.id);
 
-    assertThat(fixture.readRevisions(first, ID)).containsExactly(parent);
-    fixture.assertConvergesTo(ID, parent);
+    assertThat(fixture.readRevisions(first, ID)).isEmpty();
   }
 
   @SeededTest
@@ -157,13 +158,23 @@ class RuleSyncTest {
     startCluster(seed);
     Revision parent = fixture.saveWrite(second, ID, null, OTHER);
     fixture.awaitIdleCopies();
-    List<Edit.Replicate> match = List.of(fixture.createWrite(ID, parent, MATCH));
-    fixture.storeOnOneCopy(first, match);
+    network.holdMessagesUnless(
+        (_, targetId, message) -> targetId != third.id || !Messages.isProposal(message));
+    network.blockOneWay(first.id, second.id);
+    network.blockOneWay(first.id, third.id);
+    fixture.startEdit(second, fixture.createWrite(ID, parent, MATCH));
+    fixture.runForSeconds(1);
+    fixture.restartNode(second);
+    List<Revision> match = fixture.listStoredRevisions(first, ID);
     first.unmountDirectory();
     first.start();
     network.heal();
     fixture.awaitIdleCopies();
-    fixture.storeOnOneCopy(third, match);
+    network.blockOneWay(third.id, first.id);
+    network.blockOneWay(third.id, second.id);
+    network.releaseHeldMessages();
+    fixture.runForSeconds(1);
+    assertThat(fixture.listStoredRevisions(third, ID)).isEqualTo(match).doesNotContain(parent);
     assertThat(fixture.saveOrder()).isEmpty();
     first.remountDirectory();
     first.start();
