@@ -41,6 +41,7 @@ import io.purgedb.runtime.linux.BootClock;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.users.Account;
 import io.purgedb.users.PasswordHash;
+import io.purgedb.users.UserDeletions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -93,7 +94,12 @@ final class HttpApi {
     List<Replication> replications = workers.stream().map(Worker::getReplication).toList();
     BackupService backups =
         new BackupService(
-            replications, coordinator, queries, erasures, workers.getFirst().getJobRunner());
+            replications,
+            coordinator,
+            queries,
+            erasures,
+            workers.getFirst().getJobRunner(),
+            UserDeletions::applyRestoredPurges);
 
     new DatabaseRoutes(metadata, backups::finishDeletion, backups::prepareRecreation).addTo(routes);
 

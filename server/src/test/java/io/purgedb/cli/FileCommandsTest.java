@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Content;
+import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -17,6 +18,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.Verdict;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
@@ -69,7 +71,7 @@ final class FileCommandsTest {
   }
 
   @Test
-  void backupHoldsThePurgeOfEachReceipt() throws Exception {
+  void backupHoldsThePurgeOfEachReceiptAndNamesNoOtherOrder() throws Exception {
     writeBackupDuringOrders();
 
     List<Document> states = new ArrayList<>();
@@ -79,14 +81,13 @@ final class FileCommandsTest {
         states.addAll(frame.decodeStates());
       }
     }
-    assertThat(
+    assertThat(states.stream().filter(RegistryRecords::isReceipt).map(RegistryRecords::getOrderId))
+        .isNotEmpty()
+        .isEqualTo(
             states.stream()
-                .filter(RegistryRecords::isReceipt)
-                .map(Document::key)
-                .distinct()
-                .count())
-        .isPositive()
-        .isEqualTo(states.stream().filter(state -> state.leaves().isEmpty()).count());
+                .flatMap(state -> state.covers().orderIds().stream())
+                .map(RuleId::toString)
+                .toList());
   }
 
   @Test
@@ -265,7 +266,9 @@ final class FileCommandsTest {
     addRoute(
         "/patients/_backup/states",
         (_, body) -> {
-          String id = Integer.toString(states.size());
+          StateScan.Scope scope = decodeBody(StateScan.Request.CODEC, body).scope();
+          RuleId orderId = new RuleId(0, states.size());
+          String id = orderId.toString();
           states.add(
               createState(
                   new Edit.Update(
@@ -273,8 +276,10 @@ final class FileCommandsTest {
                       null,
                       new Content(false, "{}".getBytes(UTF_8), new byte[0]))));
           List<Document> page =
-              StateScan.projectStates(states, decodeBody(StateScan.Request.CODEC, body).scope());
-          states.add(createState(new Edit.PurgeAll(id.getBytes(UTF_8), 0)));
+              scope == StateScan.Scope.RULES ? List.of() : StateScan.projectStates(states, scope);
+          states.add(
+              createState(new Edit.PurgeAll(id.getBytes(UTF_8), 0))
+                  .applyCovers(Covers.createClosed(0, 0, orderId)));
           return encodeBody(
               StateScan.Page.CODEC,
               new StateScan.Page(new StateScan.Cursor(0, 0, 1, 1, 0, 0), page));

@@ -29,7 +29,8 @@ public final class BackupService {
       DocumentCoordinator coordinator,
       QueryService queries,
       ErasureService erasures,
-      JobRunner runner) {
+      JobRunner runner,
+      UserPurgeHandler userPurges) {
     EventLoop loop = workers.getFirst().getContext().loop();
     StateReader reader = new StateReader(loop, queries);
     StateWriter writer = new StateWriter(coordinator);
@@ -43,7 +44,7 @@ public final class BackupService {
             new FreezeCoordinator(workers, queries.getMetadata()),
             reader,
             writer,
-            new RegistryTransfer(reader, writer));
+            new RegistryTransfer(reader, writer, userPurges));
     jobs = new DatabaseJobs(context, runner);
     restores = new RestoreService(context, jobs);
   }

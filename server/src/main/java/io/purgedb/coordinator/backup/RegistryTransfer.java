@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -13,8 +12,6 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
-import io.purgedb.users.UserDeletions;
-import io.purgedb.users.UserDocuments;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,8 +26,10 @@ import java.util.function.Function;
 final class RegistryTransfer {
   private final StateReader reader;
   private final StateWriter writer;
+  private final UserPurgeHandler userPurges;
 
-  RegistryTransfer(StateReader reader, StateWriter writer) {
+  RegistryTransfer(StateReader reader, StateWriter writer, UserPurgeHandler userPurges) {
+    this.userPurges = userPurges;
     this.reader = reader;
     this.writer = writer;
   }
@@ -108,12 +107,11 @@ final class RegistryTransfer {
   private CompletableFuture<List<UnresolvedDocument>> endPurgedAccount(
       DatabaseInfo staging, Document stored, Document incoming) {
     Document user = stored.leaves().isEmpty() ? incoming : stored;
-    if (user.leaves().size() < 2
-        || !new String(user.id(), UTF_8).startsWith(UserDocuments.ID_PREFIX)) {
+    if (user.leaves().size() < 2) {
       return completedFuture(List.of());
     }
     Document merged = RestoreMerge.mergeStates(stored, incoming).state();
-    Document ended = UserDeletions.applyRestoredPurges(user, merged, staging.revsLimit());
+    Document ended = userPurges.applyPurges(user, merged, staging.revsLimit());
     return writer.storeStates(staging, ended.equals(merged) ? List.of() : List.of(ended));
   }
 

@@ -18,6 +18,7 @@ import io.purgedb.node.Worker;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.users.UserDeletions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -59,7 +60,8 @@ final class RestoreFixture {
                 requests.createCoordinator(node),
                 queries,
                 requests.getErasures(node),
-                node.getWorkers().getFirst().getJobRunner()));
+                node.getWorkers().getFirst().getJobRunner(),
+                UserDeletions::applyRestoredPurges));
   }
 
   Backup takeBackup() {
