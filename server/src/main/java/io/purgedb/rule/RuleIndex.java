@@ -14,6 +14,7 @@ import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,8 +31,8 @@ import tools.jackson.databind.JsonNode;
  * Any threads may search it while none changes it.
  */
 public final class RuleIndex {
-  /** Bounds the selectors that one value makes a copy evaluate. */
-  static final int MAX_RULE_COUNT_PER_TERM = 500;
+  /** Bounds the distinct selectors that one value makes a copy evaluate. */
+  static final int MAX_SELECTOR_COUNT_PER_TERM = 500;
 
   private static final int MAX_REQUIRED_TERM_COUNT = 4;
   private static final HashedEntry[] NO_ENTRIES = {};
@@ -41,16 +42,17 @@ public final class RuleIndex {
 
   /** A hashed selector, which is parsed only for a revision that has its terms. */
   private static final class HashedEntry {
-    final RuleId id;
     final RuleSelector.Hashed source;
+
+    /** The rules with this selector, of which a periodic order adds many. */
+    final List<RuleId> ruleIds = new ArrayList<>(1);
 
     /** The keys of some terms that every match has. */
     final long[] requiredKeys;
 
     private volatile @Nullable SoftReference<Selector> parsed;
 
-    HashedEntry(RuleId id, RuleSelector.Hashed source, long[] requiredKeys) {
-      this.id = id;
+    HashedEntry(RuleSelector.Hashed source, long[] requiredKeys) {
       this.source = source;
       this.requiredKeys = requiredKeys;
     }
@@ -80,6 +82,7 @@ public final class RuleIndex {
   private final TermScanner scanner;
   private final List<Slot> slots = new ArrayList<>();
   private final Object2IntMap<RuleId> ordinalsById = new Object2IntOpenHashMap<>();
+  private final Map<RuleSelector.Hashed, HashedEntry> entriesBySelector = new HashMap<>();
 
   /** A required term that indexes no selector has an empty array. */
   private final Long2ObjectMap<HashedEntry[]> entriesByTermKey = new Long2ObjectOpenHashMap<>();
@@ -111,7 +114,8 @@ public final class RuleIndex {
     int ordinal = findOrdinal(rule.id());
     Slot slot = slots.get(ordinal);
     if (slot.hashed == null && rule.selector() instanceof RuleSelector.Hashed hashed) {
-      slot.hashed = indexSelector(slot.id, hashed);
+      slot.hashed = entriesBySelector.computeIfAbsent(hashed, this::indexSelector);
+      slot.hashed.ruleIds.add(slot.id);
     }
     return ordinal;
   }
@@ -127,12 +131,12 @@ public final class RuleIndex {
     return entry;
   }
 
-  private HashedEntry indexSelector(RuleId id, RuleSelector.Hashed source) {
+  private HashedEntry indexSelector(RuleSelector.Hashed source) {
     JsonNode tree = source.selector();
     Condition condition = Selector.parse(tree).getCondition();
     List<Term> requiredTerms = listRequiredTerms(condition);
     HashedEntry entry =
-        new HashedEntry(id, source, requiredTerms.stream().mapToLong(Term::computeKey).toArray());
+        new HashedEntry(source, requiredTerms.stream().mapToLong(Term::computeKey).toArray());
     List<Term> indexTerms = Term.selectTerms(0, condition, term -> getEntries(term).length);
     for (Term term : indexTerms) {
       HashedEntry[] entries = Arrays.copyOf(getEntries(term), getEntries(term).length + 1);
@@ -162,14 +166,19 @@ public final class RuleIndex {
     return entriesByTermKey.getOrDefault(term.computeKey(), NO_ENTRIES);
   }
 
-  /** Returns the most selectors that {@code isCounted} accepts under a term of {@code selector}. */
-  int countSharingSelectors(RuleSelector.Hashed selector, Predicate<RuleId> isCounted) {
+  /**
+   * Returns the most selectors under a term that would index {@code selector}, or 0 if it is
+   * indexed. A selector counts if {@code isCounted} accepts one of its rules.
+   */
+  long countSharingSelectors(RuleSelector.Hashed selector, Predicate<RuleId> isCounted) {
+    Predicate<HashedEntry> hasCountedRule = entry -> entry.ruleIds.stream().anyMatch(isCounted);
+    HashedEntry equalEntry = entriesBySelector.get(selector);
+    if (equalEntry != null && hasCountedRule.test(equalEntry)) {
+      return 0;
+    }
     Condition condition = Selector.parse(selector.json()).getCondition();
     return Term.selectTerms(0, condition, term -> getEntries(term).length).stream()
-        .mapToInt(
-            term ->
-                (int)
-                    Arrays.stream(getEntries(term)).filter(each -> isCounted.test(each.id)).count())
+        .mapToLong(term -> Arrays.stream(getEntries(term)).filter(hasCountedRule).count())
         .max()
         .orElse(0);
   }
@@ -186,12 +195,12 @@ public final class RuleIndex {
             termKeys.add(term.computeKey());
           }
         });
-    Map<RuleId, Selector> candidates = new LinkedHashMap<>();
+    Map<HashedEntry, Selector> candidates = new LinkedHashMap<>();
     for (long termKey : termKeys) {
       for (HashedEntry entry : entriesByTermKey.getOrDefault(termKey, NO_ENTRIES)) {
         if (Arrays.stream(entry.requiredKeys).allMatch(termKeys::contains)
-            && isTested.test(entry.id)) {
-          candidates.put(entry.id, entry.getSelector());
+            && entry.ruleIds.stream().anyMatch(isTested)) {
+          candidates.put(entry, entry.getSelector());
         }
       }
     }
@@ -201,8 +210,15 @@ public final class RuleIndex {
     Set<String> memberNames = new HashSet<>();
     candidates.values().forEach(selector -> memberNames.addAll(selector.getMemberNames()));
     JsonNode tree = hasher.hashRevision(revision, memberNames::contains);
-    candidates.forEach((id, selector) -> listener.onEvaluation(id, selector, tree));
-    candidates.values().removeIf(each -> !each.getCondition().matches(tree, Collation.CODE_POINT));
-    return List.copyOf(candidates.keySet());
+    List<RuleId> matchingIds = new ArrayList<>();
+    candidates.forEach(
+        (entry, selector) -> {
+          List<RuleId> testedIds = entry.ruleIds.stream().filter(isTested).toList();
+          testedIds.forEach(id -> listener.onEvaluation(id, selector, tree));
+          if (selector.getCondition().matches(tree, Collation.CODE_POINT)) {
+            matchingIds.addAll(testedIds);
+          }
+        });
+    return matchingIds;
   }
 }

@@ -188,9 +188,9 @@ public final class RuleSet {
   public void checkCapacity(RuleSelector selector) {
     if (selector instanceof RuleSelector.Hashed hashed
         && index.countSharingSelectors(hashed, this::hasHashedSelector)
-            >= RuleIndex.MAX_RULE_COUNT_PER_TERM) {
+            >= RuleIndex.MAX_SELECTOR_COUNT_PER_TERM) {
       throw JsonHasher.createInexpressibleError(
-          "only values that " + RuleIndex.MAX_RULE_COUNT_PER_TERM + " earlier selectors share");
+          "only values that " + RuleIndex.MAX_SELECTOR_COUNT_PER_TERM + " earlier selectors share");
     }
   }
 
@@ -305,7 +305,9 @@ public final class RuleSet {
   }
 
   private static boolean isExempt(List<Exemption> exemptions, RuleId id) {
-    return exemptions.stream().anyMatch(exemption -> exemption.ruleId().equals(id));
+    return Collections.binarySearch(
+            exemptions, new Exemption(id, 0), Comparator.comparing(Exemption::ruleId))
+        >= 0;
   }
 
   /**

@@ -5,16 +5,13 @@ import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.RevisionTrees;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.StringNode;
 
 /**
  * Finds the {@link Term terms} that a revision has at the paths of some hashed selectors. It builds
@@ -23,13 +20,6 @@ import tools.jackson.databind.node.StringNode;
 final class TermScanner {
   private static final List<String> RESERVED_NAMES =
       List.of("_id", "_rev", "_deleted", "_attachments");
-
-  /** Names are not canonicalized, because that table would retain those of purged documents. */
-  private static final JsonFactory PARSERS =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-          .streamReadConstraints(JsonTrees.UNLIMITED_LENGTHS)
-          .build();
 
   private final JsonHasher hasher;
   private final LongSet namePrefixes = new LongOpenHashSet();
@@ -61,7 +51,7 @@ final class TermScanner {
   /** Also visits the terms of a member that a later one with the same name replaces. */
   void visitTerms(IncomingRevision revision, Consumer<Term> visitor) {
     Content content = revision.content();
-    visitDocument(PARSERS.createParser(ObjectReadContext.empty(), content.body()), visitor);
+    visitDocument(JsonTrees.createParser(content.body()), visitor);
     if (readsReservedMember) {
       Content withoutBody =
           new Content(content.isDeleted(), Content.TOMBSTONE.body(), content.attachments());
@@ -95,14 +85,8 @@ final class TermScanner {
         visitValue(parser, pathHash, visitor);
       }
     } else if (pathHashes.contains(pathHash)) {
-      Term.visitTerms(pathHash, hasher.hashScalar(readScalar(parser)), visitor);
+      Term.visitTerms(pathHash, hasher.hashScalar(JsonTrees.readValue(parser)), visitor);
     }
-  }
-
-  private static JsonNode readScalar(JsonParser parser) {
-    return parser.currentToken() == JsonToken.VALUE_STRING
-        ? StringNode.valueOf(parser.getString())
-        : JsonTrees.parse(parser.getString().getBytes(StandardCharsets.US_ASCII));
   }
 
   private boolean isNamed(String hashedName) {

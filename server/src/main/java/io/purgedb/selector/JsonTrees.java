@@ -121,6 +121,15 @@ public final class JsonTrees {
     return MAPPER.writeValueAsBytes(value);
   }
 
+  public static JsonParser createParser(byte[] json) {
+    return MAPPER.createParser(json);
+  }
+
+  /** Reads the value that starts at the current token of {@code parser}. */
+  public static JsonNode readValue(JsonParser parser) {
+    return readValue(parser, JsonTrees::readNumber);
+  }
+
   private static JsonNode readValue(JsonParser parser, NumberReader numberReader) {
     return switch (parser.currentToken()) {
       case START_OBJECT -> readObject(parser, name -> true, numberReader);

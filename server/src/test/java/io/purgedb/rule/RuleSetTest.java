@@ -23,6 +23,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -68,6 +69,8 @@ class RuleSetTest {
           "{'$or':[{'a':'y'},{'c':{'$exists':true}}]}",
           "{'_id':'record'}",
           "{'_id':'other'}",
+          "{'_attachments.scan.length':3}",
+          "{'_attachments.scan.content_type':'image/png'}",
           "{'_deleted':true,'a':'x'}");
 
   private static final List<String> BODIES =
@@ -92,6 +95,9 @@ class RuleSetTest {
           "{'a':[{'b':'x'}]}",
           "{'skipped':{'a':'y'},'a':'x','c':'z'}",
           "{'a':{'b':'x','large':'" + "p".repeat(2 << 20) + "'},'c':'z'}");
+
+  private static final Attachment ATTACHMENT =
+      new Attachment("scan", "image/png", 3, "", false, 1, new Attachment.Inline(new byte[3]));
 
   private static final List<Rule> STATES =
       Stream.of(RulePhase.values())
@@ -120,7 +126,9 @@ class RuleSetTest {
     RuleSet allRules = new RuleSet(HASH_KEY, rules);
     for (String body : BODIES) {
       for (boolean isDeleted : List.of(false, true)) {
-        Content content = new Content(isDeleted, encodeJson(body), new byte[0]);
+        Content content =
+            new Content(isDeleted, encodeJson(body), new byte[0])
+                .withAttachments(isDeleted ? List.of() : List.of(ATTACHMENT));
         Document document =
             admitWrite(ABSENT, new Edit.Update(ID, null, content), 1).applyTo(ABSENT);
         Leaf leaf = document.getWinner();
@@ -183,7 +191,7 @@ class RuleSetTest {
   void selectorsWithoutADistinctValueAreLimitedUnlessCancelled() {
     RuleSet rules = new RuleSet(HASH_KEY, List.of());
     RuleSelector selector = hashSelector("{'patient':{'$exists':false}}");
-    for (int number = 0; number < RuleIndex.MAX_RULE_COUNT_PER_TERM; number++) {
+    for (int number = 0; number < RuleIndex.MAX_SELECTOR_COUNT_PER_TERM; number++) {
       rules.mergeRule(
           new Rule(
               new RuleId(0, number), ENFORCED, hashSelector("{'a':{'$size':" + number + "}}")));
@@ -193,6 +201,17 @@ class RuleSetTest {
         .hasMessageContaining("500 earlier selectors");
     rules.mergeRule(new Rule(new RuleId(0, 0), CANCELLED, new RuleSelector.None()));
     rules.checkCapacity(selector);
+  }
+
+  @Test
+  void repeatedSelectorIsNotLimited() {
+    RuleSet rules = new RuleSet(HASH_KEY, List.of());
+    for (int number = 0; number < 1000; number++) {
+      rules.checkCapacity(hashSelector(MATCH));
+      rules.mergeRule(new Rule(new RuleId(0, number), RELEASED, hashSelector(MATCH)));
+    }
+
+    assertThat(rules.findViolatedRules(ID, updateWinner(ABSENT, MATCH).getWinner())).hasSize(1000);
   }
 
   @Test

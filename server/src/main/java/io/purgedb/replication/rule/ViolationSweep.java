@@ -43,7 +43,6 @@ final class ViolationSweep {
    * leaf violates them. Fails with status 503 if it cannot catch up.
    */
   CompletableFuture<Void> dropViolations(ShardCopy copy, List<RuleId> ruleIds) {
-    long startNanos = loop.getNanos();
     return barrier
         .await(List.of(copy.getShard()))
         .thenCompose(
@@ -52,7 +51,8 @@ final class ViolationSweep {
               if (!passedShards.isEmpty()) {
                 return LeafRecheck.testUnpulledChanges(loop, writer, copy);
               }
-              if (copy.links.stream().noneMatch(link -> link.fullDiskRoundNanos > startNanos)) {
+              if (copy.links.stream()
+                  .noneMatch(link -> link.fullDiskRoundNanos > copy.lastCompleteRoundNanos)) {
                 throw Refusals.createCopyUnavailable(
                     "The copy of shard " + copy.getShard() + " is not current.");
               }

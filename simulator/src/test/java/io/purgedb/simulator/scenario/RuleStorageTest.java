@@ -12,6 +12,7 @@ import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.rule.RuleCoordinator;
 import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RuleRecords;
@@ -26,6 +27,7 @@ import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -262,6 +264,30 @@ class RuleStorageTest extends CopyRuleTestBase {
     scheduler.await(enforceOnAllCopies());
 
     assertThat(loadState(third).leaves()).isEmpty();
+  }
+
+  @SeededTest
+  void fullCopyDropsASupersededMatchAndFetchesItsSuccessorLater(long seed) {
+    startCluster(seed);
+    Revision match = saveEdit(createUpdate(null, MATCH));
+    runForMillis(5000);
+    third.disk.setCapacityBytes(third.disk.getUsedBytes() + (8 << 10));
+    runForMillis(2000);
+    Revision correction = saveEdit(createUpdate(match, OTHER.repeat(4000)));
+    applyRule(createRule(ENFORCED));
+    assertThat(loadState(third).leaves()).map(Leaf::revision).containsExactly(match);
+
+    for (int attemptCount = 1; getStatus(enforceOnAllCopies()) != 200; attemptCount++) {
+      assertThat(attemptCount).isLessThan(3);
+      runForMillis(1000);
+    }
+
+    assertThat(loadState(third).leaves()).isEmpty();
+    assertThat(scheduler.await(startRead(third)).leaves())
+        .map(Leaf::revision)
+        .containsExactly(correction);
+    third.disk.setCapacityBytes(SimulatedFileSystem.UNLIMITED_CAPACITY_BYTES);
+    assertConvergesTo(correction);
   }
 
   private void awaitEmptyPurgeLogs() {
