@@ -3,7 +3,7 @@ package io.purgedb.coordinator.erasure;
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DatabaseException;
 
-/** Why a selector order is cancelled. */
+/** Why an order fails. */
 final class OrderFailures {
   private static final String TOO_MANY_MATCHES = "too_many_matches";
 
@@ -12,6 +12,13 @@ final class OrderFailures {
 
   static final String BATCH_TOO_LARGE =
       "Too many matching documents were written while the order ran. Submit the order again.";
+
+  /** A registry export has no requests, and a backup reads the decisions before the rules. */
+  static final String INCOMPLETE_FILE =
+      "The database was restored from a file that was written before the order was saved. Submit the order again.";
+
+  static final String MATCHES_RESTORED =
+      "The database was restored before this `leaves_only` order was erased, so it may have matches again. Submit the order again.";
 
   private OrderFailures() {}
 

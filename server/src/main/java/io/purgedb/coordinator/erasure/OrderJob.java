@@ -53,13 +53,6 @@ final class OrderJob
     CLOSED
   }
 
-  /** A registry export has the records of orders, but not their requests. */
-  private static final String LOST_REQUEST_ERROR =
-      "The database was restored from a file that was written before the order was saved. Submit the order again.";
-
-  private static final String RESTORE_ERROR =
-      "The database was restored before this `leaves_only` order was erased, so it may have matches again. Submit the order again.";
-
   /** The record is updated after this many purges. */
   private static final int PROGRESS_INTERVAL_COUNT = 4096;
 
@@ -101,7 +94,9 @@ final class OrderJob
       case Result.MATCHES_RESTORED ->
           step(
               order.withOutcome(
-                  order.outcome().withError(RESTORE_ERROR, order.outcome().hasNoRule())),
+                  order
+                      .outcome()
+                      .withError(OrderFailures.MATCHES_RESTORED, order.outcome().hasNoRule())),
               Result.REQUEST_PURGED);
       case Result.COPY_UNAVAILABLE -> new Step<>(order, Effect.AWAIT_COPIES);
       case Result.RULE_ENFORCED ->
@@ -140,7 +135,7 @@ final class OrderJob
             .submitStep(
                 () ->
                     records
-                        .purgeRequest(orderId)
+                        .purgeRequest(order)
                         .thenApply(
                             _ ->
                                 mayHaveRestoredMatches(order)
@@ -201,7 +196,7 @@ final class OrderJob
     OrderPlanner.Plan accepted = plan;
     plan = null;
     return accepted != null
-        ? runRequest(order, accepted.request(), accepted.idsByKey())
+        ? runRequest(order, accepted.request(), accepted.unknownIdsByKey())
         : records
             .findRequest(orderId)
             .thenCompose(
@@ -217,12 +212,14 @@ final class OrderJob
         ? resources
             .mergeSelector(records.database(), order, new RuleSelector.None())
             .thenCompose(
-                _ -> finishPurges(order, order.outcome().withError(LOST_REQUEST_ERROR, false)))
+                _ ->
+                    finishPurges(
+                        order, order.outcome().withError(OrderFailures.INCOMPLETE_FILE, false)))
         : completedFuture(new Reloaded(order));
   }
 
   private CompletableFuture<Event> runRequest(
-      OrderRecord order, OrderRequest request, Map<DocumentKey, String> idsByKey) {
+      OrderRecord order, OrderRequest request, Map<DocumentKey, String> unknownIdsByKey) {
     StepLimiter limiter =
         request.targets().size() <= MAX_SMALL_TARGET_COUNT
             ? resources.smallPurges()
@@ -234,12 +231,11 @@ final class OrderJob
             : 0;
     int startIndex = Math.clamp(purgedCount, 0, request.targets().size());
     return limiter
-        .submitStep(() -> purgeTargets(request, idsByKey, startIndex))
+        .submitStep(() -> purgeTargets(request, unknownIdsByKey, startIndex))
         .thenCompose(
             _ ->
                 request.selector() == null
-                    ? finishPurges(
-                        order, request.computeOutcome(List.of(), records.deriveDigestKey(orderId)))
+                    ? finishPurges(order, request.computeOutcome(records.deriveDigestKey(orderId)))
                     : scheduler
                         .batches
                         .awaitBatch(records.database(), orderId)
@@ -259,7 +255,7 @@ final class OrderJob
   }
 
   private CompletableFuture<Void> purgeTargets(
-      OrderRequest request, Map<DocumentKey, String> idsByKey, int startIndex) {
+      OrderRequest request, Map<DocumentKey, String> unknownIdsByKey, int startIndex) {
     OrderRecord order = request.order();
     int endIndex = Math.min(request.targets().size(), startIndex + PROGRESS_INTERVAL_COUNT);
     DocumentService documents = records.queries().getDocumentService();
@@ -273,7 +269,8 @@ final class OrderJob
                           .map(
                               target ->
                                   target.createPurge(
-                                      idsByKey.getOrDefault(target.key(), ""), order.getRuleId()))
+                                      unknownIdsByKey.getOrDefault(target.key(), ""),
+                                      order.getRuleId()))
                           .map(purge -> documents.edit(records.database(), purge))
                           .toList()));
     }
@@ -284,6 +281,6 @@ final class OrderJob
         order.outcome().withPurgedCount(order.outcome().purgedCount() + endIndex);
     return lastGroup
         .thenCompose(_ -> records.mergeRecord(order.withOutcome(progress)))
-        .thenCompose(_ -> purgeTargets(request, idsByKey, endIndex));
+        .thenCompose(_ -> purgeTargets(request, unknownIdsByKey, endIndex));
   }
 }

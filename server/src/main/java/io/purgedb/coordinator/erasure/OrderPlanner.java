@@ -16,7 +16,6 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import java.math.BigInteger;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -24,13 +23,18 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks and counts what an order would purge, without any effect. Thread-safe. */
 record OrderPlanner(
     EventLoop loop, OrderRecords records, RulePreparer preparer, BatchService batches) {
-  /** An order to store. {@code idsByKey} has the ids of its targets, and stays in memory. */
-  record Plan(OrderRequest request, Map<DocumentKey, String> idsByKey) {}
+  /**
+   * An order to store.
+   *
+   * @param unknownIdsByKey the ids that no copy can supply to the purge feed; it stays in memory
+   */
+  record Plan(OrderRequest request, Map<DocumentKey, String> unknownIdsByKey) {}
 
   /** A target and the state of its id. */
   record Candidate(Target target, IdState state) {
@@ -105,10 +109,9 @@ record OrderPlanner(
       String orderId, ErasureService.Order order, List<Candidate> candidates) {
     List<String> unknownIds = listIds(candidates, Candidate::isUnknown);
     unknownIds.forEach(OrderPlanner::requireNoPadding);
-    Map<DocumentKey, String> idsByKey = new HashMap<>();
-    candidates.forEach(each -> idsByKey.put(each.target.key(), each.state.id()));
+    List<String> ids = listIds(candidates, _ -> true);
     SortedSet<Integer> shards = new TreeSet<>(List.of(records.getRequestShard(orderId)));
-    idsByKey.keySet().forEach(key -> shards.add(records.database().getShard(key).index()));
+    candidates.forEach(each -> shards.add(records.database().getShard(each.target.key()).index()));
     OrderRecord.Submission submission =
         new OrderRecord.Submission(
             orderId,
@@ -120,7 +123,7 @@ record OrderPlanner(
             OrderIds.formatCreationTime(orderId),
             (long) unknownIds.size(),
             null,
-            idsByKey.values().stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX)),
+            ids.stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX)),
             List.copyOf(shards));
     long matchedCount = candidates.stream().filter(Candidate::isMatch).count();
     return new Plan(
@@ -129,9 +132,11 @@ record OrderPlanner(
             candidates.stream().map(Candidate::target).toList(),
             null,
             0,
-            records.deriveDigestKey(orderId).multiplyIds(BigInteger.ONE, idsByKey.values()),
+            records.deriveDigestKey(orderId).multiplyIds(BigInteger.ONE, ids),
             records.computeDatabaseInstance()),
-        idsByKey);
+        candidates.stream()
+            .filter(Candidate::isUnknown)
+            .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())));
   }
 
   private CompletableFuture<Plan> planSelectorOrder(

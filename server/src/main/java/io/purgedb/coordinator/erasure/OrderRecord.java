@@ -73,14 +73,11 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
 
   record Release(@Nullable String user, String releasedAt) {}
 
-  /** An order passes these in declaration order, and may omit {@link Decided}. */
+  /** An order passes these in declaration order. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "name")
   sealed interface Phase {}
 
   record Accepted() implements Phase {}
-
-  /** The outcome is that of a decision, which a restore may interrupt before every shard has it. */
-  record Decided() implements Phase {}
 
   /**
    * {@code owed} and {@code unerasedDisks} are the findings of a recent audit.
@@ -102,7 +99,7 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
       implements Phase {}
 
   private static final List<Class<? extends Phase>> PHASES =
-      List.of(Accepted.class, Decided.class, Saved.class, Erased.class);
+      List.of(Accepted.class, Saved.class, Erased.class);
 
   private static final Comparator<OrderRecord> PROGRESS_ORDER =
       Comparator.<OrderRecord>comparingInt(order -> PHASES.indexOf(order.phase.getClass()))
@@ -134,7 +131,7 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
   }
 
   boolean isRunning() {
-    return phase instanceof Accepted || phase instanceof Decided;
+    return phase instanceof Accepted;
   }
 
   /** Returns whether the order refuses writes, or will once it is saved. */

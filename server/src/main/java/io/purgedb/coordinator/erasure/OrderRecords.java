@@ -15,6 +15,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
@@ -22,11 +23,13 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +38,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code erasure/open/<id>/order}: the {@link OrderRequest}, until the order is saved.
+ *   <li>{@code erasure/open/<id>/decision}: the {@link Decision}, until the order is saved.
  *   <li>{@code erasure/open/<id>/marker}: keeps a saved order unfinished until it is erased.
  *   <li>{@code erasure/open/<id>/release}: a requested release, until it is saved.
  *   <li>{@code erasure/receipt/<id>}: the {@link OrderRecord}, for as long as the database exists.
  * </ul>
  *
- * <p>The first three are created as replicated roots, which their purge refuses forever. So a
+ * <p>All but the last are created as replicated roots, which their purge refuses forever. So a
  * delayed owner cannot write one back.
  */
 record OrderRecords(DatabaseInfo database, DocumentService documents, QueryService queries) {
@@ -51,6 +55,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   private static final String OPEN_PREFIX = "erasure/open/";
   private static final String REQUEST_SUFFIX = "/order";
+  private static final String DECISION_SUFFIX = "/decision";
   private static final String MARKER_SUFFIX = "/marker";
   private static final int PAGE_SIZE = 256;
   private static final MonotonicDocument.Format<OrderRecord> RECORD_FORMAT =
@@ -115,12 +120,36 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   CompletableFuture<Optional<OrderRequest>> findRequest(String orderId) {
-    return findOpenBody(orderId, REQUEST_SUFFIX).thenApply(body -> body.map(this::parseRequest));
+    return readOpenBodies(orderId, REQUEST_SUFFIX)
+        .thenApply(bodies -> bodies.findFirst().map(this::parseRequest));
   }
 
-  /** Purges the request of a saved order, which stays unfinished. */
-  CompletableFuture<?> purgeRequest(String orderId) {
-    return markUnfinished(orderId).thenCompose(_ -> purgeOpenDocument(orderId, REQUEST_SUFFIX));
+  /** Call it before Apply. A restore or deletion that interrupts Apply copies no batch. */
+  CompletableFuture<Decision> saveDecision(Decision decision) {
+    return createOpenDocument(decision.orderId(), DECISION_SUFFIX, decision)
+        .thenApply(_ -> decision);
+  }
+
+  /** Each database's decision includes the targets of that of its predecessor. */
+  CompletableFuture<Optional<Decision>> findDecision(String orderId) {
+    return readOpenBodies(orderId, DECISION_SUFFIX)
+        .thenApply(
+            bodies ->
+                bodies
+                    .map(body -> AdminJson.MAPPER.readValue(body, Decision.class))
+                    .max(Comparator.comparingLong(each -> each.outcome().targetCount())));
+  }
+
+  /** Purges the request and the decision of a saved order, which stays unfinished. */
+  CompletableFuture<?> purgeRequest(OrderRecord order) {
+    String orderId = order.getId();
+    return markUnfinished(orderId)
+        .thenCompose(_ -> purgeOpenDocument(orderId, REQUEST_SUFFIX))
+        .thenCompose(
+            _ ->
+                order.submission().kind() == Receipt.Kind.IDS
+                    ? completedFuture(null)
+                    : purgeOpenDocument(orderId, DECISION_SUFFIX));
   }
 
   CompletableFuture<?> markUnfinished(String orderId) {
@@ -136,9 +165,12 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   CompletableFuture<Optional<OrderRecord.Release>> findRequestedRelease(String orderId) {
-    return findOpenBody(orderId, RELEASE_SUFFIX)
+    return readOpenBodies(orderId, RELEASE_SUFFIX)
         .thenApply(
-            body -> body.map(json -> AdminJson.MAPPER.readValue(json, OrderRecord.Release.class)));
+            bodies ->
+                bodies
+                    .findFirst()
+                    .map(json -> AdminJson.MAPPER.readValue(json, OrderRecord.Release.class)));
   }
 
   CompletableFuture<?> closeRelease(String orderId) {
@@ -248,12 +280,10 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         OrderRequest.class);
   }
 
-  private CompletableFuture<Optional<byte[]>> findOpenBody(String orderId, String suffix) {
+  private CompletableFuture<Stream<byte[]>> readOpenBodies(String orderId, String suffix) {
     return documents
         .read(database, createOpenId(orderId, suffix), false)
-        .thenApply(
-            document ->
-                Optional.ofNullable(document.getWinner()).map(leaf -> leaf.content().body()));
+        .thenApply(document -> document.leaves().stream().map(leaf -> leaf.content().body()));
   }
 
   /** Has no effect if the document was purged. Different bodies become conflicts. */
@@ -270,7 +300,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             });
   }
 
-  private CompletableFuture<?> purgeOpenDocument(String orderId, String suffix) {
+  private CompletableFuture<EditResult> purgeOpenDocument(String orderId, String suffix) {
     return documents.edit(database, new Edit.PurgeAll(createOpenId(orderId, suffix), 0));
   }
 

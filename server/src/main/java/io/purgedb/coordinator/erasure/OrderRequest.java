@@ -35,17 +35,10 @@ record OrderRequest(
         Math.clamp(maxMatchCount, 0, ErasureService.MAX_TARGET_COUNT));
   }
 
-  /**
-   * Returns the outcome once {@code targets} and {@code matchedIds} are purged. Takes about 20
-   * microseconds for each of {@code matchedIds}.
-   */
-  OrderRecord.Outcome computeOutcome(List<String> matchedIds, DigestKey key) {
+  /** Returns the outcome once {@code targets} are purged. */
+  OrderRecord.Outcome computeOutcome(DigestKey key) {
     return order
         .outcome()
-        .withAllPurged(
-            matchedIds.size(),
-            targetProduct == null
-                ? null
-                : key.digestTargets(key.multiplyIds(targetProduct, matchedIds)));
+        .withAllPurged(0, targetProduct == null ? null : key.digestTargets(targetProduct));
   }
 }

@@ -13,6 +13,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.users.UserDocuments;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * What the jobs of all orders on one node share. Each kind of work has its own limit, so none waits
@@ -32,6 +33,13 @@ record OrderResources(
         new StepLimiter(loop, 32),
         new StepLimiter(loop, 64),
         new StepLimiter(loop, 4));
+  }
+
+  /** Runs {@code call} for each of {@code values}, within the limit of {@code recordSteps}. */
+  <T, R> CompletableFuture<List<R>> mapRecords(
+      List<T> values, Function<T, CompletableFuture<R>> call) {
+    return Futures.collectAll(
+        values.stream().map(value -> recordSteps.submitStep(() -> call.apply(value))).toList());
   }
 
   /** Completes once every shard of the saved {@code order} admits the writes that it refused. */

@@ -91,7 +91,7 @@ public record Receipt(
             : StandingScope.TARGETS;
     OrderRecord.Saved saved =
         switch (order.phase()) {
-          case OrderRecord.Accepted _, OrderRecord.Decided _ -> null;
+          case OrderRecord.Accepted _ -> null;
           case OrderRecord.Saved phase -> phase;
           case OrderRecord.Erased phase ->
               new OrderRecord.Saved(phase.savedAt(), null, List.of(), phase.unerasedDisks());

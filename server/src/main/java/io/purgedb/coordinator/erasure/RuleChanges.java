@@ -28,18 +28,19 @@ final class RuleChanges {
   RuleChanges(
       DatabaseInfo database,
       List<OrderRequest> requests,
-      Map<String, BatchState.Decision> decisionsByOrderId) {
+      Map<String, Decision> decisionsByOrderId) {
     this.database = database;
     for (OrderRequest request : requests) {
       OrderRecord order = request.order();
-      BatchState.Decision decision = Objects.requireNonNull(decisionsByOrderId.get(order.getId()));
+      Decision decision = Objects.requireNonNull(decisionsByOrderId.get(order.getId()));
       if (decision.outcome().hasNoRule()) {
         decidedRules.add(new Rule(order.getRuleId(), RulePhase.CANCELLED, new RuleSelector.None()));
-        continue;
-      }
-      decidedRules.add(request.createScanRequest().createRule(RulePhase.ENFORCED));
-      if (!order.submission().isStanding()) {
-        releasedRules.add(new Rule(order.getRuleId(), RulePhase.RELEASED, new RuleSelector.None()));
+      } else {
+        decidedRules.add(request.createScanRequest().createRule(RulePhase.ENFORCED));
+        if (!order.submission().isStanding()) {
+          releasedRules.add(
+              new Rule(order.getRuleId(), RulePhase.RELEASED, new RuleSelector.None()));
+        }
       }
       for (RuleTarget target : decision.decodeTargets()) {
         targetsByShard

@@ -19,7 +19,11 @@ public record SourceMutation(String name, String testName, List<Patch> patches) 
         Stream.of(RemovedRule.values())
             .map(rule -> new SourceMutation(rule.name(), rule.testName, rule.patches))
             .toList();
-    return Stream.of(removedRules, CopyRuleMutations.MUTATIONS, RuleSyncMutations.MUTATIONS)
+    return Stream.of(
+            removedRules,
+            CopyRuleMutations.MUTATIONS,
+            RuleSyncMutations.MUTATIONS,
+            OrderMutations.MUTATIONS)
         .flatMap(List::stream)
         .toList();
   }

@@ -82,9 +82,7 @@ class DiskReserveTest {
     Receipt receipt =
         fixture.callErasures(0, service -> service.readReceipt(fixture.getDatabase(), orderId));
 
-    assertThat(receipt.state()).isIn(Receipt.State.SAVED, Receipt.State.ERASED);
-    KnownBugs.expectFailure(
-        "N152", () -> assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED));
+    assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED);
   }
 
   @SeededTest

@@ -21,6 +21,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
+import io.purgedb.shard.RuleScanProtocol;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -598,7 +599,9 @@ class OrderEvidenceTest {
         cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
     cluster.network.setFilter(
         (sourceId, _, message) ->
-            sourceId != blocked.id || Scenario.getMethodId(message) != POLL_ORDER_METHOD_ID);
+            sourceId != blocked.id
+                || !Set.of(POLL_ORDER_METHOD_ID, RuleScanProtocol.SCAN_AFTER_BARRIER.method().id())
+                    .contains(Scenario.getMethodId(message)));
     return blocked;
   }
 

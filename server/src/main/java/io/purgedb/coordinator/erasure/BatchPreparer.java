@@ -1,0 +1,118 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.Rule;
+import io.purgedb.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs Prepare for one batch, and proposes a decision for each of its orders. */
+record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue scans) {
+  /** If {@code needsPrepare} is true, {@code decision} lacks the matches of this database. */
+  private record Entry(OrderRequest request, Decision decision, boolean needsPrepare) {}
+
+  /** Keeps the decisions within the size limit of a document. */
+  private static final int MAX_MATCH_COUNT = 2 * ErasureService.MAX_TARGET_COUNT;
+
+  CompletableFuture<List<Decision>> prepareOrders(List<OrderRequest> requests) {
+    EventLoop loop = resources.loop();
+    return resources
+        .mapRecords(requests, this::createEntry)
+        .thenComposeAsync(
+            entries ->
+                prepareRules(entries)
+                    .thenCompose(
+                        findings -> loop.offload(() -> proposeDecisions(entries, findings))),
+            loop);
+  }
+
+  private CompletableFuture<Entry> createEntry(OrderRequest request) {
+    OrderRecord order = request.order();
+    Decision empty = Decision.createEmpty(request, records.deriveDigestKey(order.getId()));
+    if (records.computeDatabaseInstance().equals(request.databaseInstance())) {
+      return completedFuture(new Entry(request, empty, true));
+    }
+    return resources
+        .rules()
+        .readRules(new ShardId(records.database().id(), 0), List.of(order.getRuleId()))
+        .thenApply(rules -> rules.stream().anyMatch(BatchPreparer::isEnforced))
+        .thenCombine(
+            records.findDecision(order.getId()),
+            (isEnforced, earlier) ->
+                earlier
+                    .map(
+                        decision ->
+                            new Entry(
+                                request,
+                                decision,
+                                !isEnforced && decision.outcome().error() == null))
+                    .orElseGet(() -> createUndecidedEntry(request, empty, isEnforced)));
+  }
+
+  /**
+   * For an order that a deletion or a restore has carried here without a decision. Those copy an
+   * enforced rule to every shard. After a deletion nothing is left to count, so {@code max_matches}
+   * would protect no backup.
+   */
+  private Entry createUndecidedEntry(OrderRequest request, Decision empty, boolean isEnforced) {
+    if (isEnforced) {
+      return new Entry(request, empty.withError(OrderFailures.INCOMPLETE_FILE, false), false);
+    }
+    return request.databaseInstance() == null || RestoreRules.isRestored(records.database())
+        ? new Entry(request, empty, true)
+        : new Entry(request, empty.withError(OrderFailures.DATABASE_DELETED, true), false);
+  }
+
+  private static boolean isEnforced(Rule rule) {
+    return rule.phase() == RulePhase.ENFORCED || rule.phase() == RulePhase.RELEASED;
+  }
+
+  /** Completes on the loop. */
+  private CompletableFuture<Map<String, DatabaseScan.Findings>> prepareRules(List<Entry> entries) {
+    List<ScanRequest> requests =
+        entries.stream()
+            .filter(Entry::needsPrepare)
+            .map(entry -> entry.request.createScanRequest())
+            .toList();
+    return scans
+        .getCommonScan(requests)
+        .thenCompose(
+            scan ->
+                scan.prepareOrders(requests.stream().map(ScanRequest::orderId).toList())
+                    .whenCompleteAsync(
+                        (_, failure) -> {
+                          if (failure != null) {
+                            scans.discardScan(scan);
+                          }
+                        },
+                        resources.loop()));
+  }
+
+  private List<Decision> proposeDecisions(
+      List<Entry> entries, Map<String, DatabaseScan.Findings> findingsByOrderId) {
+    List<Decision> decisions = new ArrayList<>();
+    int matchCount = 0;
+    for (Entry entry : entries) {
+      Decision decision = entry.decision;
+      DatabaseScan.Findings findings = findingsByOrderId.get(decision.orderId());
+      if (findings == null) {
+        decisions.add(decision);
+      } else if (findings.failure != null) {
+        decisions.add(decision.withError(OrderFailures.formatForReceipt(findings.failure), true));
+      } else if (matchCount + findings.matches.size() > MAX_MATCH_COUNT) {
+        decisions.add(decision.withError(OrderFailures.BATCH_TOO_LARGE, true));
+      } else {
+        matchCount += findings.matches.size();
+        decisions.add(
+            decision.withMatches(findings.matches, records.deriveDigestKey(decision.orderId())));
+      }
+    }
+    return decisions;
+  }
+}
