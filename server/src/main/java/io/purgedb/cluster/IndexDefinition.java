@@ -14,6 +14,8 @@ public record IndexDefinition(
   /** How the index derives its terms from a document. */
   public enum Type {
     TEXT,
-    JSON
+    JSON,
+    /** Has the entries of {@link #JSON}. A query applies the filter in the design document. */
+    PARTIAL_JSON
   }
 }

@@ -69,6 +69,11 @@ public final class DatabaseRoutes {
     if (isPartitioned && name.startsWith("_")) {
       throw DatabaseException.createBadRequest("A system database cannot be partitioned.");
     }
+    if (new JsonScanner(request.getBody()).peekByte() >= 0
+        && !Json.parse(request.getBody()).isEmpty()) {
+      throw DatabaseException.createBadRequest(
+          "The creation of a database takes query parameters, and no body.");
+    }
     parameters.getChoice("engine", List.of("couch"));
     if (parameters.findString("placement") != null) {
       throw DatabaseException.createBadRequest(

@@ -492,7 +492,10 @@ final class Exchange {
       if (body != null) {
         admitted.body = body.decode(admitted.findHeader(HttpHeaderNames.CONTENT_MD5));
       }
-      result = Objects.requireNonNull(route).handler().handle(admitted);
+      Route matched = Objects.requireNonNull(route);
+      RouteParameters.checkQuery(matched, admitted.getParameters());
+      ReplicationJobs.refuseJob(matched, admitted);
+      result = matched.handler().handle(admitted);
     } catch (RuntimeException | VirtualMachineError failure) {
       result = CompletableFuture.failedFuture(failure);
     }

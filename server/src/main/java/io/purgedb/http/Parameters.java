@@ -30,6 +30,10 @@ public final class Parameters {
     return new Parameters(merged);
   }
 
+  boolean isEmpty() {
+    return values.isEmpty();
+  }
+
   public Set<String> getNames() {
     return Set.copyOf(values.keySet());
   }

@@ -132,7 +132,7 @@ public final class IndexManager {
           definition.id(),
           switch (definition.type()) {
             case TEXT -> new TextAnalyzer(definition.fields());
-            case JSON -> new JsonAnalyzer(definition.fields());
+            case JSON, PARTIAL_JSON -> new JsonAnalyzer(definition.fields());
           });
     }
     Set<String> keptIds =

@@ -53,7 +53,7 @@ final class ResourceIsolationTest {
   @Test
   void closesTheOldestConnectionThatRetainsALargeHeadButNoAdmittedRequest() throws IOException {
     startServer(1000, 10);
-    String query = "?" + "x".repeat(60_000);
+    String query = "?_=" + "x".repeat(60_000);
     TestConnection admitted = server.connect();
     admitted.writeText(
         formatHead("POST", "/db" + query, "Expect: 100-continue", "Content-Length: 2"));
@@ -138,7 +138,7 @@ final class ResourceIsolationTest {
 
     for (int index = 0; index < 100; index++) {
       TestConnection client = server.connect();
-      client.writeText(formatHead("POST", "/db/_changes?buffer=" + (2 << 20)));
+      client.writeText(formatHead("POST", "/db/_changes?limit=" + (2 << 20)));
       assertThat(client.readHead().status()).isEqualTo(200);
     }
   }
@@ -188,7 +188,7 @@ final class ResourceIsolationTest {
     client.writeText(
         formatHead(
                 "POST",
-                "/db/_changes?state=" + stateBytes,
+                "/db/_changes?since=" + stateBytes,
                 "Content-Length: " + LARGE_BODY.length())
             + LARGE_BODY);
     return client.readHead().status();
@@ -251,10 +251,10 @@ final class ResourceIsolationTest {
   private static CompletableFuture<Response> createFeed(Request request) {
     request
         .getResources()
-        .setFeedStateBytes(request.getParameters().getInt("state", 0, 0, Integer.MAX_VALUE));
+        .setFeedStateBytes(request.getParameters().getInt("since", 0, 0, Integer.MAX_VALUE));
     request
         .getResources()
-        .setRowBufferBytes(request.getParameters().getInt("buffer", 0, 0, Integer.MAX_VALUE));
+        .setRowBufferBytes(request.getParameters().getInt("limit", 0, 0, Integer.MAX_VALUE));
     BodySource source =
         new BodySource() {
           private int readCount;

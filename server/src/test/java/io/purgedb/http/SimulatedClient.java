@@ -53,10 +53,15 @@ public record SimulatedClient(
             new RequestSlots(1, "requests"),
             new BatchSizeEstimates());
     request.body = body.getBytes(UTF_8);
+    Route route = routes.find(method, request.getSegments());
     Response response =
         scheduler.await(
             CompletableFuture.completedFuture(request)
-                .thenCompose(routes.find(method, request.getSegments()).handler()::handle)
+                .thenCompose(
+                    _ -> {
+                      RouteParameters.checkQuery(route, request.getParameters());
+                      return route.handler().handle(request);
+                    })
                 .exceptionally(
                     failure ->
                         Response.createError(

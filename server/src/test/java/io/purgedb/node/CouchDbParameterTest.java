@@ -37,6 +37,7 @@ final class CouchDbParameterTest {
     cluster = new LocalCluster(directory, 1).startNodes();
     cluster.createDatabase("w");
     cluster.createDatabase("_users");
+    cluster.createDatabase("_replicator");
     sendPut("/t?q=1", "");
     sendPut("/p?q=2&partitioned=true", "");
     sendPut(

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -111,17 +112,22 @@ public final class DesignDocuments {
     List<IndexDefinition> definitions = new ArrayList<>();
     JsonViews.parseViews(checkSection("views", JsonViews.getViews(root), reportError), reportError)
         .forEach(
-            (name, fields) ->
+            (name, view) ->
                 definitions.add(
                     new IndexDefinition(
                         0,
                         designId,
                         name,
-                        IndexDefinition.Type.JSON,
-                        fields.stream().map(SortField::name).toList())));
+                        view.filter() == null
+                            ? IndexDefinition.Type.JSON
+                            : IndexDefinition.Type.PARTIAL_JSON,
+                        view.fields().stream().map(SortField::name).toList())));
     JsonNode indexes = checkSection("nouveau", root.path("nouveau"), reportError);
     for (Map.Entry<String, JsonNode> index : indexes.properties()) {
       JsonNode fields = index.getValue().path("fields");
+      Stream.of(JsonViews.FILTER, "selector", "filter")
+          .filter(index.getValue()::has)
+          .forEach(name -> reportError.accept("A text index does not support `" + name + "`."));
       if (!index.getKey().isEmpty() && isFieldList(fields)) {
         // A replicated definition keeps such a path, because it may name an object's member.
         fields

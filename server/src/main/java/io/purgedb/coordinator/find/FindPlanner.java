@@ -93,7 +93,10 @@ final class FindPlanner {
     List<IndexCandidate> candidates = new ArrayList<>();
     candidates.add(new IndexCandidate(null, selector.getCondition()));
     for (IndexDefinition index : indexes) {
-      if (index.type() == IndexDefinition.Type.JSON) {
+      if (index.type() == IndexDefinition.Type.JSON
+          || (index.type() == IndexDefinition.Type.PARTIAL_JSON
+              && request.namesIndex(index.designDocumentId(), index.name())
+              && requiresFields(index.fields()))) {
         candidates.add(new IndexCandidate(index, selector.getCondition()));
       }
     }
@@ -102,13 +105,19 @@ final class FindPlanner {
     return candidates;
   }
 
+  /** Returns whether every match has all of {@code fields}, as CouchDB requires to use an index. */
+  boolean requiresFields(List<String> fields) {
+    return fields.stream()
+        .map(FieldPath::parse)
+        .allMatch(
+            path ->
+                path.isDocumentId() || FieldBounds.requiresField(selector.getCondition(), path));
+  }
+
   private boolean isRequested(IndexCandidate candidate) {
-    List<String> names = request.requestedIndex();
-    return names.isEmpty()
+    return request.requestedIndex().isEmpty()
         || (candidate.index != null
-            && List.of(candidate.index.designDocumentId(), candidate.index.name())
-                .subList(0, names.size())
-                .equals(names));
+            && request.namesIndex(candidate.index.designDocumentId(), candidate.index.name()));
   }
 
   private @Nullable String findWarning(IndexCandidate chosen) {

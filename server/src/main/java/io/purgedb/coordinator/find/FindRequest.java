@@ -22,4 +22,10 @@ public record FindRequest(
     boolean allowsFallback,
     @Nullable Bookmark bookmark,
     long skipCount,
-    long limit) {}
+    long limit) {
+  /** Returns whether {@link #requestedIndex} is this index, or its design document. */
+  boolean namesIndex(String designId, String name) {
+    return !requestedIndex.isEmpty()
+        && List.of(designId, name).subList(0, requestedIndex.size()).equals(requestedIndex);
+  }
+}

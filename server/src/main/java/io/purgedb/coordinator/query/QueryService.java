@@ -13,6 +13,7 @@ import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
+import io.purgedb.coordinator.find.PartialIndexes;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.coordinator.search.PhraseSearchMonitor;
@@ -190,6 +191,11 @@ public final class QueryService {
 
   /** Plans {@code request}. Fails with status 400 if no index can answer it as requested. */
   public CompletableFuture<FindReader> openFind(DatabaseInfo database, FindRequest request) {
+    return PartialIndexes.applyFilter(synchronizer, database, request)
+        .thenCompose(filtered -> openFindReader(database, filtered));
+  }
+
+  private CompletableFuture<FindReader> openFindReader(DatabaseInfo database, FindRequest request) {
     // The cached metadata may lack an index that was just created through another node.
     return CompletableFuture.completedFuture(database)
         .thenApply(cached -> new FindReader(fanOut, watcher, cached, request))

@@ -243,7 +243,11 @@ final class BulkDocsHandler implements Handler {
             throw new DatabaseException(417, "not_implemented", "all_or_nothing is not supported");
           }
         }
-        default -> scanner.skipValue();
+        // The members of a _find or _all_docs response that was converted to a request.
+        case "bookmark", "warning", "total_rows", "offset" -> scanner.skipValue();
+        default ->
+            throw DatabaseException.createBadRequest(
+                "_bulk_docs does not support the member `" + name + "`.");
       }
     }
     scanner.expectEnd();

@@ -12,6 +12,7 @@ import io.purgedb.http.KeyBounds;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
+import io.purgedb.http.RouteParameters;
 import io.purgedb.http.RowStream;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
@@ -39,7 +40,7 @@ final class AllDocsHandler implements Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
-    Parameters parameters = QueryParameters.read(request);
+    Parameters parameters = QueryParameters.read(request, RouteParameters.DOCUMENT_LIST);
     RowDocuments renderer = new RowDocuments(request, parameters, attachments);
     parameters.getChoice("reduce", List.of("false"));
     parameters.getChoice("group", List.of("false"));

@@ -9,9 +9,12 @@ import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
+import io.purgedb.http.RouteParameters;
 import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Partition;
+import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Projection;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
@@ -21,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /** {@code GET} and {@code POST /{db}/_changes}. */
 final class ChangesHandler implements Handler {
@@ -53,7 +57,7 @@ final class ChangesHandler implements Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
-    Parameters parameters = QueryParameters.read(request);
+    Parameters parameters = QueryParameters.read(request, RouteParameters.CHANGES);
     String feedType = parameters.getChoice("feed", FEEDS).replace("live", "continuous");
     boolean isDescending = parameters.getBoolean("descending", false);
     boolean listsAllLeaves = parameters.getChoice("style", STYLES).equals("all_docs");
@@ -67,7 +71,9 @@ final class ChangesHandler implements Handler {
             parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
             parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
             renderer.isIncluded(),
-            parseFilter(parameters, request.getDatabase(), listsAllLeaves),
+            restrictFilter(
+                parseFilter(parameters, request.getDatabase(), listsAllLeaves),
+                PartitionScope.findPartition(request, parameters.findString("partition"))),
             isDescending);
     TimedFeedStream.Policy policy =
         parsePolicy(parameters, feedType, isDescending ? 0 : options.limit());
@@ -144,8 +150,34 @@ final class ChangesHandler implements Handler {
         heartbeatMillis > 0 ? Long.MAX_VALUE : Math.min(timeoutMillis, MAX_SILENCE_MILLIS));
   }
 
+  private static ChangeFilter restrictFilter(ChangeFilter filter, @Nullable Partition partition) {
+    if (partition == null) {
+      return filter;
+    }
+    JsonNode selector =
+        filter.selector() == null
+            ? JsonNodeFactory.instance.objectNode()
+            : JsonTrees.parse(filter.selector().getJson());
+    return new ChangeFilter(
+        filter.keys(),
+        Selector.parse(PartitionScope.restrictSelector(selector, partition)),
+        filter.testsAllLeaves());
+  }
+
+  private static void requireFilter(Parameters parameters, String argumentName, String filterName) {
+    if (parameters.findString(argumentName) != null
+        && !filterName.equals(parameters.findString("filter"))) {
+      throw DatabaseException.createBadRequest(
+          "`%s` needs `filter=%s`.".formatted(argumentName, filterName));
+    }
+  }
+
   private static ChangeFilter parseFilter(
       Parameters parameters, DatabaseInfo database, boolean testsAllLeaves) {
+    requireFilter(parameters, "doc_ids", "_doc_ids");
+    requireFilter(parameters, "selector", "_selector");
+    requireFilter(parameters, "fields", "_selector");
+    requireFilter(parameters, "view", "_view");
     return switch (Objects.requireNonNullElse(parameters.findString("filter"), "")) {
       case "" -> ChangeFilter.NONE;
       case "_doc_ids" -> ChangeFilter.createForKeys(parseKeys(parameters, database));

@@ -2,6 +2,7 @@ package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.design.JsonViews;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.query.QueryService;
@@ -116,9 +117,11 @@ final class FindRoutes {
                       : IndexRoutes.formatIndex(
                           index.designDocumentId(),
                           index.name(),
-                          index.fields().stream()
-                              .map(name -> new SortField(name, false))
-                              .toList()));
+                          new JsonViews.View(
+                              index.fields().stream()
+                                  .map(name -> new SortField(name, false))
+                                  .toList(),
+                              null)));
               result.set("selector", options.getRequired("selector"));
               result.put("limit", query.limit()).put("skip", query.skipCount());
               result.put("fields", "all_fields");

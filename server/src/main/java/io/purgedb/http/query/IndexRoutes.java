@@ -38,7 +38,7 @@ final class IndexRoutes {
   private static final Set<String> OPTION_NAMES =
       Set.of("index", "ddoc", "name", "type", "partitioned", "w");
   private static final Set<String> DEFINITION_NAMES =
-      Set.of("fields", "partial_filter_selector", "selector");
+      Set.of("fields", JsonViews.FILTER, "selector");
 
   /** Each further attempt follows a concurrent edit of the same design document. */
   private static final int MAX_ATTEMPT_COUNT = 16;
@@ -62,13 +62,14 @@ final class IndexRoutes {
   }
 
   static ObjectNode formatIdIndex() {
-    return formatIndex(null, "_all_docs", List.of(new SortField("_id", false)));
+    return formatIndex(
+        null, "_all_docs", new JsonViews.View(List.of(new SortField("_id", false)), null));
   }
 
-  static ObjectNode formatIndex(@Nullable String designId, String name, List<SortField> fields) {
+  static ObjectNode formatIndex(@Nullable String designId, String name, JsonViews.View view) {
     ObjectNode index = NODES.objectNode().put("ddoc", designId).put("name", name);
     index.put("type", designId == null ? "special" : "json");
-    return index.set("def", JsonViews.formatDefinition(fields));
+    return index.set("def", JsonViews.formatDefinition(view));
   }
 
   private CompletableFuture<Response> listIndexes(Request request) {
@@ -95,7 +96,7 @@ final class IndexRoutes {
           JsonNode body =
               DesignDocuments.parseIndexMembers(document.leaves().getFirst().content().body());
           JsonViews.parseViews(JsonViews.getViews(body), _ -> {})
-              .forEach((name, fields) -> indexes.add(formatIndex(designId, name, fields)));
+              .forEach((name, view) -> indexes.add(formatIndex(designId, name, view)));
         });
   }
 
@@ -109,9 +110,9 @@ final class IndexRoutes {
       throw MangoOptions.createError("invalid_index", "partitioned", "false");
     }
     MangoOptions definition = MangoOptions.parse(options.getRequired("index"), DEFINITION_NAMES);
-    List<SortField> fields =
-        JsonViews.parseFields(definition.getRequired("fields"), definition.object());
-    ObjectNode view = JsonViews.createView(fields);
+    JsonViews.View index =
+        JsonViews.parseView(definition.getRequired("fields"), definition.object());
+    ObjectNode view = JsonViews.createView(index);
     String defaultName = UUID.nameUUIDFromBytes(Json.serialize(view)).toString().replace("-", "");
     String name = findName(options, "name", defaultName);
     String designId = MangoOptions.toDesignId(findName(options, "ddoc", defaultName));
@@ -119,7 +120,7 @@ final class IndexRoutes {
             request.getDatabase(),
             designId,
             views -> {
-              boolean isNew = !fields.equals(JsonViews.parseViews(views, _ -> {}).get(name));
+              boolean isNew = !index.equals(JsonViews.parseViews(views, _ -> {}).get(name));
               views.set(name, view);
               return isNew;
             },

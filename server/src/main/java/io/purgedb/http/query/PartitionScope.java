@@ -30,6 +30,9 @@ final class PartitionScope {
    * or null for a global query. Throws status 400 if they differ, or the partition cannot exist.
    */
   static @Nullable Partition findPartition(Request request, @Nullable String bodyName) {
+    if ("".equals(request.getParameters().findString("partition"))) {
+      throw DatabaseException.createBadRequest("The parameter `partition` must not be empty.");
+    }
     List<String> segments = request.getSegments();
     String pathName = segments.get(1).equals("_partition") ? segments.get(2) : null;
     List<String> names =

@@ -6,6 +6,7 @@ import io.purgedb.http.Json;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
+import io.purgedb.http.RouteParameters;
 import io.purgedb.model.DatabaseException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -24,7 +25,7 @@ final class QueryParameters {
   private QueryParameters() {}
 
   /** Returns the parameters of the URL and, where it lacks them, of the JSON body of a POST. */
-  static Parameters read(Request request) {
+  static Parameters read(Request request, Set<String> knownNames) {
     if (!request.getMethod().equals(HttpMethod.POST) || request.getBody().length == 0) {
       return request.getParameters();
     }
@@ -48,6 +49,7 @@ final class QueryParameters {
         bodyValues.remove(name);
       }
     }
+    RouteParameters.checkNames(bodyValues.keySet(), knownNames);
     return request.getParameters().withDefaults(bodyValues);
   }
 
@@ -60,14 +62,5 @@ final class QueryParameters {
                 .getResources()
                 .offloadTask(() -> handler.handle(request))
                 .thenCompose(Function.identity());
-  }
-
-  /** Refuses parameters that would change the result, so that none is silently ignored. */
-  static void requireAbsent(Parameters parameters, String... names) {
-    for (String name : names) {
-      if (parameters.findString(name) != null) {
-        throw Parameters.createError(name, "no value, because the parameter is not supported");
-      }
-    }
   }
 }

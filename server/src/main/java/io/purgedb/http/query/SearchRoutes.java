@@ -10,6 +10,7 @@ import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.RequestResources;
 import io.purgedb.http.Response;
+import io.purgedb.http.RouteParameters;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
 import io.purgedb.index.analysis.Query;
@@ -77,16 +78,7 @@ final class SearchRoutes {
   }
 
   private CompletableFuture<Response> searchIndex(Request request) {
-    Parameters parameters = QueryParameters.read(request);
-    QueryParameters.requireAbsent(
-        parameters,
-        "sort",
-        "counts",
-        "ranges",
-        "drilldown",
-        "group_field",
-        "highlight_fields",
-        "include_fields");
+    Parameters parameters = QueryParameters.read(request, RouteParameters.SEARCH);
     RowDocuments renderer = new RowDocuments(request, parameters, attachments);
     String text = parameters.findString(parameters.findString("q") != null ? "q" : "query");
     if (text == null) {

@@ -19,6 +19,7 @@ import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -59,6 +60,8 @@ public final class SecurityRoutes {
     if (!object.isObject()) {
       throw DatabaseException.createBadRequest("Request body must be a JSON object");
     }
+    checkMemberNames(object, List.of("admins", "members"));
+    object.forEach(group -> checkMemberNames(group, List.of("names", "roles")));
     String json = new String(Json.serialize(object), UTF_8);
     // Serialization can extend a number beyond the parser's limit, so the stored text is validated.
     SecurityObject _ = SecurityObject.parse(Json.parse(json.getBytes(UTF_8)));
@@ -71,6 +74,16 @@ public final class SecurityRoutes {
             state ->
                 RestoreRules.copySecurity(metadata, state, database.id())
                     .handle((_, failure) -> createChangeResponse(failure)));
+  }
+
+  /** Not part of {@link SecurityObject#parse}, because a stored object may have other members. */
+  private static void checkMemberNames(JsonNode object, List<String> knownNames) {
+    for (String name : object.propertyNames()) {
+      if (!knownNames.contains(name)) {
+        throw DatabaseException.createBadRequest(
+            "`" + name + "` would have no effect: expected only " + knownNames + ".");
+      }
+    }
   }
 
   /** The database has the new object by now, so no 4xx status would be true. */

@@ -316,7 +316,7 @@ final class DocumentRoutesTest {
   @Test
   void storesBulkBodyAbove64MebibytesWhoseOptionsFollowItsDocuments() throws IOException {
     String body =
-        "{'x':['docs'],'\\u0064ocs' : [" + formatLargeDocuments(70) + "],'new_edits':false}";
+        "{'warning':['docs'],'\\u0064ocs' : [" + formatLargeDocuments(70) + "],'new_edits':false}";
 
     assertReply(send("POST", "/db/_bulk_docs", body), 201, "[]");
 

@@ -287,7 +287,7 @@ class FindRoutesTest {
             """
             {'language':'query','views':{
              'whole':{'map':{'fields':{'a':'asc','b':'asc'},'partial_filter_selector':{}}},
-             'partial':{'map':{'fields':{'a':'asc'},'partial_filter_selector':{'b':1}}}}}
+             'malformed':{'map':{'fields':{'a':'up'}}}}}
             """);
     cluster.await(
         cluster.startEdit(
@@ -322,7 +322,7 @@ class FindRoutesTest {
         _index invalid_index {'index':{'fields':[]}}
         _index invalid_index {'index':{'fields':['a']},'type':'text'}
         _index invalid_field_name {'index':{'fields':['a..b']}}
-        _index not_implemented {'index':{'fields':['a'],'partial_filter_selector':{'b':1}}}
+        _index invalid_design_doc {'index':{'fields':['a'],'partial_filter_selector':{'$b':1}}}
         _index invalid_ddoc_lang {'index':{'fields':['a']},'ddoc':'js'}
         """
             .lines()
