@@ -22,6 +22,7 @@ unbounded memory, or bodies in a file that erasure does not cover.
 **Remains.** Between two pages, a document can be missed or repeated, as in CouchDB. A bookmark holds no snapshot.
 Change positions in it would not help: a document that moved from after the bookmark to before it leaves the same state as one that moved within the returned rows,
 because superseded values are not kept. Only the returned keys distinguish them, and those have no bound. A refusal of both would end paging at any update of a returned document.
+A snapshot would retain superseded bodies and index terms, which erasure must remove. The reference therefore states keyset paging as the contract.
 
 **Cost** (reasoned, not measured). An unsorted query of several batches that ends below its `limit` takes one more round trip, and tests the documents that
 changed meanwhile. Each match takes 48 bytes, which are reserved above 512 KiB; a response fails beyond a million matches for each GB of heap. The page message has two more members.
@@ -32,4 +33,4 @@ whenever an update moves a row across its cursor: with 20,000 rows and constant 
 The median latency of such queries rose 1.6 to 1.8 times.
 
 **Tests.** `FindRoutesTest.documentWhoseIndexedValueChangesIsReturnedOnce`, `sortedResultListsUpdatedDocumentsAtTheirNewValues` and
-the three `streamedSortedResult` tests. Its two `expectedFailure` tests show the incomplete response and the pages.
+the three `streamedSortedResult` tests. Its expected failure shows the incomplete response. `FindPagingTest` checks the contract of pages.

@@ -1,4 +1,4 @@
-# N64: `purge_seq` decreases when another copy answers (open)
+# N64: `purge_seq` decreases when another copy answers
 
 **Found by** an independent test of the fix for `purge_seq` after a reboot, run by a model.
 
@@ -15,4 +15,7 @@ still lowered the value, from 1103806595073 to 1099511627777, and 8,192 purged i
 **Rejected** (by reasoning; none was built). The number of registry entries does not grow with a second purge of an id. A maximum that the coordinator keeps would not grow
 while a lower copy answers, and would decrease at a restart. A fix needs a durable count that is a function of the registry alone.
 
-**Test.** `PurgeSequenceTest` is expected to fail.
+**Decision.** The contract changed: `purge_seq` has no order. It is a hash of the database id and of each answering copy's index and purge sequence, so equal values
+mean that no purge was saved between them. The sum did not guarantee even that, because two rebooted copies count through the same values. The hash also changes without a purge when another copy answers.
+
+**Tests.** `PurgeSequenceTest`, and `ChangeFeedTest.purgeTokenDoesNotRepeatAfterAReboot`.

@@ -3,7 +3,6 @@ package io.purgedb.shard;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.replication.sync.ChangeCursors;
-import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ public final class SummaryEvaluator
       ShardPosition head,
       long documentCount,
       long deletedCount,
-      long purgeCount,
+      long purgeSequence,
       long liveBytes) {
     static ShardSummary read(ByteBuf buffer) {
       return new ShardSummary(
@@ -37,7 +36,7 @@ public final class SummaryEvaluator
       summary.head.write(buffer);
       Encoding.writeVarLong(buffer, summary.documentCount);
       Encoding.writeVarLong(buffer, summary.deletedCount);
-      Encoding.writeVarLong(buffer, summary.purgeCount);
+      Encoding.writeVarLong(buffer, summary.purgeSequence);
       Encoding.writeVarLong(buffer, summary.liveBytes);
     }
   }
@@ -75,17 +74,9 @@ public final class SummaryEvaluator
                   copyIndex, cursors.getPeerCursors(copy.getShard())),
               statistics.documentCount(),
               statistics.deletedCount(),
-              compressSequence(copy.getPurgeLog().getSequence()),
+              copy.getPurgeLog().getSequence(),
               statistics.liveBytes()));
     }
     return CompletableFuture.completedFuture(summaries);
-  }
-
-  /**
-   * Keeps the order of sequences, whose counter restarts in each incarnation, in a summable range.
-   */
-  private static long compressSequence(long sequence) {
-    long recoveryCount = Math.max(0, Sequences.getIncarnation(sequence) - 1);
-    return (recoveryCount << Integer.SIZE) + ChangeToken.getCounter(sequence);
   }
 }

@@ -226,7 +226,7 @@ public final class QueryService {
                     summaries.stream().mapToLong(ShardSummary::documentCount).sum(),
                     summaries.stream().mapToLong(ShardSummary::deletedCount).sum(),
                     createHeadToken(database, summaries).format(),
-                    summaries.stream().mapToLong(ShardSummary::purgeCount).sum(),
+                    DatabaseSummary.computePurgeToken(database, summaries),
                     summaries.stream().mapToLong(ShardSummary::liveBytes).sum()));
   }
 

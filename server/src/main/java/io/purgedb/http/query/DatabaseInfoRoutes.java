@@ -99,7 +99,7 @@ final class DatabaseInfoRoutes {
     writer.writeName("doc_count").writeNumber(summary.documentCount());
     writer.writeName("doc_del_count").writeNumber(summary.deletedCount());
     writer.writeName("update_seq").writeSafeString(summary.changeToken());
-    writer.writeName("purge_seq").writeString(Long.toString(summary.purgeCount()));
+    writer.writeName("purge_seq").writeString(summary.purgeToken());
     writer.writeName("compact_running").writeBoolean(isCompacting);
     writer.writeName("sizes").beginObject();
     writer.writeName("active").writeNumber(summary.liveBytes()).endObject();

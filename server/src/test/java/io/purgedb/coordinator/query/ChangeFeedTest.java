@@ -174,18 +174,24 @@ class ChangeFeedTest {
   }
 
   @Test
-  void purgeSequenceGrowsAfterAReboot() {
+  void purgeTokenDoesNotRepeatAfterAReboot() {
     List<String> ids = createIds("id", 101);
     cluster.write(ids, "{}");
-    cluster.purge(ids.subList(1, 101));
-    long earlierSequence = readPurgeSequence(1);
+    List<String> tokens = new ArrayList<>(List.of(readPurgeToken(1)));
+    for (String id : ids.subList(1, 101)) {
+      cluster.purge(List.of(id));
+      tokens.add(readPurgeToken(1));
+    }
     SimulatedFileSystem fileSystem = cluster.getNode(1).fileSystem();
     cluster.getNode(1).process().crash();
     fileSystem.losePower();
     cluster.startNode(1, fileSystem);
     cluster.scheduler.runFor(Duration.ofSeconds(10));
     cluster.purge(ids.subList(0, 1));
-    assertThat(readPurgeSequence(1)).isGreaterThan(earlierSequence);
+    tokens.add(readPurgeToken(1));
+    assertThat(tokens).doesNotHaveDuplicates();
+    cluster.write("other", "{}");
+    assertThat(readPurgeToken(1)).isEqualTo(tokens.getLast());
   }
 
   @Test
@@ -233,10 +239,10 @@ class ChangeFeedTest {
     assertThat(new Page(rows, "", 0).getIds()).containsExactlyInAnyOrderElementsOf(ids);
   }
 
-  private long readPurgeSequence(int nodeId) {
+  private String readPurgeToken(int nodeId) {
     return cluster
         .await(cluster.getQueries(nodeId).readSummary(cluster.getDatabase()))
-        .purgeCount();
+        .purgeToken();
   }
 
   private Page readPage(int nodeId, String since, long limit) {

@@ -6,8 +6,9 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PurgeSequenceTest {
@@ -24,7 +25,7 @@ class PurgeSequenceTest {
                   ClusterConfig.createSingleShard(random).worker()));
 
   @Test
-  void sequenceGrowsOnANodeWithoutACopyWhenAnotherCopyAnswers() {
+  void tokenDoesNotRepeatOnANodeWithoutACopyWhenAnotherCopyAnswers() {
     List<SimulatedNode> holders = List.of(scenario.first, scenario.second, scenario.third);
     SimulatedNode reader =
         scenario.simulation.cluster.nodes.stream()
@@ -35,21 +36,29 @@ class PurgeSequenceTest {
     scenario.startNode(scenario.first);
     scenario.network.block(reader.id, scenario.second.id);
     scenario.network.block(reader.id, scenario.third.id);
-    long earlierSequence = purgeAndReadSequence(reader);
+    List<String> tokens = new ArrayList<>(purgeAndReadTokens(reader));
     scenario.network.heal();
+    // The counter of this copy restarts too, and repeats the values of the first.
+    scenario.second.cutPower();
+    scenario.startNode(scenario.second);
     scenario.network.block(reader.id, scenario.first.id);
-    long laterSequence = purgeAndReadSequence(reader);
+    scenario.network.block(reader.id, scenario.third.id);
+    tokens.addAll(purgeAndReadTokens(reader));
 
-    KnownBugs.expectFailure("N64", () -> assertThat(laterSequence).isGreaterThan(earlierSequence));
+    assertThat(tokens).doesNotHaveDuplicates();
   }
 
-  private long purgeAndReadSequence(SimulatedNode reader) {
+  private List<String> purgeAndReadTokens(SimulatedNode reader) {
+    return Stream.generate(() -> purgeAndReadToken(reader)).limit(10).toList();
+  }
+
+  private String purgeAndReadToken(SimulatedNode reader) {
     scenario.runForSeconds(5);
     scenario.savePurges(scenario.first, 1);
     DatabaseInfo database = scenario.simulation.cluster.getDatabase();
     return scenario
         .scheduler
         .await(reader.call(() -> reader.getQueries().readSummary(database)))
-        .purgeCount();
+        .purgeToken();
   }
 }
