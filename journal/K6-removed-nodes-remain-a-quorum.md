@@ -15,3 +15,23 @@ every member each second, so any member that it reaches, the shard's third copy 
 The members cannot refuse the removal either: to them, the two look like destroyed machines, for which the command exists. A lease would also make safety depend on clocks.
 
 **Test.** `MoveTest.expectedFailureTwoLostNodesThatStillRunAreNoQuorum` shows that they answer a read.
+
+## Fixed in 0.5.0
+
+The argument above was wrong that a lease must stop every shard whenever the group has no majority. The one-second access lease existed; its defect was that two holders could renew it for each other forever.
+
+| Option | Result |
+|---|---|
+| Only the leader grants leases | Rejected: every outage of the group stops every database after 1 s |
+| Two holders renew for 10 minutes after their last linearizable read; three renew without a limit | Built |
+| A new node state between the fence and the moves | Not needed. A shard with two lost holders serves only after `accept-loss`, so the wait belongs there, and the copying runs during it |
+| The timeout as a setting | Rejected: the waiting node would have to know the setting of the nodes that it cannot reach |
+
+`FenceTimers` starts the wait once one remaining holder of every shard has cached the fence, because a whole replica set that is cut off with the pair would renew its lease. The timer is in memory, so a restart repeats it.
+
+**Cost.** With no leader for 10 minutes and no shard whose three holders run without a reboot, the database gets 503, also for the administrator. Each node makes one linearizable read every 10 s.
+
+**Impossible.** Lost nodes that are a majority of the voters elect a leader. They receive the same messages as in a partition, in which they must serve, so `accept-loss` demands `--confirm-stopped`. On three nodes that is every case.
+A suspended machine whose monotonic clock stops breaks the assumption on clock rates.
+
+**Tests.** `FenceTest` and `LostQuorumCheckTest` replace the test above, which read below the layer that takes the lease.

@@ -16,3 +16,6 @@ or a `_find` with `limit` 0, still gets its empty answer there for a deleted dat
 **Tests.** `QuorumTest`, and `AuthorizerTest.staleNodeResolvesTheCurrentSecurityObjectForTheAdministrator`.
 `ServerRoutesTest` had required the unconfirmed 200 for `HEAD`, to show that the administrator needs no lease. `administratorNeedsNoLeaseForARouteThatReadsTheCopies` shows that now.
 `QuorumTest.expectedFailureEmptyQueryGets503WithoutAQuorum` shows the remainder.
+
+**Fixed in 0.5.0.** Every route of a database takes the lease, for every caller, and the table of exceptions is deleted. [K6](K6-removed-nodes-remain-a-quorum.md) needs the same rule, which outweighs the cost above.
+`QuorumTest` checks the routes that read no copy after the lease has expired: the administrator's preceding write now leaves a lease, under which they are valid for up to 1 s.

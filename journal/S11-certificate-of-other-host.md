@@ -19,3 +19,6 @@
 - Comparing the certificate with the socket's source address. That fails behind address translation, and stops nobody who has the secret and a certificate of their own host.
 
 For an unknown id, no trusted source names a host that the certificate could be compared with. So a node can only admit or refuse all such ids.
+
+**Fixed in 0.5.0** by the first option. The metadata now keeps the host of each removed node, so it can connect. A member with an empty disk needs one current member in its `node.yaml`, from which it learns the others.
+The late check of `PeerAddresses` is deleted. Tests: `TlsTest.certificateOfAnotherHostIsRefusedForAnUnknownNodeId` and `removedNodeConnectsOnlyWithACertificateOfItsHost`.
