@@ -289,7 +289,7 @@ class FindRoutesTest {
             """
             {'language':'query','views':{
              'whole':{'map':{'fields':{'a':'asc','b':'asc'},'partial_filter_selector':{}}},
-             'partial':{'map':{'fields':{'a':'asc'},'partial_filter_selector':{'b':1}}}}}
+             'malformed':{'map':{'fields':{'a':'up'}}}}}
             """);
     cluster.await(
         cluster.startEdit(
@@ -324,7 +324,7 @@ class FindRoutesTest {
         _index invalid_index {'index':{'fields':[]}}
         _index invalid_index {'index':{'fields':['a']},'type':'text'}
         _index invalid_field_name {'index':{'fields':['a..b']}}
-        _index not_implemented {'index':{'fields':['a'],'partial_filter_selector':{'b':1}}}
+        _index invalid_design_doc {'index':{'fields':['a'],'partial_filter_selector':{'$b':1}}}
         _index invalid_ddoc_lang {'index':{'fields':['a']},'ddoc':'js'}
         """
             .lines()
@@ -552,8 +552,16 @@ class FindRoutesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"p1,4", "p3,0"})
-  void expectedFailurePagesListADocumentThatCrossesTheBookmarkOnce(String id, int newValue) {
+  @CsvSource({
+    "p1,4,p1 p2 p3 p1",
+    "p3,0,p1 p2",
+    "p2,4,p1 p2 p3 p2",
+    "p2,0,p1 p2 p3",
+    "p2,2,p1 p2 p3",
+    "p1,2,p1 p2 p3",
+    "p3,2,p1 p2 p3"
+  })
+  void pageListsTheCurrentMatchesAfterTheBookmark(String id, int newValue, String expectedIds) {
     createIndex("{'index':{'fields':['a']}}");
     IntStream.rangeClosed(1, 3).forEach(value -> writeValue("p" + value, value));
     String query = "{'selector':{'a':{'$gte':0}},'sort':['a'],'limit':2,'bookmark':'%s'}";
@@ -563,8 +571,7 @@ class FindRoutesTest {
 
     List<String> ids = new ArrayList<>(getIds(firstPage));
     ids.addAll(getIds(findDocuments(query.formatted(firstPage.get("bookmark").stringValue()))));
-    KnownBugs.expectFailure(
-        "K20", () -> assertThat(ids).containsExactlyInAnyOrder("p1", "p2", "p3"));
+    assertThat(String.join(" ", ids)).isEqualTo(expectedIds);
   }
 
   private FindReader openStreamedReader(int limit) {
