@@ -49,7 +49,7 @@ final class DumpReader {
             return readCount;
           }
 
-          /** The parser calls it at the end of the input, which the caller reads again. */
+          // The parser calls it at the end of the input, which the caller reads again.
           @Override
           public void close() {}
         };

@@ -38,7 +38,9 @@ final class FormatCompatibilityTest {
           "0.2.0.zip",
           List.of("8000", "9000"),
           "0.3.0.zip",
-          List.of("17000", "18000"));
+          List.of("17000", "18000"),
+          "0.4.0.zip",
+          List.of("21000"));
 
   private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
 

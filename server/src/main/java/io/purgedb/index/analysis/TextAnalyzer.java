@@ -1,5 +1,6 @@
 package io.purgedb.index.analysis;
 
+import com.ibm.icu.util.VersionInfo;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.storage.ShardStore;
@@ -16,7 +17,7 @@ public final class TextAnalyzer implements Analyzer {
   private static final int FIRST_JAVA_RELEASE = 25;
 
   /** Counts the changes of {@link WordTokenizer} that give a text other terms. */
-  private static final long TOKENIZER_REVISION = 1;
+  private static final long TOKENIZER_REVISION = 2;
 
   /** Marks the term version of an index that needs a {@link PathMatcher}. */
   private static final long PATH_MATCHER_FLAG = 1L << 48;
@@ -99,11 +100,12 @@ public final class TextAnalyzer implements Analyzer {
     return false;
   }
 
-  /** Words and their case folding follow the Unicode version of the Java release. */
+  /** Words and their case folding follow the Unicode versions of Java and ICU. */
   @Override
   public long getTermVersion() {
     return (pathTree == null ? 0 : PATH_MATCHER_FLAG)
         + (TOKENIZER_REVISION << 32)
+        + ((long) VersionInfo.ICU_VERSION.getMajor() << 16)
         + Runtime.version().feature()
         - FIRST_JAVA_RELEASE;
   }

@@ -1,18 +1,26 @@
 package io.purgedb.index.analysis;
 
-import com.ibm.icu.lang.UCharacter;
-import com.ibm.icu.lang.UProperty;
-import com.ibm.icu.text.Normalizer2;
+import static io.purgedb.index.analysis.CharacterClasses.CODE_POINT_MASK;
+import static io.purgedb.index.analysis.CharacterClasses.ENDS_WORD;
+import static io.purgedb.index.analysis.CharacterClasses.IS_IGNORABLE;
+import static io.purgedb.index.analysis.CharacterClasses.IS_MARK;
+import static io.purgedb.index.analysis.CharacterClasses.IS_NON_STARTER;
+import static io.purgedb.index.analysis.CharacterClasses.IS_REPLACED;
+import static io.purgedb.index.analysis.CharacterClasses.IS_WHOLE_WORD;
+import static io.purgedb.index.analysis.CharacterClasses.NEEDS_NORMALIZATION;
+import static io.purgedb.index.analysis.CharacterClasses.STARTS_WORD;
+import static io.purgedb.index.analysis.CharacterClasses.getCharacterClass;
+
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.selector.NfcTrees;
 import java.nio.charset.StandardCharsets;
 
 /**
  * Splits a JSON string into terms. A word is a run of letters, digits, combining marks and
- * underscores, or one ideograph or hiragana with its accents. An accent starts no word, because it
- * may compose with the separator before it. A word is put into normalization form C, case-folded
- * and truncated to {@link #MAX_WORD_BYTES}. A term is the word, a zero byte and the field path's
- * hash.
+ * underscores, or one letter of a script without spaces with its marks. An accent starts no word,
+ * because it may compose with the separator before it. A word loses its ignorable characters, and
+ * is put into normalization form KC, case-folded and truncated to {@link #MAX_WORD_BYTES}. A term
+ * is the word, a zero byte and the field path's hash.
  */
 public final class WordTokenizer {
   static final int MAX_WORD_BYTES = 255;
@@ -23,19 +31,13 @@ public final class WordTokenizer {
   private static final long HIGH_BITS = ONES << 7;
   private static final long CASE_BITS = 0x20 * ONES;
 
-  /** A character class is 0 for a separator, and otherwise the folded code point and flags. */
-  private static final int CODE_POINT_MASK = 0x1FFFFF;
-
-  private static final int NEEDS_NORMALIZATION = 1 << 21;
-  private static final int IS_WHOLE_WORD = 1 << 22;
-  private static final int IS_NON_STARTER = 1 << 23;
-
   /** No character of two bytes or more decomposes into over twice as many code points. */
   private static final int MAX_NORMALIZED_CODE_POINT_COUNT = 4 * MAX_WORD_BYTES;
 
-  private static final int QUICK_CHECK_YES = 1;
+  /** The longest unit, such as "cm", to which an exponent belongs. */
+  private static final int MAX_UNIT_BYTES = 2;
+
   private static final int SHARP_S = 0xDF;
-  private static final int[] CHARACTER_CLASSES = new int[0x800];
 
   /** The bytes that end a word by themselves, and are neither an escape nor the closing quote. */
   private static final boolean[] IS_PLAIN_SEPARATOR = new boolean[256];
@@ -56,9 +58,8 @@ public final class WordTokenizer {
   private static final long[] WORD_MASKS = new long[64];
 
   static {
-    for (int codePoint = 0; codePoint < CHARACTER_CLASSES.length; codePoint++) {
-      int characterClass = classifyCharacter(codePoint);
-      CHARACTER_CLASSES[codePoint] = characterClass;
+    for (int codePoint = 0; codePoint < FOLDED_CHARACTERS.length; codePoint++) {
+      int characterClass = getCharacterClass(codePoint);
       FOLDED_CONTINUATIONS[codePoint >>> 6] |=
           characterClass == codePoint && codePoint != SHARP_S ? 1L << codePoint : 0;
       if (characterClass != 0 && characterClass < 0x800) {
@@ -72,7 +73,7 @@ public final class WordTokenizer {
       WORD_MASKS[2 * length + (length - 1) / Long.BYTES] = -1L >>> (-length * Byte.SIZE);
     }
     for (int ascii = 0; ascii < 0x80; ascii++) {
-      IS_PLAIN_SEPARATOR[ascii] = CHARACTER_CLASSES[ascii] == 0 && ascii != '"' && ascii != '\\';
+      IS_PLAIN_SEPARATOR[ascii] = getCharacterClass(ascii) == 0 && ascii != '"' && ascii != '\\';
     }
   }
 
@@ -80,7 +81,8 @@ public final class WordTokenizer {
 
   /**
    * Appends the terms of a string's content from {@code offset}, until the string ends or {@code
-   * terms} has {@code termLimit} terms.
+   * terms} has {@code termLimit} terms. The words of one character, such as a fraction, are
+   * appended together, and can exceed that limit.
    *
    * @return the offset of the closing quote, or else the offset at which to continue
    */
@@ -207,12 +209,25 @@ public final class WordTokenizer {
     while (json[position] != '"') {
       int decoded = JsonStrings.decodeCharacter(json, position);
       int characterClass = getCharacterClass(JsonStrings.getCodePoint(decoded));
-      boolean isStarter = (characterClass & IS_NON_STARTER) == 0;
-      if (isStarter && ((characterClass | wordFlags) & IS_WHOLE_WORD) != 0 && end > start) {
+      if (characterClass == IS_IGNORABLE) {
+        position += JsonStrings.getEncodedLength(decoded);
+        continue;
+      }
+      boolean startsWord =
+          (characterClass & IS_MARK) == 0 && ((characterClass | wordFlags) & IS_WHOLE_WORD) != 0;
+      if (end > start
+          && (startsWord
+              || ((characterClass & STARTS_WORD) != 0
+                  && !isExponentOfUnit(characterClass, output, start, end)))) {
         break;
       }
       position += JsonStrings.getEncodedLength(decoded);
-      if (characterClass == 0 || (!isStarter && end == start)) {
+      if ((characterClass & ENDS_WORD) != 0) {
+        byte[] replacement = JsonStrings.encodeContent(decodeWord(json, offset, position));
+        tokenizeWords(replacement, 0, fieldHash, terms, Integer.MAX_VALUE);
+        return position;
+      }
+      if (characterClass == 0 || ((characterClass & IS_NON_STARTER) != 0 && end == start)) {
         break;
       }
       end =
@@ -230,44 +245,16 @@ public final class WordTokenizer {
     return position;
   }
 
+  /** After a longer word or a number, a superscript is a footnote mark or a power. */
+  private static boolean isExponentOfUnit(int characterClass, byte[] word, int start, int end) {
+    return "²³".indexOf(characterClass & CODE_POINT_MASK) >= 0
+        && end - start <= MAX_UNIT_BYTES
+        && !Character.isDigit(word[end - 1] & 0xFF);
+  }
+
   /** Sets the high bit of each 7-bit byte that is between {@code min} and {@code max}. */
   private static long matchRange(long ascii, int min, int max) {
     return (ascii + (0x80 - min) * ONES) & ~(ascii + (0x7F - max) * ONES);
-  }
-
-  private static int getCharacterClass(int codePoint) {
-    return codePoint < CHARACTER_CLASSES.length
-        ? CHARACTER_CLASSES[codePoint]
-        : classifyCharacter(codePoint);
-  }
-
-  private static int classifyCharacter(int codePoint) {
-    int characterClass = classifyCategory(codePoint);
-    if (characterClass == 0) {
-      return 0;
-    }
-    boolean isNormalized =
-        UCharacter.getIntPropertyValue(codePoint, UProperty.NFC_QUICK_CHECK) == QUICK_CHECK_YES;
-    return characterClass
-        | (isNormalized ? 0 : NEEDS_NORMALIZATION)
-        | (Normalizer2.getNFDInstance().hasBoundaryBefore(codePoint) ? 0 : IS_NON_STARTER);
-  }
-
-  private static int classifyCategory(int codePoint) {
-    int type = Character.getType(codePoint);
-    boolean isHangulJamo = codePoint >= 0x1100 && codePoint <= 0x11FF;
-    if (type == Character.NON_SPACING_MARK
-        || type == Character.COMBINING_SPACING_MARK
-        || isHangulJamo) {
-      boolean isVariationSelector = codePoint >= 0xFE00 && codePoint <= 0xFE0F;
-      return isVariationSelector ? 0 : codePoint | NEEDS_NORMALIZATION;
-    }
-    if (Character.isIdeographic(codePoint) || (codePoint >= 0x3041 && codePoint <= 0x3096)) {
-      return codePoint | IS_WHOLE_WORD;
-    }
-    return Character.isLetterOrDigit(codePoint) || codePoint == '_'
-        ? Character.toLowerCase(Character.toUpperCase(codePoint))
-        : 0;
   }
 
   /** Writes {@code codePoint} as UTF-8, a sharp s as "ss", and returns the offset after it. */
@@ -295,13 +282,20 @@ public final class WordTokenizer {
     return offset + length;
   }
 
+  /** Returns the text without ignorable characters and compatibility forms. */
   private static String decodeWord(byte[] json, int start, int end) {
     StringBuilder word = new StringBuilder();
-    for (int offset = start, count = 0;
-        offset < end && count < MAX_NORMALIZED_CODE_POINT_COUNT;
-        count++) {
+    for (int offset = start, count = 0; offset < end && count < MAX_NORMALIZED_CODE_POINT_COUNT; ) {
       int decoded = JsonStrings.decodeCharacter(json, offset);
-      word.appendCodePoint(JsonStrings.getCodePoint(decoded));
+      int codePoint = JsonStrings.getCodePoint(decoded);
+      int characterClass = getCharacterClass(codePoint);
+      if ((characterClass & IS_REPLACED) != 0) {
+        word.append(CharacterClasses.decomposeCharacter(codePoint));
+        count++;
+      } else if (characterClass != IS_IGNORABLE) {
+        word.appendCodePoint(codePoint);
+        count++;
+      }
       offset += JsonStrings.getEncodedLength(decoded);
     }
     return word.toString();

@@ -3,13 +3,17 @@ package io.purgedb.index.analysis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.ibm.icu.text.UnicodeSet;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WordTokenizerTest {
   private static final int[] CODE_POINTS =
@@ -61,13 +65,83 @@ class WordTokenizerTest {
     assertThat(listWords("か\u3099\"", 100)).doesNotContainAnyElementsOf(listWords("か\"", 100));
   }
 
+  @Test
+  void compatibilityFormsHaveTheWordsOfTheirNormalization() {
+    for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
+      String character = Character.toString(codePoint);
+      String normalized = Normalizer.normalize(character, Normalizer.Form.NFKC);
+      if (normalized.equals(character)) {
+        continue;
+      }
+      boolean isPartOfWord =
+          (character + normalized).codePoints().allMatch(Character::isLetterOrDigit);
+      for (String context : isPartOfWord ? List.of("%s", "a%sb", "漢%s漢") : List.of("a %s b")) {
+        String text = context.formatted(character);
+        assertThat(tokenizeText(text))
+            .as("U+%X in %s", codePoint, context)
+            .isEqualTo(tokenizeText(Normalizer.normalize(text, Normalizer.Form.NFKC)));
+      }
+    }
+  }
+
+  @Test
+  void ignorableCharactersChangeNoWord() {
+    String template = "|As|th||ma| | e|\u0301 漢|字|";
+    for (String character : new UnicodeSet("[:Default_Ignorable_Code_Point:]")) {
+      assertThat(tokenizeText(template.replace("|", character)))
+          .as("U+%X", character.codePointAt(0))
+          .isEqualTo(tokenizeText(template.replace("|", "")));
+    }
+  }
+
+  /** A query matches if its words are consecutive words of the text. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          true, fibrosis, cystic ﬁbrosis
+          true, mrn123, ＭＲＮ１２３
+          true, アレルギー, ｱﾚﾙｷﾞｰ性
+          true, ショック, アナフィラキシーショック
+          true, 会社, ㍿山田
+          true, iv, stage Ⅳ
+          true, co2, CO₂
+          true, m2, kg/m²
+          true, 5mg, 5㎎
+          true, 5, №5
+          true, aspirin, Aspirin™
+          true, asthma, ①asthma¹
+          false, 109, 10⁹
+          false, 11, 1½
+          true, เบาหวาน, ผู้ป่วยเป็นโรคเบาหวานมานาน
+          true, น้ำ, ดื่มน้ำมาก
+          false, นา, นี้า
+          true, ເບົາຫວານ, ເປັນພະຍາດເບົາຫວານມາດົນ
+          true, ទឹកនោម, ជំងឺទឹកនោមផ្អែម
+          true, ဆီးချို, လူနာမှာဆီးချိုရောဂါရှိသည်
+          true, ꦗꦮ, ꦧꦱꦗꦮꦏꦸꦤ
+          true, ꉙ, ꆈꌠꉙ
+          """)
+  void textContainsTheWordsOfTheQuery(boolean expected, String query, String text) {
+    assertThat(Collections.indexOfSubList(tokenizeText(text), tokenizeText(query)) >= 0)
+        .isEqualTo(expected);
+    assertThat(tokenizeText(query)).isNotEmpty();
+  }
+
+  private static List<String> tokenizeText(String text) {
+    return listWords(new String(JsonStrings.encodeContent(text), UTF_8), 100);
+  }
+
   private static List<String> listWords(String content, int termLimit) {
     byte[] json = content.getBytes(UTF_8);
     List<String> words = new ArrayList<>();
     for (int offset = 0; json[offset] != '"'; ) {
       TermList terms = new TermList();
       offset = WordTokenizer.tokenizeWords(json, offset, 7, terms, termLimit);
-      assertThat(terms.count).isLessThanOrEqualTo(termLimit);
+      // Both words of a fraction are appended together.
+      boolean endsWithFraction =
+          offset >= 2 && "¼½¾".contains(new String(json, offset - 2, 2, UTF_8));
+      assertThat(terms.count - (endsWithFraction ? 1 : 0)).isLessThanOrEqualTo(termLimit);
       terms.expandWords();
       for (int index = 0; index < terms.count; index++) {
         words.add(
