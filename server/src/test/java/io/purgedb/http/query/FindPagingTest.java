@@ -94,7 +94,10 @@ class FindPagingTest {
   private JsonNode sendPost(String endpoint, String body) {
     int nodeId = random.nextInt(3);
     RouteTable routes = new RouteTable();
-    new QueryRoutes(cluster.getQueries(nodeId), cluster.createAttachmentService(nodeId))
+    new QueryRoutes(
+            cluster.getQueries(nodeId),
+            cluster.createAttachmentService(nodeId),
+            cluster.createPipeline(nodeId))
         .addTo(routes);
     return new SimulatedClient(cluster.scheduler, routes, cluster::getDatabase)
         .sendPost("/patients/" + endpoint, body.replace('\'', '"'))

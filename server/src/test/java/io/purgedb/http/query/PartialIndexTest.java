@@ -27,7 +27,9 @@ class PartialIndexTest {
 
   @BeforeEach
   void storeDocuments() {
-    new QueryRoutes(cluster.getQueries(1), cluster.createAttachmentService(1)).addTo(routes);
+    new QueryRoutes(
+            cluster.getQueries(1), cluster.createAttachmentService(1), cluster.createPipeline(1))
+        .addTo(routes);
     cluster.write("a", quoteJson("{'age':3,'c':true,'n':1}"));
     cluster.write("b", quoteJson("{'age':2,'c':false,'n':1,'codes':[0,2]}"));
     cluster.write("c", quoteJson("{'age':1,'c':true,'codes':[1]}"));
