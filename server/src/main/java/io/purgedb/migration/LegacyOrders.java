@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
@@ -81,6 +84,29 @@ public final class LegacyOrders {
     return MAPPER.writeValueAsBytes(request);
   }
 
+  /** The targets of an unfinished order by ids. */
+  public record IdOrder(Instant creationTime, List<DocumentKey> keys) {}
+
+  /** Returns nothing unless {@code body} is an order by ids of an earlier release. */
+  public static Optional<IdOrder> findIdOrder(
+      byte[] body, Function<byte[], DocumentKey> computeKey) {
+    if (!hasPrefix(body, ORDER_PREFIX)) {
+      return Optional.empty();
+    }
+    JsonNode order = MAPPER.readTree(body);
+    if (order.hasNonNull("selector") || order.hasNonNull("search_selector")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new IdOrder(
+            Instant.parse(order.requiredAt("/receipt/created_at").stringValue()),
+            order
+                .required("targets")
+                .valueStream()
+                .map(target -> parseKey(target, computeKey))
+                .toList()));
+  }
+
   private static ObjectNode convertReceipt(JsonNode receipt) {
     ObjectNode converted = MAPPER.createObjectNode();
     ObjectNode submission = converted.putObject("submission");
@@ -121,16 +147,18 @@ public final class LegacyOrders {
   }
 
   /** Release 0.4.0 stored the key of an existing document, in Base64, instead of its id. */
+  private static DocumentKey parseKey(JsonNode target, Function<byte[], DocumentKey> computeKey) {
+    if (!target.hasNonNull("key")) {
+      return computeKey.apply(target.required("id").stringValue().getBytes(UTF_8));
+    }
+    ByteBuffer bytes =
+        ByteBuffer.wrap(Base64.getDecoder().decode(target.required("key").stringValue()));
+    return new DocumentKey(bytes.getLong(), bytes.getLong());
+  }
+
   private static ObjectNode convertTarget(
       JsonNode target, Function<byte[], DocumentKey> computeKey) {
-    DocumentKey key;
-    if (target.hasNonNull("key")) {
-      ByteBuffer bytes =
-          ByteBuffer.wrap(Base64.getDecoder().decode(target.required("key").stringValue()));
-      key = new DocumentKey(bytes.getLong(), bytes.getLong());
-    } else {
-      key = computeKey.apply(target.required("id").stringValue().getBytes(UTF_8));
-    }
+    DocumentKey key = parseKey(target, computeKey);
     ObjectNode converted = MAPPER.createObjectNode();
     converted.putObject("key").put("high", key.high()).put("low", key.low());
     copyMembers(target, converted, "epoch", "large_size_bytes");

@@ -1,6 +1,7 @@
 package io.purgedb.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Content;
@@ -8,8 +9,11 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Lineage;
 import io.purgedb.model.Revision;
 import io.purgedb.model.Routing;
+import io.purgedb.model.Timelines;
 import io.purgedb.model.Verdict;
 import io.purgedb.shard.StateScan;
 import java.io.DataOutputStream;
@@ -29,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Orders by id, and the restore of a backup of format 2, which only its header dates. */
 class UnnumberedBackupTest extends BackupTestBase {
+  private static final long LEGACY_TIMELINE = 1;
   private static final String ORDER_ID = "0123456789abcdef0123456789ab";
 
   private BackupProtocol.Header header;
@@ -47,7 +52,8 @@ class UnnumberedBackupTest extends BackupTestBase {
     writeBackup(
         backup, Instant.parse(receipt.path("created_at").asString()), createRecreatedStates());
 
-    restoreBackup(404);
+    assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("\nvisit\n");
+    restoreBackup(404, "--drop-unresolved");
   }
 
   @Test
@@ -115,7 +121,26 @@ class UnnumberedBackupTest extends BackupTestBase {
     for (Edit edit : edits) {
       state = ((Verdict.Admitted) EditRules.evaluate(state, edit, 1)).mutation().applyTo(state);
     }
-    return state;
+    List<Leaf> leaves = new ArrayList<>(state.leaves());
+    leaves.replaceAll(UnnumberedBackupTest::convertToLegacyLeaf);
+
+    return Timelines.toLegacyState(state.withLeaves(leaves));
+  }
+
+  private static Leaf convertToLegacyLeaf(Leaf leaf) {
+    Lineage own = leaf.lineage();
+    Lineage legacy = new Lineage(LEGACY_TIMELINE, own.fork(), own.samples(), own.legacyFields());
+    return new Leaf(
+        leaf.revision(),
+        leaf.epoch(),
+        leaf.version(),
+        leaf.recentHashes(),
+        leaf.archive(),
+        leaf.content(),
+        0,
+        legacy,
+        List.of(),
+        false);
   }
 
   private static Content createContent(String body) {

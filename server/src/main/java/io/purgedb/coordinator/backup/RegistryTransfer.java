@@ -87,8 +87,8 @@ final class RegistryTransfer {
   }
 
   /**
-   * Stores those of {@code states} whose merge purges the winning leaf of a user, each with the
-   * tombstones that keep another leaf's password from becoming valid.
+   * Applies the {@link UserPurgeHandler}. Call it after the merge of a backup's documents, and
+   * before that of registry entries, so that a repetition still sees the purged leaves.
    */
   CompletableFuture<?> endPurgedAccounts(DatabaseInfo staging, List<Document> states) {
     if (!staging.getPublicName().equals(DatabaseInfo.USER_DATABASE_NAME)) {
@@ -106,11 +106,12 @@ final class RegistryTransfer {
 
   private CompletableFuture<List<UnresolvedDocument>> endPurgedAccount(
       DatabaseInfo staging, Document stored, Document incoming) {
-    Document user = stored.leaves().isEmpty() ? incoming : stored;
+    boolean isEntry = incoming.leaves().isEmpty();
+    Document user = isEntry ? stored : incoming;
     if (user.leaves().size() < 2) {
       return completedFuture(List.of());
     }
-    Document merged = RestoreMerge.mergeStates(stored, incoming).state();
+    Document merged = isEntry ? RestoreMerge.mergeStates(stored, incoming).state() : stored;
     Document ended = userPurges.applyPurges(user, merged, staging.revsLimit());
     return writer.storeStates(staging, ended.equals(merged) ? List.of() : List.of(ended));
   }

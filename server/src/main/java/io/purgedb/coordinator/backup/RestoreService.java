@@ -123,7 +123,12 @@ public final class RestoreService {
         .anyMatch(entry -> !entry.leaves().isEmpty() && !HiddenIds.isHidden(entry.id()))) {
       throw DatabaseException.createBadRequest("A registry entry holds a document.");
     }
-    return writer.storeStates(staging, entries);
+    return writer
+        .storeStates(staging, entries)
+        .thenCompose(
+            _ ->
+                writer.storeStates(
+                    staging, LegacyRestoreFilter.createUnfinishedOrderStates(staging, entries)));
   }
 
   public CompletableFuture<?> uploadRules(DatabaseInfo staging, RuleBatch batch) {

@@ -1,8 +1,12 @@
 package io.purgedb.migration.suppression;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.migration.LegacyOrders;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.Revision;
 import java.time.Instant;
@@ -44,6 +48,31 @@ public final class LegacyRestoreFilter {
               }
               return results;
             });
+  }
+
+  /**
+   * Returns the states that apply each unfinished order by ids among {@code entries} to the backups
+   * that began before it. Such an order resumes with the epochs of its own cluster.
+   */
+  public static List<Document> createUnfinishedOrderStates(
+      DatabaseInfo staging, List<Document> entries) {
+    return entries.stream()
+        .filter(RegistryRecords::isErasureRecord)
+        .flatMap(entry -> entry.leaves().stream())
+        .flatMap(
+            leaf -> LegacyOrders.findIdOrder(leaf.content().body(), staging::computeKey).stream())
+        .flatMap(
+            order -> {
+              int lastNumber =
+                  LegacySuppression.computeNumber(order.creationTime().minusSeconds(1));
+              return order.keys().stream()
+                  .map(
+                      key ->
+                          new Edit.PurgeAll(
+                              LegacySuppression.createErasedIdCounter(key), lastNumber - 1));
+            })
+        .map(edit -> SuppressionRecords.createState(staging, edit))
+        .toList();
   }
 
   /**

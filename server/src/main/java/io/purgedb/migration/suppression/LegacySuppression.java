@@ -95,17 +95,16 @@ public final class LegacySuppression {
   public CompletableFuture<List<DocumentKey>> findErasedKeys(
       int backupNumber, List<DocumentKey> keys) {
     return records
-        .mapConcurrently(
-            keys,
-            key ->
-                records.readCounter(
-                    SuppressionRecords.createId(
-                        "erased_id/%016x%016x".formatted(key.high(), key.low()))))
+        .mapConcurrently(keys, key -> records.readCounter(createErasedIdCounter(key)))
         .thenApply(
             numbersByKey ->
                 keys.stream()
                     .filter(key -> numbersByKey.getOrDefault(key, 0) >= Math.max(1, backupNumber))
                     .toList());
+  }
+
+  static byte[] createErasedIdCounter(DocumentKey key) {
+    return SuppressionRecords.createId("erased_id/%016x%016x".formatted(key.high(), key.low()));
   }
 
   /** Returns the states that a staging database needs before it serves; see {@link HistoryGap}. */
