@@ -39,11 +39,12 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
   public static RestoreMerge mergeStates(
       Document stored, Document incoming, @Nullable Document live) {
     if (stored.leaves().isEmpty() == incoming.leaves().isEmpty()) {
-      Document merged =
-          stored
-              .merge(incoming)
-              .applyCovers(Timelines.mergeCovers(stored.covers(), incoming.covers()));
-      return new RestoreMerge(merged, Outcome.CLEAN, merged.id(), List.of());
+      Covers covers = Timelines.mergeCovers(stored.covers(), incoming.covers());
+      List<Leaf> conflicts = listConflicts(stored, covers);
+      conflicts.addAll(listConflicts(incoming, covers));
+      Outcome outcome = conflicts.isEmpty() ? Outcome.CLEAN : Outcome.CONFLICT;
+      return new RestoreMerge(
+          stored.merge(incoming).applyCovers(covers), outcome, incoming.id(), conflicts);
     }
     return stored.leaves().isEmpty()
         ? applyEntry(incoming, stored, live)
@@ -107,17 +108,15 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
     RestoredSubtrees subtrees = new RestoredSubtrees(union, backup.covers());
     Covers covers = union.covers().merge(subtrees.computeExemptions());
     List<Leaf> candidates = new ArrayList<>();
-    List<Leaf> dropped = new ArrayList<>();
-    boolean hasConflict = false;
+    List<Leaf> dropped = listConflicts(backup, covers);
+    boolean hasConflict = !dropped.isEmpty();
     for (Leaf leaf : backup.leaves()) {
+      if (leaf.getPosition() <= covers.watermark()) {
+        continue;
+      }
       boolean isCovered = covers.covers(id, leaf);
       Leaf liveLeaf = live == null ? null : live.findLeaf(leaf.revision());
-      if (leaf.getPosition() <= covers.watermark()) {
-        if (!HiddenIds.isHidden(id) && Timelines.isConflict(backup, leaf, covers)) {
-          hasConflict = true;
-          dropped.add(leaf);
-        }
-      } else if (isCovered ? !subtrees.isAmbiguous(leaf) : !mayPrecedePurge(backup, union, leaf)) {
+      if (isCovered ? !subtrees.isAmbiguous(leaf) : !mayPrecedePurge(backup, union, leaf)) {
         candidates.add(leaf);
       } else if (!isCovered && liveLeaf != null) {
         candidates.add(liveLeaf.lineage().fork().isUnseen() ? leaf.withUnseenFork() : leaf);
@@ -133,6 +132,19 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
     Outcome outcome =
         hasConflict ? Outcome.CONFLICT : dropped.isEmpty() ? Outcome.CLEAN : Outcome.AMBIGUOUS;
     return new RestoreMerge(assignVersions(restored, backup, entry), outcome, id, dropped);
+  }
+
+  /** Returns the leaves of {@code state} that may be newer than the watermark that covers them. */
+  private static List<Leaf> listConflicts(Document state, Covers covers) {
+    List<Leaf> conflicts = new ArrayList<>();
+    for (Leaf leaf : state.leaves()) {
+      if (leaf.getPosition() <= covers.watermark()
+          && !HiddenIds.isHidden(state.id())
+          && Timelines.isConflict(state, leaf, covers)) {
+        conflicts.add(leaf);
+      }
+    }
+    return conflicts;
   }
 
   /**

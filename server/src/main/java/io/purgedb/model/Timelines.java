@@ -11,6 +11,7 @@ import java.util.List;
  * <em>life</em> is the set of trees that one timeline created in one epoch.
  *
  * <p>A database does not store its own timeline: that count is the remainder of the root epoch.
+ * It must therefore merge no state that names that timeline, as a new one guarantees.
  */
 public final class Timelines {
   /** Stands for the timeline of the database that holds a state. */

@@ -81,6 +81,15 @@ final class Documents {
     return ByteBufUtil.getBytes(buffer);
   }
 
+  static Document recodeDocument(Document document) {
+    return DocumentCodec.readDocument(
+        Unpooled.wrappedBuffer(encodeDocument(document)), document.key());
+  }
+
+  static RestoreMerge restoreBackup(Document entry, Document backup) {
+    return RestoreMerge.mergeStates(entry, backup, (Document) null);
+  }
+
   /** Returns {@code document} as format 4 stored it, with {@code fenceRuns} in each leaf. */
   static Document toLegacyLeaves(Document document, int... fenceRuns) {
     List<Leaf> leaves = new ArrayList<>(document.leaves());

@@ -1,19 +1,15 @@
 package io.purgedb.model;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.purgedb.shard.StateScan;
+import io.purgedb.model.RestoreMerge.Outcome;
 import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,17 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks edits, purges and restores of random revision trees against their unstemmed history. */
-final class RandomPurgeHistoryTest {
-  private static final byte[] ID = "chart".getBytes(UTF_8);
-  private static final Content CONTENT = new Content(false, "{}".getBytes(UTF_8), new byte[0]);
-  private static final int REVS_LIMIT = 10;
+final class RandomPurgeHistoryTest extends RevisionTreeFixture {
   private static final int SEED_COUNT = 2000;
-
-  private final Map<Revision, Revision> parents = new HashMap<>();
-  private final List<Revision> revisions = new ArrayList<>();
-  private final List<Document> backups = new ArrayList<>();
-  private SplittableRandom random;
-  private Document state;
 
   @Test
   void repeatedPurgeSilentlyDropsNoLeafOfALaterBackup() {
@@ -54,7 +41,7 @@ final class RandomPurgeHistoryTest {
 
       // The history of the older backup can add ancestor covers, which affect the ambiguity.
       RestoreMerge merge = restoreBackup(later);
-      if (!merge.isAmbiguous() || state.stemVersion() == 0) {
+      if (merge.outcome() == Outcome.CLEAN || state.stemVersion() == 0) {
         assertThat(listLeaves(merge.state())).as("seed %d", seed).containsAll(expected);
       }
     }
@@ -191,7 +178,9 @@ final class RandomPurgeHistoryTest {
     purgeRevisions(List.of(parent));
 
     assertThat(restoreBackup(later))
-        .matches(merge -> merge.isAmbiguous() || merge.state().findLeaf(sibling) != null);
+        .matches(
+            merge ->
+                merge.outcome() == Outcome.AMBIGUOUS || merge.state().findLeaf(sibling) != null);
   }
 
   @ParameterizedTest
@@ -338,7 +327,7 @@ final class RandomPurgeHistoryTest {
       removeGenerationMarkers();
     }
 
-    state = restoreBackup(older, List.of(conflict)).state();
+    state = restoreBackup(older, state).state();
 
     assertThat(listLeaves(state)).containsExactly(conflict);
     assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
@@ -350,7 +339,7 @@ final class RandomPurgeHistoryTest {
     Revision conflict = appendRevisions(resetDocument(0), 1);
     Document older = state;
     Revision ancestor = purgeStemmedRevision(true);
-    state = restoreBackup(older, List.of(conflict)).state();
+    state = restoreBackup(older, state).state();
     removeGenerationMarkers();
 
     Verdict verdict = evaluatePush(ancestor);
@@ -359,7 +348,7 @@ final class RandomPurgeHistoryTest {
   }
 
   @Test
-  void expectedFailureRepeatedPurgeOfAnEarlierReleaseRemovesAnUnsavedChild() {
+  void unsavedChildOfAnEarlierReleasesPurgeNeedsAPurgeOfAllRevisions() {
     Revision parent = resetDocument(0);
     Revision conflict = appendRevisions(null, 1);
     Document thirdCopy =
@@ -370,8 +359,11 @@ final class RandomPurgeHistoryTest {
 
     purgeRevisions(List.of(parent));
 
-    List<Revision> leaves = listLeaves(state.merge(thirdCopy));
-    KnownBugs.expectFailure("N210", () -> assertThat(leaves).containsExactly(conflict));
+    // The covers equal those of a database in which that child was saved, so it must remain.
+    assertThat(listLeaves(state.merge(thirdCopy)))
+        .containsExactly(thirdCopy.getWinner().revision(), conflict);
+    assertThat(Documents.applyEdits(state, new Edit.PurgeAll(ID)).merge(thirdCopy).leaves())
+        .isEmpty();
   }
 
   @Test
@@ -425,7 +417,7 @@ final class RandomPurgeHistoryTest {
 
     RestoreMerge merge = restoreBackup(older);
 
-    assertThat(merge.isAmbiguous()).isEqualTo(repeatsPurge);
+    assertThat(merge.outcome()).isEqualTo(repeatsPurge ? Outcome.AMBIGUOUS : Outcome.CLEAN);
     assertThat(listLeaves(merge.state())).isEqualTo(repeatsPurge ? List.of() : List.of(leaf));
   }
 
@@ -457,7 +449,7 @@ final class RandomPurgeHistoryTest {
     Document older = state;
     Revision ancestor = purgeStemmedRevision(false);
     Revision purged = revisions.get(revisions.indexOf(ancestor) + 1);
-    state = restoreBackup(older, List.of(conflict)).state();
+    state = restoreBackup(older, state).state();
 
     purgeRevisions(List.of(purged));
 
@@ -479,9 +471,9 @@ final class RandomPurgeHistoryTest {
     purgeRevisions(List.of(purgesStemmedRevision ? child : leaf));
     assertThat(later.findLeaf(ancestor).version()).isGreaterThan(state.stemVersion());
 
-    RestoreMerge merge = restoreBackup(later, listLeaves(state));
+    RestoreMerge merge = restoreBackup(later, state);
 
-    assertThat(merge.isAmbiguous()).isTrue();
+    assertThat(merge.outcome()).isEqualTo(Outcome.AMBIGUOUS);
     assertThat(listLeaves(merge.state())).containsExactly(conflict);
     // A copy may have stored the backup before the registry entry.
     assertThat(listLeaves(later.merge(merge.state()))).containsExactly(conflict);
@@ -499,7 +491,7 @@ final class RandomPurgeHistoryTest {
 
     RestoreMerge merge = restoreBackup(backup);
 
-    assertThat(merge.isAmbiguous()).isFalse();
+    assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
     assertThat(listLeaves(merge.state())).contains(conflict);
   }
 
@@ -560,84 +552,5 @@ final class RandomPurgeHistoryTest {
             LegacyCovers.upgradeCovers(Covers.createExact(covers)),
             state.version(),
             state.stemVersion());
-  }
-
-  /** Returns the root of a new document. */
-  private Revision resetDocument(int seed) {
-    random = new SplittableRandom(seed);
-    parents.clear();
-    revisions.clear();
-    backups.clear();
-    state = Document.createAbsent(DocumentKey.compute(new byte[16], ID));
-    return appendRevisions(null, 1);
-  }
-
-  /** Returns the leaf of the stemmed branch. */
-  private Revision createStemmedTree(int seed) {
-    resetDocument(seed);
-    growTree(random.nextInt(10));
-    return appendRevisions(pickElement(listLeaves(state)), 30 + random.nextInt(30));
-  }
-
-  private void growTree(int editCount) {
-    for (int editIndex = 0; editIndex < editCount; editIndex++) {
-      Leaf leaf = random.nextInt(4) == 0 ? pickElement(state.leaves()) : state.getWinner();
-      appendRevisions(random.nextInt(6) == 0 ? pickElement(leaf.getPath(4)) : leaf.revision(), 1);
-    }
-  }
-
-  private Revision appendRevisions(Revision parent, int count) {
-    Revision leaf = parent;
-    for (int index = 0; index < count; index++) {
-      leaf = createChild(leaf);
-      Verdict verdict = evaluatePush(leaf);
-      assertThat(verdict).isInstanceOf(Verdict.Admitted.class);
-      state = ((Verdict.Admitted) verdict).mutation().applyTo(state);
-      revisions.add(leaf);
-      backups.add(state);
-    }
-    return leaf;
-  }
-
-  private Revision createChild(Revision parent) {
-    int generation = parent == null ? 1 : parent.generation() + 1;
-    Revision child = new Revision(generation, random.nextLong(), random.nextLong());
-    parents.put(child, parent);
-    return child;
-  }
-
-  private Verdict evaluatePush(Revision revision) {
-    return EditRules.evaluate(
-        state, new Edit.Replicate(ID, listPath(revision), CONTENT), REVS_LIMIT);
-  }
-
-  private void purgeRevisions(List<Revision> purged) {
-    Edit.Purge purge = new Edit.Purge(ID, purged);
-    if (EditRules.evaluate(state, purge, REVS_LIMIT) instanceof Verdict.Admitted admitted) {
-      state = admitted.mutation().applyTo(state);
-      state = state.applyCovers(PurgeRules.computeSecondPhase(state, purge));
-    }
-    backups.add(state);
-  }
-
-  private RestoreMerge restoreBackup(Document backup) {
-    return restoreBackup(backup, List.of());
-  }
-
-  private RestoreMerge restoreBackup(Document backup, List<Revision> liveRevisions) {
-    Document entry = StateScan.projectStates(List.of(state), StateScan.Scope.REGISTRY).getFirst();
-    return RestoreMerge.mergeStates(entry, backup, liveRevisions);
-  }
-
-  private List<Revision> listPath(Revision revision) {
-    return Stream.iterate(revision, Objects::nonNull, parents::get).toList();
-  }
-
-  private static List<Revision> listLeaves(Document document) {
-    return document.leaves().stream().map(Leaf::revision).toList();
-  }
-
-  private <T> T pickElement(List<T> elements) {
-    return elements.get(random.nextInt(elements.size()));
   }
 }

@@ -3,7 +3,7 @@ package io.purgedb.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.shard.StateScan;
+import io.purgedb.model.RestoreMerge.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +29,7 @@ final class RestoreMergeTest {
 
     RestoreMerge merge = mergeBackup(backup);
 
-    assertThat(merge.isAmbiguous()).isFalse();
+    assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
     assertThat(merge.state().merge(createEntry()).leaves())
         .extracting(Leaf::revision)
         .containsExactly(leaf);
@@ -121,21 +121,21 @@ final class RestoreMergeTest {
 
     RestoreMerge merge = mergeBackup(backup);
 
-    assertThat(merge.isAmbiguous()).isFalse();
+    assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
     assertThat(merge.state().findLeaf(root)).isNotNull();
   }
 
   private static void assertAmbiguous(RestoreMerge merge) {
-    assertThat(merge.isAmbiguous()).isTrue();
+    assertThat(merge.outcome()).isEqualTo(Outcome.AMBIGUOUS);
     assertThat(merge.state().leaves()).isEmpty();
   }
 
   private RestoreMerge mergeBackup(Document backup) {
-    return RestoreMerge.mergeStates(createEntry(), backup, List.of());
+    return Documents.restoreBackup(createEntry(), backup);
   }
 
   private Document createEntry() {
-    return StateScan.projectStates(List.of(state), StateScan.Scope.REGISTRY).getFirst();
+    return RestoreMerge.createRegistryEntry(state);
   }
 
   private Revision appendRevisions(Revision parent, int count) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -106,7 +105,7 @@ final class ReplacedDirectoryTest {
   }
 
   @Test
-  void expectedFailureReceiptNamesADirectoryThatWasCopiedUnderRelease020() throws Exception {
+  void receiptNamesNoDirectoryOfRelease020WhichRecordedNone() throws Exception {
     Path archive =
         Path.of(System.getProperty("purgedb.home"), "server/src/test/data-directories/0.2.0.zip");
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
@@ -119,7 +118,7 @@ final class ReplacedDirectoryTest {
       sendRequest(cluster, "PUT", "/records?q=1", "");
       String disks = eraseAndListDisks(cluster, "patient");
 
-      KnownBugs.expectFailure("N9", () -> assertThat(disks).contains("directory_replaced"));
+      assertThat(disks).doesNotContain("directory_replaced");
     }
   }
 

@@ -1,0 +1,118 @@
+package io.purgedb.model;
+
+import static io.purgedb.model.Documents.ABSENT;
+import static io.purgedb.model.Documents.applyEdits;
+import static io.purgedb.model.Documents.createReplicate;
+import static io.purgedb.model.Documents.createRevision;
+import static io.purgedb.model.Documents.createUpdate;
+import static io.purgedb.model.Documents.getLeafRevisions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.model.ClusterModel.Defect;
+import io.purgedb.model.RestoreMerge.Outcome;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TimelinesTest {
+  private static final int SEED_COUNT = Integer.getInteger("purgedb.modelSeeds", 5000);
+  private static final Edit PURGE = new Edit.PurgeAll(Documents.ID);
+  private static final Edit CREATE = createUpdate(null, 1);
+
+  @Test
+  void purgeRemovesEveryEarlierLifeAndDropsALaterOneOnlyWithAReport() {
+    runSchedules(Defect.NONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void modelDetectsEachDefect(Defect defect) {
+    assertThatThrownBy(() -> runSchedules(defect)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void purgeOnTheOwnTimelineTakesNoMoreBytesThanInFormatFour() {
+    Document purged = applyEdits(ABSENT, CREATE, PURGE);
+
+    assertThat(Documents.encodeDocument(purged))
+        .hasSameSizeAs(Documents.encodeDocument(Timelines.toLegacyState(purged)));
+  }
+
+  @Test
+  void keptLeavesAreNewRootsWithTheSameContentAndRank() {
+    Document source =
+        Documents.updateWinner(
+            applyEdits(ABSENT, CREATE, createReplicate(createRevision(1, 7))), 3, 1000);
+    Document entry = Timelines.exportState(applyEdits(ABSENT, PURGE), 3);
+    RestoreMerge merge = Documents.restoreBackup(entry, Timelines.exportState(source, 2));
+
+    Document kept = entry.merge(merge.keepDroppedLeaves());
+
+    assertThat(merge.outcome()).isEqualTo(Outcome.CONFLICT);
+    assertThat(kept.leaves())
+        .map(Leaf::content)
+        .isEqualTo(source.leaves().stream().map(Leaf::content).toList());
+    assertThat(getLeafRevisions(kept)).doesNotContainAnyElementsOf(getLeafRevisions(source));
+    EditRulesTest.assertRefused(kept, createReplicate(source.getWinner().revision()), 403);
+    assertThat(getLeafRevisions(Documents.restoreBackup(kept, entry).state()))
+        .isEqualTo(getLeafRevisions(kept));
+    Document repeated =
+        Documents.restoreBackup(kept, Timelines.exportState(source, 2)).keepDroppedLeaves();
+    assertThat(getLeafRevisions(kept.merge(repeated))).isEqualTo(getLeafRevisions(kept));
+  }
+
+  @Test
+  void purgeAppliesToACreationBetweenThePhasesOfAnotherClustersPurge() {
+    Document created = applyEdits(ABSENT, CREATE);
+    Document firstPhase =
+        Documents.applyMutation(
+            created, Documents.createPurge(created.getWinner().revision()), 1000);
+
+    RestoreMerge merge = mergeClusters(applyEdits(ABSENT, PURGE), applyEdits(firstPhase, CREATE));
+
+    assertThat(merge.outcome()).isEqualTo(Outcome.CONFLICT);
+    assertThat(merge.state().leaves()).isEmpty();
+  }
+
+  @Test
+  void purgeInAStagingDatabaseAppliesToALaterLoadedLife() {
+    Document backup = Timelines.exportState(applyEdits(ABSENT, PURGE, CREATE), 2);
+
+    assertThat(Documents.restoreBackup(applyEdits(ABSENT, PURGE), backup).state().leaves())
+        .isEmpty();
+  }
+
+  @Test
+  void purgesAfterTheUpgradeOfTwoClustersDoNotCollide() {
+    Document upgraded = Timelines.toLegacyState(applyEdits(ABSENT, CREATE, PURGE));
+
+    RestoreMerge merge =
+        mergeClusters(applyEdits(upgraded, PURGE), applyEdits(upgraded, PURGE, CREATE));
+
+    assertThat(merge.outcome()).isEqualTo(Outcome.CONFLICT);
+    assertThat(mergeClusters(upgraded, applyEdits(upgraded, CREATE)).state().leaves()).hasSize(1);
+  }
+
+  @Test
+  void documentFromBeforeTheUpgradeIsAConflictOnlyIfNoPurgeFoundIt() {
+    Document upgraded = Documents.toLegacyLeaves(applyEdits(ABSENT, CREATE));
+
+    RestoreMerge merge = mergeClusters(applyEdits(upgraded, PURGE), upgraded);
+
+    assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
+    assertThat(merge.state().leaves()).isEmpty();
+    assertThat(mergeClusters(applyEdits(ABSENT, PURGE), upgraded).outcome())
+        .isEqualTo(Outcome.CONFLICT);
+  }
+
+  private static RestoreMerge mergeClusters(Document purged, Document source) {
+    return Documents.restoreBackup(
+        Timelines.exportState(purged, 3), Timelines.exportState(source, 2));
+  }
+
+  private static void runSchedules(Defect defect) {
+    LongStream.range(0, SEED_COUNT).forEach(seed -> new ClusterModel(seed, defect).runSchedule());
+  }
+}
