@@ -10,8 +10,8 @@ import java.util.List;
  * raises any count therefore ends the epoch of every leaf whose creation did not know that purge. A
  * <em>life</em> is the set of trees that one timeline created in one epoch.
  *
- * <p>A database does not store its own timeline: that count is the remainder of the root epoch.
- * It must therefore merge no state that names that timeline, as a new one guarantees.
+ * <p>A database does not store its own timeline: that count is the remainder of the root epoch. It
+ * must therefore merge no state that names that timeline, as a new one guarantees.
  */
 public final class Timelines {
   /** Stands for the timeline of the database that holds a state. */

@@ -16,6 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class AncestryBoundTest extends RevisionTreeFixture {
   private static final int SEED_COUNT = Integer.getInteger("purgedb.modelSeeds", 500);
 
+  private final Set<Revision> namedRevisions = new HashSet<>();
+
+  /** The stemmed ancestors of purged revisions that a purge reported as remaining leaves. */
+  private final Set<Revision> retainedLeaves = new HashSet<>();
+
   @Test
   void returnedAncestorAdmitsNoOtherAncestorOfAPurgedLeaf() {
     Revision returned = appendRevisions(resetDocument(0), 3);
@@ -113,13 +118,13 @@ final class AncestryBoundTest extends RevisionTreeFixture {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       resetDocument(seed);
       Set<Revision> purged = new HashSet<>();
+      namedRevisions.clear();
+      retainedLeaves.clear();
       for (int step = 0; step < 30 && !state.leaves().isEmpty(); step++) {
-        List<Revision> previousLeaves = listLeaves(state);
-
         runRandomStep(purged);
 
         List<Revision> added = new ArrayList<>(listLeaves(state));
-        added.removeAll(previousLeaves);
+        added.removeAll(retainedLeaves);
         assertThat(added).as("seed %d, step %d", seed, step).noneMatch(purged::contains);
       }
     }
@@ -140,11 +145,26 @@ final class AncestryBoundTest extends RevisionTreeFixture {
         Revision revision = pickElement(leaf.getPath(random.nextBoolean() ? 1 : 10));
         purgeRevisions(List.of(revision));
         purged.addAll(listPath(revision));
+        namedRevisions.add(revision);
+        retainedLeaves.addAll(listLeaves(state).stream().filter(purged::contains).toList());
       }
-      default ->
-          state = restoreBackup(pickElement(backups), random.nextBoolean() ? state : null).state();
+      default -> restoreAndCheckLosses(pickElement(backups));
     }
     state = Documents.recodeDocument(state);
+  }
+
+  private void restoreAndCheckLosses(Document backup) {
+    RestoreMerge merge = restoreBackup(backup, random.nextBoolean() ? state : null);
+    state = merge.state();
+    List<Revision> lost = new ArrayList<>(listLeaves(backup));
+    lost.removeAll(listLeaves(state));
+    merge.droppedLeaves().forEach(leaf -> lost.remove(leaf.revision()));
+    for (Revision revision : lost) {
+      assertThat(namedRevisions)
+          .as("a purged ancestor or descendant of %s", revision)
+          .anyMatch(
+              named -> listPath(named).contains(revision) || listPath(revision).contains(named));
+    }
   }
 
   /** Pushes {@code revision} with all of its history or with as much as the revs limit permits. */
