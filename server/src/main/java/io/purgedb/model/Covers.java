@@ -161,10 +161,7 @@ public record Covers(
 
   /** Returns whether {@code cover} includes {@code leaf} as a descendant of its revision. */
   boolean isInSubtree(byte[] id, Leaf leaf, ExactCover cover) {
-    if (cover.kind() != Kind.SUBTREE) {
-      return false;
-    }
-    int distance = leaf.findDistance(id, cover.keyedHash());
+    int distance = cover.kind() == Kind.SUBTREE ? leaf.findDistance(id, cover.keyedHash()) : -1;
     return distance > 0
         && leaf.getPath(distance).stream()
             .noneMatch(revision -> hasMarker(Type.STEM_BOUNDARY, id, revision));

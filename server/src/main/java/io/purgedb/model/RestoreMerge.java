@@ -51,22 +51,9 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
         : applyEntry(stored, incoming, live);
   }
 
-  /** As the other overload, with the revisions of the live leaves. */
-  public static RestoreMerge mergeStates(
-      Document stored, Document incoming, List<Revision> liveRevisions) {
-    Document holder = stored.leaves().isEmpty() ? incoming : stored;
-    List<Leaf> leaves = new ArrayList<>(holder.leaves());
-    leaves.removeIf(leaf -> !liveRevisions.contains(leaf.revision()));
-    return mergeStates(stored, incoming, holder.withLeaves(leaves));
-  }
-
   /** As {@link #mergeStates(Document, Document, Document)}, without a replaced database. */
   public static RestoreMerge mergeStates(Document stored, Document incoming) {
-    return mergeStates(stored, incoming, (Document) null);
-  }
-
-  public boolean isAmbiguous() {
-    return outcome != Outcome.CLEAN;
+    return mergeStates(stored, incoming, null);
   }
 
   /** Returns whether {@code stored} closes the epoch of a leaf that no purge has found. */
@@ -77,19 +64,6 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
                 leaf.epoch() > 0
                     && leaf.getPosition() <= stored.watermark()
                     && LegacyCovers.isConflict(backup, leaf, stored.merge(backup.covers()), false));
-  }
-
-  /** Returns a registry entry that covers the leaves of {@code state} and their descendants. */
-  public static Document createSubtreeEntry(Document state) {
-    return Document.createAbsent(state.key())
-        .applyCovers(
-            Covers.createExact(
-                state.leaves().stream()
-                    .map(
-                        leaf ->
-                            ExactCover.create(
-                                state.id(), leaf.revision(), leaf.epoch(), ExactCover.Kind.SUBTREE))
-                    .toList()));
   }
 
   private static RestoreMerge applyEntry(Document backup, Document entry, @Nullable Document live) {

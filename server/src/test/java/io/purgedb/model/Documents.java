@@ -87,7 +87,7 @@ final class Documents {
   }
 
   static RestoreMerge restoreBackup(Document entry, Document backup) {
-    return RestoreMerge.mergeStates(entry, backup, (Document) null);
+    return RestoreMerge.mergeStates(entry, backup);
   }
 
   /** Returns {@code document} as format 4 stored it, with {@code fenceRuns} in each leaf. */
