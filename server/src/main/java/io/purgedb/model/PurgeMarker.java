@@ -6,12 +6,6 @@ import java.util.Comparator;
  * A fact that a purge records beside its covers. It covers no revision, and ends with its epoch.
  */
 public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
-  Comparator<PurgeMarker> ORDER =
-      Comparator.comparing(PurgeMarker::keyedHash)
-          .thenComparingInt(PurgeMarker::getTag)
-          .thenComparingInt(PurgeMarker::epoch)
-          .thenComparingInt(marker -> marker instanceof HistoryGap gap ? gap.endGeneration() : 0);
-
   /** Returns the {@link ExactCover#computeKeyedHash} of the revision that the fact concerns. */
   Revision keyedHash();
 
@@ -22,7 +16,13 @@ public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
 
   @Override
   default int compareTo(PurgeMarker other) {
-    return ORDER.compare(this, other);
+    int order = keyedHash().compareTo(other.keyedHash());
+    return order != 0
+        ? order
+        : Comparator.comparingInt(PurgeMarker::getTag)
+            .thenComparingInt(PurgeMarker::epoch)
+            .thenComparingInt(marker -> marker instanceof HistoryGap gap ? gap.endGeneration() : 0)
+            .compare(this, other);
   }
 
   /** A property of one revision. */
