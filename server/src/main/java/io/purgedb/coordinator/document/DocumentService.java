@@ -22,13 +22,4 @@ public interface DocumentService {
    * second after the first completes. A batch should keep at most a few hundred edits in flight.
    */
   CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit);
-
-  /**
-   * Fails if {@link #edit} would refuse the body of {@code edit} in the state {@code document}, so
-   * that its attachments are not uploaded.
-   */
-  default CompletableFuture<Void> checkContent(
-      DatabaseInfo database, Document document, Edit edit) {
-    return CompletableFuture.completedFuture(null);
-  }
 }

@@ -5,9 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
-import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.job.JobRunner;
-import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
@@ -60,11 +58,6 @@ public final class ErasureWorker {
     rpc.register(
         BatchService.POLL_ORDER,
         request -> getScheduler().thenCompose(local -> local.batches.answerPoll(request)));
-  }
-
-  /** Returns the service that tests writes against orders. Call it on the first worker only. */
-  public SuppressionGuard createGuard(DocumentCoordinator documents) {
-    return new SuppressionGuard(parts.loop(), documents);
   }
 
   /** Asks the accepting node of each order for its {@link AuditedOrders}. Call it on the loop. */

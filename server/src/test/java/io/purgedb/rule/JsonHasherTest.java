@@ -1,4 +1,4 @@
-package io.purgedb.coordinator.suppression;
+package io.purgedb.rule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +12,6 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
-import io.purgedb.rule.IncomingRevision;
-import io.purgedb.rule.JsonHasher;
-import io.purgedb.rule.Term;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Condition;
 import io.purgedb.selector.JsonTrees;

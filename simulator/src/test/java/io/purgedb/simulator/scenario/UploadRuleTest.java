@@ -1,0 +1,107 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.RuleId;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The chunks of a write that a rule refuses reach no disk after the order is erased. */
+class UploadRuleTest {
+  private static final String MARKER = "qzscan";
+  private static final byte[] SCAN = (MARKER + " ").repeat(200).getBytes(UTF_8);
+  private static final String LENGTH_SELECTOR =
+      "{\"_attachments.scan.length\":" + SCAN.length + "}";
+  private static final Content CONTENT =
+      SuppressionFixture.createContent("{\"qzbody\":1}")
+          .withAttachments(
+              List.of(
+                  new Attachment("scan", "a/b", 0, "", false, -1, new Attachment.Inline(SCAN))));
+
+  private ErasureFixture fixture;
+  private SuppressionFixture orders;
+
+  @SeededTest
+  void writeThatIsRefusedForItsAttachmentStoresNoChunk(long seed) {
+    startCluster(seed);
+    orders.waitUntilErased(orders.saveOrder(LENGTH_SELECTOR));
+
+    assertRefusedWithoutChunk(startWrite());
+  }
+
+  @SeededTest
+  void writeToTheTargetOfAStandingOrderStoresNoChunk(long seed) {
+    startCluster(seed);
+    fixture.saveEdit(
+        0,
+        new Edit.PurgeAll(
+            "visit".getBytes(UTF_8),
+            Edit.PurgeAll.CURRENT_EPOCH,
+            null,
+            RuleId.parseId("1".repeat(28))));
+
+    assertRefusedWithoutChunk(startWrite());
+  }
+
+  @SeededTest
+  void ruleThatFollowsTheTestOfAWriteRefusesItsRemainingChunks(long seed) {
+    startCluster(seed);
+    if (seed % 2 == 0) {
+      orders.waitUntilErased(orders.saveOrder("{\"other\":1}"));
+    }
+    CompletableFuture<?> write = startWriteAndPauseAtFirstChunk();
+
+    orders.waitUntilErased(orders.saveOrder(LENGTH_SELECTOR));
+    orders.excludedNode.getProcess().resume();
+
+    fixture.scheduler.runUntil(write::isDone);
+    assertThat(write).isCompletedExceptionally();
+    assertThat(fixture.findNodesWithMarker(MARKER)).isEmpty();
+  }
+
+  @SeededTest
+  void writeOutlastsAnUnrelatedRuleThatFollowsItsTest(long seed) {
+    startCluster(seed);
+    orders.waitUntilErased(orders.saveOrder("{\"other\":1}"));
+    CompletableFuture<?> write = startWriteAndPauseAtFirstChunk();
+
+    orders.saveOrder("{\"other\":2}");
+    orders.excludedNode.getProcess().resume();
+
+    fixture.scheduler.await(write);
+    assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
+  }
+
+  private CompletableFuture<?> startWriteAndPauseAtFirstChunk() {
+    CompletableFuture<?> write = startWrite();
+    fixture.scheduler.runUntil(() -> fixture.findNodesWithMarker(MARKER).size() == 3);
+    assertThat(write).isNotDone();
+    orders.excludedNode.getProcess().pause();
+    return write;
+  }
+
+  private void assertRefusedWithoutChunk(CompletableFuture<?> write) {
+    fixture.scheduler.runUntil(write::isDone);
+    assertThat(write.exceptionNow()).hasMessageContaining("standing erasure order");
+    assertThat(fixture.findNodesWithMarker(MARKER)).isEmpty();
+  }
+
+  private CompletableFuture<?> startWrite() {
+    SimulatedNode coordinator = orders.excludedNode;
+    Edit edit = new Edit.Update("visit".getBytes(UTF_8), null, CONTENT);
+    return coordinator.call(
+        () -> coordinator.getClientDocuments().edit(fixture.getDatabase(), edit));
+  }
+
+  /** The coordinator of the write has no copy. */
+  private void startCluster(long seed) {
+    fixture = new ErasureFixture(seed, 1);
+    orders = new SuppressionFixture(fixture.cluster);
+    orders.excludedNode = fixture.getNode(3);
+  }
+}
