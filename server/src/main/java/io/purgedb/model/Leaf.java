@@ -215,14 +215,18 @@ public record Leaf(
   }
 
   Leaf withContentOf(Leaf other) {
+    return withContent(other.content, other.contentStamp);
+  }
+
+  Leaf withContent(Content newContent, long newStamp) {
     return new Leaf(
         revision,
         epoch,
         version,
         recentHashes,
         archive,
-        other.content,
-        other.contentStamp,
+        newContent,
+        newStamp,
         lineage,
         exemptions,
         isPending);

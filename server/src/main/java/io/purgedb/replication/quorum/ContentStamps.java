@@ -86,6 +86,10 @@ public final class ContentStamps {
   }
 
   private static long getStamp(Mutation mutation) {
-    return mutation instanceof Mutation.AddLeaf write ? write.contentStamp() : 0;
+    return switch (mutation) {
+      case Mutation.AddLeaf write -> write.contentStamp();
+      case Mutation.RaiseStamp raise -> raise.contentStamp();
+      case Mutation.AddCovers _ -> 0;
+    };
   }
 }

@@ -9,6 +9,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditAssumptions;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
@@ -86,6 +87,10 @@ public final class EditAdmission {
   private final long startNanos;
   private final CompletableFuture<EditProtocol.Response> response = new CompletableFuture<>();
   private boolean mayBeStored;
+
+  /** Whether the edit repeats a replicated leaf that a copy may hold with other content. */
+  private boolean needsStampRaise;
+
   private @Nullable Reservation reservation;
   private @Nullable CachedVerdict cachedVerdict;
 
@@ -364,11 +369,40 @@ public final class EditAdmission {
     } else if (!isAssumptionValid(document)) {
       requestResend(document);
     } else if (verdict instanceof Verdict.Unchanged(EditResult result)) {
-      succeed(result);
+      confirmUnchanged(document, result);
     } else {
       mergeAndRetry(
           document, proposalFailure != null ? proposalFailure : Refusals.createMismatch());
     }
+  }
+
+  /**
+   * A failed proposal of other content may have a higher stamp, so a quorum must first exceed it.
+   */
+  private void confirmUnchanged(Document document, EditResult result) {
+    if (findRepeatedLeaf(document) == null) {
+      succeed(result);
+      return;
+    }
+    context.handleOutcome(
+        new CopyPolls(context, replicaSet).isSyncedOnEveryCopy(document),
+        isUnanimous -> {
+          if (isUnanimous) {
+            succeed(result);
+          } else {
+            needsStampRaise = true;
+            mergeAndRetry(document, Refusals.createMismatch());
+          }
+        },
+        this::fail);
+  }
+
+  private @Nullable Leaf findRepeatedLeaf(Document document) {
+    Leaf leaf =
+        request.edit() instanceof Edit.Replicate replicate
+            ? document.findLeaf(replicate.path().getFirst())
+            : null;
+    return leaf != null && leaf.contentStamp() != 0 ? leaf : null;
   }
 
   /** A write to the target of a standing order is forbidden, whichever revision it names. */
@@ -433,6 +467,13 @@ public final class EditAdmission {
         cachedVerdict != null && cachedVerdict.documentDigest() == document.computeDigest()
             ? cachedVerdict.verdict()
             : EditRules.evaluate(document, request.edit(), copy.revsLimit);
+    if (needsStampRaise
+        && verdict instanceof Verdict.Unchanged(EditResult result)
+        && findRepeatedLeaf(document) instanceof Leaf leaf) {
+      long stamp = Math.max(leaf.contentStamp() + 1, createContentStamp());
+      return new Verdict.Admitted(
+          new Mutation.RaiseStamp(document.id(), leaf.revision(), stamp), result);
+    }
     return verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
         ? new Verdict.Admitted(write.withContentStamp(createContentStamp()), result)
         : verdict;

@@ -111,8 +111,7 @@ class OpenEditBugTest {
 
     String body = readConvergedBody(cluster);
 
-    assertThat(body).isIn(SAVED_BODY, UNSAVED_BODY);
-    KnownBugs.expectFailure("W7", () -> assertThat(body).isEqualTo(SAVED_BODY));
+    assertThat(body).isEqualTo(SAVED_BODY);
   }
 
   @Test
