@@ -98,7 +98,7 @@ final class DatabaseDeletionTest {
   }
 
   @Test
-  void recreatedDatabaseSuppressesOnlyTheDocumentsFromBeforeAnOrder() throws Exception {
+  void recreatedDatabaseRefusesMatchesUntilTheirOrderIsReleased() throws Exception {
     sendRequest("PUT", "/suppressed?q=3", "", 201);
     pushMatch("earlier", 201, "a");
     sendRequest("DELETE", "/suppressed/earlier?rev=1-" + "a".repeat(32), "", 200);
@@ -114,18 +114,17 @@ final class DatabaseDeletionTest {
     while (sendRequest("GET", receiptPath, "", 200).path("saved_at").isNull()) {
       Thread.sleep(20);
     }
-    pushMatch("later", 201, "b", "a");
-
     for (int round = 0; round < 2; round++) {
       sendRequest("DELETE", "/suppressed", "", 200);
       sendRequest("PUT", "/suppressed", "", 201);
 
       pushMatch("earlier", 403, "b", "a");
-      pushMatch("later", 201, "b", "a");
-      pushMatch("new", 201, "c", "b", "a");
-      // Only the fence of the new database proves that the root was superseded after the order.
-      pushMatch("new", 201, "d", "a");
+      pushMatch("new", 403, "c", "b", "a");
     }
+    sendRequest("POST", receiptPath + "/release", "{}", 200);
+
+    pushMatch("new", 201, "c", "b", "a");
+    pushMatch("new", 201, "d", "a");
   }
 
   /** Replicates a revision whose history repeats each of {@code digits} as a hash, newest first. */

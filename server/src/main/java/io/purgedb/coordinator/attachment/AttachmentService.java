@@ -82,12 +82,6 @@ public final class AttachmentService implements EditStage {
     return new AttachmentUpload(chunks, sizes, database, owner, deferred, declared);
   }
 
-  /** As the other overload, for a database without erasure rules. */
-  public AttachmentUpload startUpload(
-      DatabaseInfo database, Document owner, Edit unusedEdit, Attachment declared) {
-    return startUpload(database, owner, new DeferredChunks(null), declared);
-  }
-
   /**
    * Reads from {@code startOffset} to the exclusive {@code endOffset} of an attachment of {@code
    * revision}, which is a leaf or an ancestor with the same bytes.

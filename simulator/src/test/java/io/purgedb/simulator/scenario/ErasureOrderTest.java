@@ -11,6 +11,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -200,12 +201,7 @@ class ErasureOrderTest {
     Attachment declared = new Attachment("scan", "a/b", 0, "", false, -1, new Attachment.Stub());
     AttachmentUpload upload =
         node.getAttachments()
-            .startUpload(
-                fixture.getDatabase(),
-                owner,
-                new Edit.Update(
-                    "uploaded".getBytes(UTF_8), null, SuppressionFixture.createContent("{}")),
-                declared);
+            .startUpload(fixture.getDatabase(), owner, new DeferredChunks(null), declared);
     Attachment stored =
         fixture.callNode(
             1, () -> upload.appendChunk(new byte[200]).thenCompose(_ -> upload.finishUpload()));

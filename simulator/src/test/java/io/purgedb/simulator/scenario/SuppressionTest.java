@@ -36,7 +36,7 @@ class SuppressionTest {
   @SeededTest
   void editOfARevisionThatWasSupersededBeforeTheOrderIsRefused(long seed) {
     Revision old = startWithSupersededMatch(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
 
     Revision branch = fixture.pushRevision(ID, MATCHING, old);
 
@@ -50,7 +50,7 @@ class SuppressionTest {
   @SeededTest
   void writesAfterTheOrderAreStoredAndDoNotAdmitOlderBranches(long seed) {
     Revision old = startWithSupersededMatch(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
 
     Revision leaf = fixture.readDocument(ID).getWinner().revision();
     assertThat(fixture.pushRevision(ID, MATCHING, leaf)).as("an edit of a leaf").isNotNull();
@@ -63,7 +63,7 @@ class SuppressionTest {
   @SeededTest
   void refusedRevisionStoresNoAttachmentChunk(long seed) {
     Revision old = startWithSupersededMatch(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     Attachment.Inline data = new Attachment.Inline("qzscan ".repeat(100).getBytes(UTF_8));
     Attachment scan = new Attachment("scan", "a/b", 0, "", false, -1, data);
 
@@ -75,10 +75,10 @@ class SuppressionTest {
   @SeededTest
   void editOfARevisionThatWasSupersededAfterTheOrderIsStored(long seed) {
     Revision old = startWithSupersededMatch(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     Revision leaf = fixture.readDocument(ID).getWinner().revision();
     Revision child = fixture.pushRevision(ID, CORRECTED, leaf);
-    fixture.saveOrder("{\"qzfield\":\"other\"}");
+    saveReleasedOrder("{\"qzfield\":\"other\"}");
     fixture.pushRevision(ID, CORRECTED, child);
     fixture.pushRevision("new", CORRECTED);
 
@@ -91,10 +91,10 @@ class SuppressionTest {
   @SeededTest
   void repeatedOrderRefusesTheRevisionsThatWereSupersededSinceTheFirst(long seed) {
     startCluster(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     Revision old = fixture.pushRevision(ID, MATCHING);
     fixture.pushRevision(ID, CORRECTED, old);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
 
     assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
   }
@@ -102,7 +102,7 @@ class SuppressionTest {
   @SeededTest
   void laterChildAdmitsNoBranchOnceTheFirstChildIsStemmedOrPurged(long seed) {
     Revision old = startWithSupersededMatch(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     Revision leaf = fixture.readDocument(ID).getWinner().revision();
     fixture.pushRevision(ID, CORRECTED, old);
     for (int editCount = 0; editCount < (seed % 4 < 2 ? 0 : 16); editCount++) {
@@ -119,7 +119,7 @@ class SuppressionTest {
   @SeededTest
   void documentFromAfterTheOrderAdmitsABranchAfterAPurgeByRevision(long seed) {
     startCluster(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     Revision root = fixture.pushRevision(ID, MATCHING);
     Revision child = fixture.pushRevision(ID, CORRECTED, root);
     Edit purge =
@@ -142,7 +142,7 @@ class SuppressionTest {
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
     cluster.scheduler.runFor(Duration.ofSeconds(10));
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
 
     // The other cluster numbered its backup by the clock, and did not raise this counter.
     fixture.replaceDatabase(firstNumber + 10, backup);
@@ -187,7 +187,7 @@ class SuppressionTest {
         fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
 
     fixture.replaceDatabase(backupNumber, backup);
 
@@ -199,7 +199,7 @@ class SuppressionTest {
   @SeededTest
   void restoreKeepsTheMatchesOfANewerBackupUntilTheOrderIsRepeated(long seed) {
     startCluster(seed);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     Revision revision = fixture.pushRevision(ID, MATCHING);
     int backupNumber =
         fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
@@ -209,7 +209,7 @@ class SuppressionTest {
     assertThat(fixture.readDocument(ID).leaves()).hasSize(1);
 
     fixture.pushRevision(ID, CORRECTED, revision);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     fixture.replaceDatabase(backupNumber, backup);
     assertThat(fixture.readDocument(ID).leaves()).isEmpty();
   }
@@ -217,7 +217,7 @@ class SuppressionTest {
   @SeededTest
   void documentWhoseTombstoneARestoreDiscardedStaysErased(long seed) {
     startCluster(seed);
-    fixture.saveOrder("{\"qzfield\":\"earlier\"}");
+    saveReleasedOrder("{\"qzfield\":\"earlier\"}");
     int backupNumber =
         fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
@@ -225,7 +225,7 @@ class SuppressionTest {
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
     fixture.saveOrder(SELECTOR);
     fixture.replaceDatabase(backupNumber, backup);
-    fixture.saveOrder("{\"qzfield\":\"later\"}");
+    saveReleasedOrder("{\"qzfield\":\"later\"}");
 
     fixture.pushRevision(ID, MATCHING, old);
 
@@ -247,7 +247,8 @@ class SuppressionTest {
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     Revision match = fixture.pushRevision(ID, MATCHING, rootRevision);
     fixture.pushRevision(ID, CORRECTED, match, rootRevision);
-    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+    String orderId = fixture.saveOrder(SELECTOR);
+    fixture.waitUntilErased(orderId);
     if (seed % 2 == 0) {
       fixture.replaceDatabase(backupNumber, backup);
     } else {
@@ -257,6 +258,7 @@ class SuppressionTest {
 
     assertThat(fixture.pushRevision(ID, MATCHING, rootRevision)).isNull();
     assertThat(fixture.pushRevision(ID, CORRECTED, rootRevision)).isNotNull();
+    releaseOrder(orderId);
     Edit creation = new Edit.Update("later".getBytes(UTF_8), null, MATCHING);
     Revision laterMatch =
         fixture
@@ -267,14 +269,15 @@ class SuppressionTest {
   }
 
   @SeededTest
-  void deletionWithAStoppedCopyRecordsTheFormerDocuments(long seed) {
+  void deletionWithAStoppedCopyRetainsAStandingOrder(long seed) {
     Revision old = startWithSupersededMatch(seed);
-    fixture.saveOrder(SELECTOR);
+    String orderId = fixture.saveOrder(SELECTOR);
     cluster.nodes.get((int) (seed % 3)).crashProcess();
 
     fixture.recreateDatabase(fixture.deleteDatabase());
 
     assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
+    releaseOrder(orderId);
     assertThat(fixture.pushRevision("new", MATCHING)).isNotNull();
   }
 
@@ -312,7 +315,7 @@ class SuppressionTest {
     startCluster(seed);
     fixture.pushRevision(ID, MATCHING);
 
-    assertThatThrownBy(() -> fixture.saveOrder("{\"qzfield\":{\"$gt\":\"a\"}}"))
+    assertThatThrownBy(() -> saveReleasedOrder("{\"qzfield\":{\"$gt\":\"a\"}}"))
         .hasMessageContainingAll("a range", "leaves_only");
 
     cluster.scheduler.runFor(Duration.ofSeconds(10));
@@ -333,7 +336,7 @@ class SuppressionTest {
   void documentFromBeforeTheOrderAdmitsALaterBranchAfterAPurgeByRevision() {
     startCluster(1);
     Revision root = fixture.pushRevision(ID, CORRECTED);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     fixture.pushRevision(ID, CORRECTED, root);
     Edit purge =
         new Edit.Purge(ID.getBytes(UTF_8), List.of(fixture.pushRevision(ID, CORRECTED, root)));
@@ -350,12 +353,21 @@ class SuppressionTest {
     int backupNumber =
         fixture.callBackups(backups -> backups.computeBackupNumber(cluster.getDatabase()));
     List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
-    fixture.saveOrder(SELECTOR);
+    saveReleasedOrder(SELECTOR);
     fixture.replaceDatabase(backupNumber, backup);
 
     Revision root = fixture.pushRevision(ID, MATCHING);
 
-    KnownBugs.expectFailure("K21", () -> assertThat(root).isNotNull());
+    assertThat(root).isNotNull();
+  }
+
+  private void saveReleasedOrder(String selector) {
+    releaseOrder(fixture.saveOrder(selector));
+  }
+
+  private void releaseOrder(String orderId) {
+    fixture.callAnyNode(
+        node -> fixture.getErasures(node).releaseOrder(cluster.getDatabase(), orderId, "admin"));
   }
 
   private void startCluster(long seed) {
