@@ -131,16 +131,6 @@ public enum RemovedRule {
   EXPIRY_NOTICE(
       "CheckpointTest#copyToldOfOneExpiryIsUnavailableUntilItHasReseededFromThatPeer",
       new Patch("replication/copy/ShardCopy", "!reseed.hasExpiryNotice()", "true")),
-  SUPPRESSION_OF_BRANCHES(
-      "SuppressionTest#editOfARevisionThatWasSupersededBeforeTheOrderIsRefused",
-      new Patch(
-          "coordinator/suppression/SuppressionGuard", "return !hasLaterChildren", "return false")),
-  SUPPRESSION_IN_RESTORE(
-      "SuppressionTest#restorePurgesTheMatchesOfAnOlderBackup",
-      new Patch(
-          "coordinator/suppression/RestoreFilter",
-          "backupNumber <= match.lastBackupNumber()",
-          "false")),
   MERGE_SOURCE_VOTES(
       "LateWriteTest#readRepairFromASinceLostDiskIsRefused",
       new Patch("replication/quorum/QuorumReplica", "copy.getVote()::voidsVote", "_ -> false")),
@@ -149,9 +139,6 @@ public enum RemovedRule {
   CHANGE_CONFIRMATION(
       "UnsavedChangeTest#deletionThatAFilterRejectedSurvivesTheLossOfItsCopy",
       Patch.NO_CHANGE_CONFIRMATION),
-  HISTORY_GAP(
-      "SuppressionTest#documentWhoseTombstoneARestoreDiscardedStaysErased",
-      new Patch("coordinator/suppression/HistoryGap", "!fields.isEmpty()", "false")),
   ERASURE(
       "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
       new Patch(

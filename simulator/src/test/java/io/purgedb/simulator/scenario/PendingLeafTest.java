@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
@@ -246,7 +247,7 @@ class PendingLeafTest extends CopyRuleTestBase {
                       .startUpload(
                           cluster.getDatabase(),
                           Document.createAbsent(getKey()),
-                          new Edit.Update(ID, null, Content.TOMBSTONE),
+                          new DeferredChunks(null),
                           AttachmentTestBase.createData(name));
               return upload
                   .appendChunk(AttachmentTestBase.createBytes(name))
