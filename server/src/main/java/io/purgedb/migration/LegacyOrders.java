@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.selector.JsonTrees;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
@@ -31,6 +32,13 @@ public final class LegacyOrders {
 
   private static final String SELECTOR_ERROR =
       "This release refuses the selector that an earlier one accepted.";
+
+  private static final String COLLATION_ERROR =
+      "An earlier release compared the selector's strings by collation, and this one compares code points. Check it with `dry_run`, and submit it again.";
+
+  /** Without these, a comparison of code points matches no document that collation does not. */
+  private static final List<String> COLLATED_OPERATORS =
+      List.of("$lt", "$lte", "$gt", "$gte", "$ne", "$nin", "$not", "$nor");
 
   private LegacyOrders() {}
 
@@ -71,6 +79,13 @@ public final class LegacyOrders {
                 - outcome.required("target_count").longValue()
             : Long.MAX_VALUE);
     JsonNode selector = order.path(order.hasNonNull("selector") ? "selector" : "search_selector");
+    // The releases before 0.3.0 stored no product, and compared strings as _find does.
+    if (selector.isString() && !order.hasNonNull("target_product")) {
+      JsonNode tree = JsonTrees.parse(selector.stringValue().getBytes(UTF_8));
+      if (COLLATED_OPERATORS.stream().anyMatch(name -> tree.findValue(name) != null)) {
+        outcome.put("error", COLLATION_ERROR);
+      }
+    }
     if (selector.isString() && !outcome.hasNonNull("error")) {
       boolean isLeavesOnly = converted.requiredAt("/submission/is_leaves_only").booleanValue();
       try {

@@ -14,9 +14,9 @@ import io.purgedb.migration.suppression.BranchSuppression;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.UserLease;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.users.PasswordHash;
-import io.purgedb.users.UserDocuments;
 import io.purgedb.users.UserWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +49,7 @@ public final class EditPipeline {
       QueryService queries,
       AttachmentService attachments) {
     Executor afterUserLease =
-        task -> loop.execute(() -> loop.schedule(UserDocuments.LEASE_EXPIRY_NANOS, task));
+        task -> loop.execute(() -> loop.schedule(UserLease.EXPIRY_NANOS, task));
     return new EditPipeline(
         documents,
         loop::getNanos,

@@ -7,7 +7,6 @@ import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -25,12 +24,6 @@ public final class UserDocuments {
   public static final String PASSWORD_MEMBER = "password";
   public static final List<String> HASH_MEMBERS =
       List.of("password_scheme", "pbkdf2_prf", "iterations", "salt", "derived_key", "password_sha");
-
-  /** How long a node may reuse a document of {@code _users}, from the start of its quorum read. */
-  public static final Duration LEASE = Duration.ofSeconds(1);
-
-  /** The time until every earlier lease has expired. The margin covers different clock rates. */
-  public static final long LEASE_EXPIRY_NANOS = LEASE.toNanos() + LEASE.toNanos() / 50;
 
   static final int MAX_NAME_BYTES = 256;
   static final int MAX_PASSWORD_BYTES = 1024;

@@ -19,7 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Applies the rules of {@code _users} beneath every route: it validates users, replaces a password
- * with its hash, and acknowledges a change once every {@link UserDocuments#LEASE} has expired.
+ * with its hash, and acknowledges a change once every {@link io.purgedb.model.UserLease} has
+ * expired.
  */
 public final class UserWriter implements EditStage {
   private final int iterationCount;
@@ -29,7 +30,7 @@ public final class UserWriter implements EditStage {
   private final Executor hashExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("password-hash", true));
 
-  /** {@code afterLease} delays a task by {@link UserDocuments#LEASE_EXPIRY_NANOS}. */
+  /** {@code afterLease} delays a task by {@link io.purgedb.model.UserLease#EXPIRY_NANOS}. */
   public UserWriter(int iterationCount, Executor afterLease) {
     this.iterationCount = iterationCount;
     this.afterLease = afterLease;

@@ -37,6 +37,7 @@ final class VerifyReceiptCommandTest {
             .put("reference", "Az. 3 Ö")
             .put("state", "erased")
             .put("target_count", 2)
+            .put("matched_count", 2)
             .put("target_digest", key.digestTargets(key.multiplyIds(firstBatch, List.of("p2"))))
             .put(
                 "selector_digest",
@@ -114,6 +115,18 @@ final class VerifyReceiptCommandTest {
     signer.signReceipt(receipt);
     assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("does not cover the disks");
     command.areDisksDestroyed = true;
+    assertThat(verifyReceipt(null)).isZero();
+  }
+
+  @Test
+  void refusesAnOrderWithoutAMatchUnlessItsTargetsWerePurgedEarlier() throws IOException {
+    signer.signReceipt(receipt.put("matched_count", 0).put("unknown_count", 0));
+    assertThat(verifyReceipt(null)).isZero();
+    for (int count : new int[] {0, 2}) {
+      signer.signReceipt(receipt.put("target_count", count).put("unknown_count", count));
+      assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("matched no document");
+    }
+    command.allowsNoMatch = true;
     assertThat(verifyReceipt(null)).isZero();
   }
 

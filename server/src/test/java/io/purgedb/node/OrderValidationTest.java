@@ -89,6 +89,7 @@ final class OrderValidationTest {
             "'selector':{'$or':[{'a':1,'a':2}]}",
             "'selector':{'a':1},'max_matches':'5'",
             "'ids':['a'],'max_matches':5",
+            "'ids':['a'],'standing':'false'",
             "'ids':['a ']",
             "'ids':['\\'a\\'']")) {
       sendRequest("POST", "_erasures", "{'reference':'r'," + members + "}", 400);
@@ -132,6 +133,31 @@ final class OrderValidationTest {
     sendRequest("GET", "_erasures?ref=x", "", 400);
     JsonNode preview = sendRequest("POST", "_erasures?dry_run=true", "{'ids':['0','a','b']}", 200);
     assertThat(preview.path("unknown_ids")).hasToString("[\"b\"]");
+  }
+
+  @Test
+  void refusesAPathThatCrossesAnArrayAndNamesItsForm() throws Exception {
+    sendRequest("PUT", "p1", "{'identifier':[{'value':'MRN1'}]}", 201);
+    for (String path : List.of("_erasures", "_erasures?dry_run=true")) {
+      assertThat(
+              sendRequest(
+                      "POST", path, "{'reference':'r','selector':{'identifier.value':'MRN1'}}", 400)
+                  .path("reason")
+                  .asString())
+          .contains("{\"identifier\":{\"$elemMatch\":{\"value\":CONDITION}}}");
+    }
+    assertThat(listReferences("")).isEmpty();
+
+    runOrder("'reference':'r','selector':{'identifier':{'$elemMatch':{'value':'MRN1'}}}");
+
+    assertThat(listIds()).isEmpty();
+  }
+
+  @Test
+  void releaseOfAnUnknownOrderIsNotFound() throws Exception {
+    for (String orderId : List.of("x", "0".repeat(28))) {
+      sendRequest("POST", "_erasures/" + orderId + "/release", "{}", 404);
+    }
   }
 
   @Test

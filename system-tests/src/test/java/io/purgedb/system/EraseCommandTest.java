@@ -47,6 +47,27 @@ class EraseCommandTest {
   }
 
   @Test
+  void orderStandsUntilItIsReleasedUnlessItIsNotStanding() throws IOException {
+    createDatabase("standing");
+    String file = writeIdFile("p1");
+    String output = node.runCommand(0, "erase", "standing", file, "--reference=r", "--until-saved");
+    String orderId = listValues("/standing/_erasures", "id").getFirst();
+    assertThat(output).contains("--release " + orderId).doesNotContain("Warning");
+
+    assertThat(
+            node.runCommand(
+                0, "erase", "standing", file, "--reference=r", "--until-saved", "--no-standing"))
+        .contains("matched no document", "\"standing\":false");
+    node.sendUntilDefinite("PUT", "/standing/p1", Map.of()).expectStatus(403);
+
+    assertThat(node.runCommand(1, "erase", "standing", file, "--release", orderId))
+        .contains("either FILE");
+    assertThat(node.runCommand(0, "erase", "standing", "--release", orderId))
+        .contains("\"released_by\":\"admin\"");
+    node.sendUntilDefinite("PUT", "/standing/p1", Map.of()).expectStatus(201);
+  }
+
+  @Test
   void referenceIsUnchangedOrRefusedInThePosixLocale() throws IOException {
     createDatabase("locale");
     Path logFile = directory.resolve("erase.log");

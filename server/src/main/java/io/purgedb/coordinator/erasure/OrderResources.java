@@ -6,11 +6,11 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
+import io.purgedb.model.UserLease;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
-import io.purgedb.users.UserDocuments;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -57,8 +57,7 @@ record OrderResources(
   CompletableFuture<Void> awaitUserLeases(DatabaseInfo database) {
     return completedFuture(database.name().equals(DatabaseInfo.USER_DATABASE_NAME))
         .thenComposeAsync(
-            hasUsers ->
-                hasUsers ? loop.delay(UserDocuments.LEASE_EXPIRY_NANOS) : completedFuture(null),
+            hasUsers -> hasUsers ? loop.delay(UserLease.EXPIRY_NANOS) : completedFuture(null),
             loop);
   }
 

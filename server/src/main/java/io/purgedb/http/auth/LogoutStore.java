@@ -14,6 +14,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.UserLease;
 import io.purgedb.users.Account;
 import io.purgedb.users.UserDocuments;
 import java.time.Duration;
@@ -41,7 +42,7 @@ final class LogoutStore {
   private final LeasedDocuments<EndedSessions> cache;
   private final Executor afterLease =
       CompletableFuture.delayedExecutor(
-          UserDocuments.LEASE_EXPIRY_NANOS, TimeUnit.NANOSECONDS, Runnable::run);
+          UserLease.EXPIRY_NANOS, TimeUnit.NANOSECONDS, Runnable::run);
 
   LogoutStore(MetadataService metadata, DocumentService documents, LongSupplier nanoClock) {
     this.metadata = metadata;

@@ -7,6 +7,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.UserLease;
 import io.purgedb.users.Account;
 import io.purgedb.users.UserDocuments;
 import io.purgedb.users.UserWriter;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * node admits a request with an account that an acknowledged change has replaced.
  */
 public final class UserDirectory {
-  public static final Duration LEASE = UserDocuments.LEASE;
+  public static final Duration LEASE = UserLease.DURATION;
 
   private final MetadataService metadata;
   private final DocumentService documents;

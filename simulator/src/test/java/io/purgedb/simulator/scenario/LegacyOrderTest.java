@@ -80,6 +80,22 @@ class LegacyOrderTest {
   }
 
   @Test
+  void rangeThatWasComparedByCollationFailsWithoutAnEffect() {
+    List<String> names = List.of("Adams", "Álvarez", "Miller");
+    names.forEach(name -> fixture.saveDocument(name, "{\"name\":\"" + name + "\"}"));
+
+    storeOrder(
+        formatReceipt("'kind':'selector','state':'running','owed':[]", 0),
+        "'targets':[],'selector':'%s'"
+            .formatted("{'name':{'$gte':'A','$lt':'b'}}".replace("'", "\\'")));
+
+    Receipt receipt = readFinalReceipt();
+    assertThat(receipt.error()).contains("collation");
+    assertThat(receipt.erasedAt()).isNotNull();
+    assertThat(names).allMatch(name -> fixture.readDocument(name).leaves().size() == 1);
+  }
+
+  @Test
   void savedOrderErasesItsRetainedSelector() {
     fixture.purgeDocuments(1, List.of("qzvisit0", "qzvisit1", "qzvisit2"));
 
