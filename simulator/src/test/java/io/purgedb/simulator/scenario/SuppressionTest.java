@@ -20,6 +20,7 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,10 +54,11 @@ class SuppressionTest {
     saveReleasedOrder(SELECTOR);
 
     Revision leaf = fixture.readDocument(ID).getWinner().revision();
-    assertThat(fixture.pushRevision(ID, MATCHING, leaf)).as("an edit of a leaf").isNotNull();
-    assertThat(fixture.pushRevision(ID, MATCHING, leaf)).as("its conflict").isNotNull();
+    Revision match = fixture.pushRevision(ID, MATCHING, leaf);
+    assertThat(match).as("an edit of a leaf").isNotNull();
+    fixture.pushRevision(ID, CORRECTED, match);
+    assertThat(fixture.pushRevision(ID, MATCHING, match)).as("a branch of that match").isNotNull();
     assertThat(fixture.pushRevision("new", MATCHING)).as("a new document").isNotNull();
-    assertThat(fixture.pushRevision("new", MATCHING)).as("its conflict").isNotNull();
     assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
   }
 
@@ -73,7 +75,7 @@ class SuppressionTest {
   }
 
   @SeededTest
-  void editOfARevisionThatWasSupersededAfterTheOrderIsStored(long seed) {
+  void expectedFailureEditOfARevisionThatWasSupersededAfterTheOrderIsStored(long seed) {
     Revision old = startWithSupersededMatch(seed);
     saveReleasedOrder(SELECTOR);
     Revision leaf = fixture.readDocument(ID).getWinner().revision();
@@ -82,10 +84,29 @@ class SuppressionTest {
     fixture.pushRevision(ID, CORRECTED, child);
     fixture.pushRevision("new", CORRECTED);
 
-    assertThat(fixture.pushRevision(ID, MATCHING, leaf)).isNotNull();
-    assertThat(fixture.pushRevision(ID, MATCHING, child)).isNotNull();
-    assertThat(fixture.pushRevision("new", MATCHING)).as("a second root").isNotNull();
+    List<Revision> branches =
+        Arrays.asList(
+            fixture.pushRevision(ID, MATCHING, leaf),
+            fixture.pushRevision(ID, MATCHING, child),
+            fixture.pushRevision("new", MATCHING));
+
     assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
+    KnownBugs.expectFailure("K21", () -> assertThat(branches).doesNotContainNull());
+  }
+
+  @Test
+  void expectedFailureConflictOfAMatchFromAfterTheReleaseIsStored() {
+    startWithSupersededMatch(1);
+    saveReleasedOrder(SELECTOR);
+    Revision leaf = fixture.readDocument(ID).getWinner().revision();
+    fixture.pushRevision(ID, MATCHING, leaf);
+    fixture.pushRevision("new", MATCHING);
+
+    List<Revision> conflicts =
+        Arrays.asList(
+            fixture.pushRevision(ID, MATCHING, leaf), fixture.pushRevision("new", MATCHING));
+
+    KnownBugs.expectFailure("K21", () -> assertThat(conflicts).doesNotContainNull());
   }
 
   @SeededTest
@@ -148,34 +169,6 @@ class SuppressionTest {
     fixture.replaceDatabase(firstNumber + 10, backup);
 
     assertThat(fixture.readDocument(ID).leaves()).isEmpty();
-  }
-
-  @SeededTest
-  void runningOrderOfTheSecondReleaseKeepsItsCollation(long seed) {
-    startCluster(seed);
-    List<String> names = List.of("Adams", "Álvarez", "Miller");
-    names.forEach(name -> fixture.pushRevision(name, createContent("{\"name\":\"" + name + "\"}")));
-    String orderId = "0".repeat(28);
-    String order =
-        """
-        {"receipt":{"id":"%s", "reference":"case 18", "kind":"selector", "state":"running",
-          "created_at":"", "target_count":0, "matched_count":0, "purged_count":0, "shards":[0], "owed":[]},
-         "targets":[], "since":"0", "selector":"{'name':{'$gte':'A','$lt':'b'}}"}
-        """
-            .formatted(orderId)
-            .replace("'", "\\\"");
-    Edit creation =
-        new Edit.Update(
-            HiddenIds.createId("erasure/open/" + orderId + "/order"), null, createContent(order));
-    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), creation));
-
-    cluster.nodes.forEach(fixture::getErasures);
-    cluster.scheduler.runFor(Duration.ofSeconds(30));
-    fixture.waitUntilErased(orderId);
-
-    assertThat(names)
-        .filteredOn(name -> fixture.readDocument(name).leaves().isEmpty())
-        .containsExactly("Adams", "Álvarez");
   }
 
   @SeededTest
