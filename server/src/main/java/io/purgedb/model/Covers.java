@@ -1,7 +1,7 @@
 package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
-import io.purgedb.model.PurgeMarker.Type;
+import io.purgedb.model.PurgeMarker.MarkerType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -164,7 +164,7 @@ public record Covers(
     int distance = cover.kind() == Kind.SUBTREE ? leaf.findDistance(id, cover.keyedHash()) : -1;
     return distance > 0
         && leaf.getPath(distance).stream()
-            .noneMatch(revision -> hasMarker(Type.STEM_BOUNDARY, id, revision));
+            .noneMatch(revision -> hasMarker(MarkerType.STEM_BOUNDARY, id, revision));
   }
 
   /**
@@ -189,7 +189,7 @@ public record Covers(
   }
 
   /** Returns whether {@code revision} of the document {@code id} has a marker of {@code type}. */
-  boolean hasMarker(Type type, byte[] id, Revision revision) {
+  boolean hasMarker(MarkerType type, byte[] id, Revision revision) {
     PurgeMarker first = findNextMarker(new Revision(revision.generation(), 0, 0), type);
     if (first != null && first.keyedHash().generation() == revision.generation()) {
       Revision keyedHash = ExactCover.computeKeyedHash(id, revision);
@@ -202,18 +202,18 @@ public record Covers(
   }
 
   /** Returns the first marker that is not below those with {@code keyedHash} and {@code type}. */
-  private @Nullable PurgeMarker findNextMarker(Revision keyedHash, Type type) {
+  private @Nullable PurgeMarker findNextMarker(Revision keyedHash, MarkerType type) {
     int index =
         -Collections.binarySearch(markers, new PurgeMarker.RevisionMarker(keyedHash, -1, type)) - 1;
     return index < markers.size() ? markers.get(index) : null;
   }
 
-  /** Returns the highest generation of a {@link Type#STEM_BOUNDARY}, or 0. */
+  /** Returns the highest generation of a {@link MarkerType#STEM_BOUNDARY}, or 0. */
   int findBoundaryGeneration() {
-    return listMarkedGenerations(Type.STEM_BOUNDARY).max().orElse(0);
+    return listMarkedGenerations(MarkerType.STEM_BOUNDARY).max().orElse(0);
   }
 
-  private IntStream listMarkedGenerations(Type type) {
+  private IntStream listMarkedGenerations(MarkerType type) {
     return markers.stream()
         .filter(marker -> marker.getTag() == type.tag)
         .mapToInt(marker -> marker.keyedHash().generation());
@@ -283,7 +283,7 @@ public record Covers(
   boolean hasExactCoverBelow(int generation) {
     return (!exactCovers.isEmpty() && exactCovers.getFirst().keyedHash().generation() < generation)
         || (!legacyRevisions.isEmpty() && legacyRevisions.getFirst().generation() < generation)
-        || listMarkedGenerations(Type.OMISSION).anyMatch(omitted -> omitted < generation);
+        || listMarkedGenerations(MarkerType.OMISSION).anyMatch(omitted -> omitted < generation);
   }
 
   /** Returns whether {@code exactCovers} has {@code cover}, of whatever kind. */

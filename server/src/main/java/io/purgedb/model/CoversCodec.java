@@ -200,7 +200,7 @@ final class CoversCodec {
     int tag = buffer.readByte();
     Revision keyedHash = DocumentCodec.readRevision(buffer);
     int epoch = readVarInt(buffer);
-    for (PurgeMarker.Type type : PurgeMarker.Type.values()) {
+    for (PurgeMarker.MarkerType type : PurgeMarker.MarkerType.values()) {
       if (type.tag == tag) {
         return new PurgeMarker.RevisionMarker(keyedHash, epoch, type);
       }

@@ -154,7 +154,8 @@ public final class EditRules {
             .anyMatch(
                 revision ->
                     covers.covers(edit.id(), epoch, revision)
-                        || covers.hasMarker(PurgeMarker.Type.OMISSION, edit.id(), revision))) {
+                        || covers.hasMarker(
+                            PurgeMarker.MarkerType.OMISSION, edit.id(), revision))) {
       return createPurgedRefusal();
     }
     int pathLength =

@@ -2,9 +2,9 @@ package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
 import io.purgedb.model.PurgeMarker.HistoryGap;
+import io.purgedb.model.PurgeMarker.MarkerType;
 import io.purgedb.model.PurgeMarker.Origin;
 import io.purgedb.model.PurgeMarker.RevisionMarker;
-import io.purgedb.model.PurgeMarker.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -80,7 +80,7 @@ final class LegacyCovers {
     }
     if (boundary != null && (hasSubtree || !markers.isEmpty())) {
       Revision hash = new Revision(boundary.keyedHash().generation(), 0, 1);
-      markers.add(new RevisionMarker(hash, boundary.epoch(), Type.STEM_BOUNDARY));
+      markers.add(new RevisionMarker(hash, boundary.epoch(), MarkerType.STEM_BOUNDARY));
     }
     return Covers.mergeSorted(List.of(), markers);
   }
@@ -96,7 +96,7 @@ final class LegacyCovers {
   }
 
   /** The hash key of a marker was the id and a byte that UTF-8 never contains. */
-  static boolean hasMarker(Covers covers, Type type, byte[] id, Revision revision) {
+  static boolean hasMarker(Covers covers, MarkerType type, byte[] id, Revision revision) {
     byte[] key = Arrays.copyOf(id, id.length + 1);
     key[id.length] =
         (byte)

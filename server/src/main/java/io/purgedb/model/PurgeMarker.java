@@ -26,7 +26,7 @@ public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
   }
 
   /** A property of one revision. */
-  record RevisionMarker(Revision keyedHash, int epoch, Type type) implements PurgeMarker {
+  record RevisionMarker(Revision keyedHash, int epoch, MarkerType type) implements PurgeMarker {
     @Override
     public int getTag() {
       return type.tag;
@@ -34,7 +34,7 @@ public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
   }
 
   /** The properties that a {@link RevisionMarker} records. */
-  enum Type {
+  enum MarkerType {
     /**
      * The oldest known ancestor of a leaf that a purge retained. It and its descendants are exempt
      * from the {@link ExactCover.Kind#SUBTREE} covers of its ancestors.
@@ -53,7 +53,7 @@ public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
 
     final int tag;
 
-    Type(int tag) {
+    MarkerType(int tag) {
       this.tag = tag;
     }
 

@@ -2,8 +2,8 @@ package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
 import io.purgedb.model.PurgeMarker.HistoryGap;
+import io.purgedb.model.PurgeMarker.MarkerType;
 import io.purgedb.model.PurgeMarker.Origin;
-import io.purgedb.model.PurgeMarker.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -139,7 +139,7 @@ public final class PurgeRules {
         && cover.kind() == Kind.NAMED
         && cover.hasKnownEpoch()
         && !isSubtreeAnnounced(document.covers(), id, cover)
-        && !document.covers().hasMarker(Type.EMPTY_SUBTREE, id, cover.keyedHash())
+        && !document.covers().hasMarker(MarkerType.EMPTY_SUBTREE, id, cover.keyedHash())
         && document.findDescendant(revision) == null;
   }
 
@@ -173,7 +173,7 @@ public final class PurgeRules {
           && remaining.findDescendant(revision) == null) {
         subtrees.add(cover);
         markers.add(
-            Type.EMPTY_SUBTREE.createMarker(previous.id(), cover.keyedHash(), cover.epoch()));
+            MarkerType.EMPTY_SUBTREE.createMarker(previous.id(), cover.keyedHash(), cover.epoch()));
       }
     }
     return Covers.createMarkers(markers).merge(computeStemBoundaries(remaining, subtrees));
@@ -200,7 +200,7 @@ public final class PurgeRules {
             .filter(leaf -> leaf.getOldestGeneration() > lowestGeneration)
             .map(
                 leaf ->
-                    Type.STEM_BOUNDARY.createMarker(
+                    MarkerType.STEM_BOUNDARY.createMarker(
                         remaining.id(), leaf.getOldestRevision(), leaf.epoch()))
             .toList());
   }

@@ -1,8 +1,8 @@
 package io.purgedb.model;
 
 import io.purgedb.model.PurgeMarker.HistoryGap;
+import io.purgedb.model.PurgeMarker.MarkerType;
 import io.purgedb.model.PurgeMarker.Origin;
-import io.purgedb.model.PurgeMarker.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -205,7 +205,7 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
 
   /**
    * Returns {@code state} without leaves, and with covers of their ancestors and of each leaf that
-   * {@code isPurged}. Any other leaf gets an {@link Type#OMISSION} marker. Descendants stay
+   * {@code isPurged}. Any other leaf gets an {@link MarkerType#OMISSION} marker. Descendants stay
    * uncovered, because a later backup may hold one that does not match. A new root starts above the
    * leaves, so that it wins on a device.
    */
@@ -221,7 +221,7 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
         ancestors.addPath(leaf, 0);
       } else {
         ancestors.addPath(leaf, 1);
-        markers.add(Type.OMISSION.createMarker(state.id(), leaf.revision(), leaf.epoch()));
+        markers.add(MarkerType.OMISSION.createMarker(state.id(), leaf.revision(), leaf.epoch()));
       }
     }
     Covers covers =

@@ -1,8 +1,8 @@
 package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
+import io.purgedb.model.PurgeMarker.MarkerType;
 import io.purgedb.model.PurgeMarker.Origin;
-import io.purgedb.model.PurgeMarker.Type;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -40,7 +40,10 @@ final class RestoredSubtrees {
     return Covers.createMarkers(
         union.leaves().stream()
             .filter(this::isExempt)
-            .map(leaf -> Type.STEM_BOUNDARY.createMarker(union.id(), leaf.revision(), leaf.epoch()))
+            .map(
+                leaf ->
+                    MarkerType.STEM_BOUNDARY.createMarker(
+                        union.id(), leaf.revision(), leaf.epoch()))
             .toList());
   }
 
@@ -53,7 +56,7 @@ final class RestoredSubtrees {
                     namedHashes.contains(cover.keyedHash())
                         || union
                             .covers()
-                            .hasMarker(Type.EMPTY_SUBTREE, union.id(), cover.keyedHash())
+                            .hasMarker(MarkerType.EMPTY_SUBTREE, union.id(), cover.keyedHash())
                         || (!mayHaveBeenLeaf(cover) && isBelowBoundary(leaf)));
   }
 

@@ -1,7 +1,7 @@
 package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
-import io.purgedb.model.PurgeMarker.Type;
+import io.purgedb.model.PurgeMarker.MarkerType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * saved and the second phase never started, or the leaf is unsaved and the third copy may hold the
  * second phase. Two copies cannot tell which, so the leaf is <em>unresolved</em>, and no edit may
  * rely on it. Once every copy holds the leaf, none has or accepts that second phase. An {@link
- * Type#ABANDONMENT} marker records this.
+ * MarkerType#ABANDONMENT} marker records this.
  */
 public final class UnresolvedPurges {
   private UnresolvedPurges() {}
@@ -37,7 +37,9 @@ public final class UnresolvedPurges {
     return Covers.createMarkers(
         subtrees.stream()
             .filter(ExactCover::hasKnownEpoch)
-            .map(cover -> Type.SUBTREE_INTENT.createMarker(id, cover.keyedHash(), cover.epoch()))
+            .map(
+                cover ->
+                    MarkerType.SUBTREE_INTENT.createMarker(id, cover.keyedHash(), cover.epoch()))
             .toList());
   }
 
@@ -47,7 +49,7 @@ public final class UnresolvedPurges {
   }
 
   static boolean hasIntentMarker(Covers covers, byte[] id, ExactCover cover) {
-    return covers.hasMarker(Type.SUBTREE_INTENT, id, cover.keyedHash());
+    return covers.hasMarker(MarkerType.SUBTREE_INTENT, id, cover.keyedHash());
   }
 
   /** Returns whether {@code document} has an unresolved leaf that {@code edit} does not purge. */
@@ -69,10 +71,11 @@ public final class UnresolvedPurges {
   public static Covers computeMarkers(Document document) {
     List<PurgeMarker> markers = new ArrayList<>();
     for (Leaf leaf : listUnresolvedLeaves(document)) {
-      markers.add(Type.ABANDONMENT.createMarker(document.id(), leaf.revision(), leaf.epoch()));
+      markers.add(
+          MarkerType.ABANDONMENT.createMarker(document.id(), leaf.revision(), leaf.epoch()));
       if (leaf.epoch() < document.covers().pendingEpochCount()) {
         Revision summary = summarizePurges(document.covers(), leaf.epoch());
-        markers.add(Type.ABANDONMENT.createMarker(document.id(), summary, leaf.epoch()));
+        markers.add(MarkerType.ABANDONMENT.createMarker(document.id(), summary, leaf.epoch()));
       }
     }
     return Covers.createMarkers(markers);
@@ -139,7 +142,7 @@ public final class UnresolvedPurges {
   private static boolean isEpochUnresolved(Document document, int epoch) {
     Covers covers = document.covers();
     return epoch < covers.pendingEpochCount()
-        && !covers.hasMarker(Type.ABANDONMENT, document.id(), summarizePurges(covers, epoch));
+        && !covers.hasMarker(MarkerType.ABANDONMENT, document.id(), summarizePurges(covers, epoch));
   }
 
   /** Hashes the named revisions of {@code epoch}, so that its next purge voids its marker. */
@@ -163,7 +166,7 @@ public final class UnresolvedPurges {
     Covers covers = document.covers();
     for (int distance = 0; distance <= leaf.getAncestorCount(); distance++) {
       Revision revision = leaf.getAncestor(distance);
-      if (covers.hasMarker(Type.ABANDONMENT, document.id(), revision)
+      if (covers.hasMarker(MarkerType.ABANDONMENT, document.id(), revision)
           && !covers.removesRevision(document.id(), revision)) {
         return null;
       }

@@ -536,7 +536,7 @@ final class RandomPurgeHistoryTest extends RevisionTreeFixture {
     boundaryKey[ID.length] = (byte) 0xFF;
     List<ExactCover> covers = new ArrayList<>(state.covers().exactCovers());
     for (Revision revision : revisions) {
-      if (state.covers().hasMarker(PurgeMarker.Type.STEM_BOUNDARY, ID, revision)) {
+      if (state.covers().hasMarker(PurgeMarker.MarkerType.STEM_BOUNDARY, ID, revision)) {
         covers.add(ExactCover.create(boundaryKey, revision, 0, ExactCover.Kind.ANCESTOR));
       }
     }
