@@ -35,3 +35,9 @@ The argument above was wrong that a lease must stop every shard whenever the gro
 A suspended machine whose monotonic clock stops breaks the assumption on clock rates.
 
 **Tests.** `FenceTest` and `LostQuorumCheckTest` replace the test above, which read below the layer that takes the lease.
+
+**On six processes,** with two holders cut off and removed, the pair answered 200 for 10 minutes and then 503. The members answered 503 until `accept-loss` succeeded, after that.
+One slow report of a node ended the waiting command with 409 on a busy machine, so it now continues through such errors.
+
+**A regression.** The periodic read exposed a livelock in `SlowVoterTest`, in 6 of 12 seeds. With a leader that received messages 900 ms late, a read behind another one exceeded the attempt timeout of 3 s,
+and each repetition then queued behind its predecessor. With 4 s, all 12 seeds pass.

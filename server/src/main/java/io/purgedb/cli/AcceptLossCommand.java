@@ -56,11 +56,14 @@ final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
     String path =
         "/_cluster/accept_loss?dry_run=%s&confirm_stopped=%s%s%s"
             .formatted(!isConfirmed, areLostNodesStopped, filter, source);
-    while (true) {
+    // Once the wait has begun, one slow node or an election does not end it.
+    for (boolean isWaiting = false; ; isWaiting = true) {
       try {
         return client.sendJson("POST", path, Map.of());
       } catch (ApiException failure) {
-        if (!failure.getError().equals(LostQuorumCheck.FENCE_PENDING)) {
+        boolean isTransient =
+            isWaiting && (failure.getStatus() == 409 || failure.getStatus() == 503);
+        if (!isTransient && !failure.getError().equals(LostQuorumCheck.FENCE_PENDING)) {
           throw failure;
         }
         System.err.println("Waiting. " + failure.getMessage());

@@ -15,7 +15,12 @@ import java.util.function.Supplier;
  * plus a number of measured round trips.
  */
 final class LeaderClient {
-  private static final long ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  /**
+   * A leader whose round trips take under a second does not step down. A read waits for the
+   * leadership check in flight and then for its own, and each takes up to two of them.
+   */
+  private static final long ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Covers the detection of a failed leader and a repeated election. */
