@@ -51,7 +51,7 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
     return switch (status.state()) {
       case SERVING -> null;
       case CATCHING_UP -> "lacks many changes of its peers";
-      case RESEEDING -> "its purge checkpoints expired; " + awaited;
+      case RESEEDING -> "its purge checkpoint expired; " + awaited;
       case RECOVERING ->
           status.hasUnacceptedLoss()
               ? CopyStatus.LOSS_REASON

@@ -2,6 +2,7 @@ package io.purgedb.simulator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.coordinator.admin.VerifyResult;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -54,6 +55,7 @@ record FinalCopyCheck(SimulatedCluster cluster, OrderHistory history, DocumentCl
     for (SimulatedCopy copy : cluster.getCopies()) {
       try {
         recordDocuments(copy);
+        verifyCopy(copy);
       } catch (DatabaseException error) {
         // A load can reveal a flipped bit, after which the copy has to recover again.
         return copy + ": " + error.getReason();
@@ -83,6 +85,22 @@ record FinalCopyCheck(SimulatedCluster cluster, OrderHistory history, DocumentCl
     OrderHistory.Response response =
         new OrderHistory.Response(copy.toString(), startTime, history.advanceTime());
     statesById.forEach((id, state) -> documents.recordState(response, id, state));
+  }
+
+  /** Compares the bodies with those of the next copy, and with the indexes. */
+  private void verifyCopy(SimulatedCopy copy) {
+    SimulatedNode node = copy.node();
+    for (Long next = 0L; next != null; ) {
+      long cursor = next;
+      VerifyResult result =
+          cluster.scheduler.await(
+              node.callAdmin(
+                  admin ->
+                      admin.verifyCopy(
+                          cluster.getDatabase(), copy.getShard().index(), node.id, cursor, 0)));
+      checkCondition(result.differences().isEmpty(), "verify reports " + result.differences());
+      next = result.nextCursor();
+    }
   }
 
   private static void checkCondition(boolean condition, String problem) {
