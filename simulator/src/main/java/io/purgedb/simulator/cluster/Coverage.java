@@ -52,6 +52,7 @@ public final class Coverage {
     ERASED_ORDER,
     CANCELLED_ORDER,
     RELEASED_ORDER,
+    UNSAVED_MATCH_AFTER_ORDER,
     PENDING_LEAF,
     EXEMPTION
   }

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the copies and their files after all faults and orders have ended. */
+/** Checks the copies and their files once the faults have ended. */
 record FinalCopyCheck(SimulatedCluster cluster, OrderHistory history, DocumentClient documents) {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -111,22 +111,10 @@ record FinalCopyCheck(SimulatedCluster cluster, OrderHistory history, DocumentCl
 
   private @Nullable String findLeak() {
     for (RecordedWrite write : history.listWrites()) {
-      // The chunks of a failed upload stay for minutes, unless a later order erases them.
-      boolean precedesOrder =
-          history.orders.stream()
-              .anyMatch(
-                  order ->
-                      order.matchesWrite(write)
-                          && order.hasState(Receipt.State.ERASED)
-                          && write.startTime < order.startTime);
-      String text =
-          write.content.hasAttachments() && !precedesOrder
-              ? new String(write.content.body(), UTF_8)
-              : write.marker;
       for (SimulatedNode node : cluster.nodes) {
-        if (mustBeErased(write, node) && node.disk.containsText(text)) {
+        if (mustBeErased(write, node) && node.disk.containsText(write.marker)) {
           return "the files %s of %s hold %s"
-              .formatted(node.disk.findFilesContaining(text), node, write);
+              .formatted(node.disk.findFilesContaining(write.marker), node, write);
         }
       }
     }

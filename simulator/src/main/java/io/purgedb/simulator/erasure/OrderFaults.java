@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Leaf;
 import io.purgedb.replication.copy.SyncProtocol;
-import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.replication.sync.PrepareReplica;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.simulator.cluster.Messages;
@@ -25,7 +24,9 @@ import java.util.SplittableRandom;
  * and another after it is saved. Faults at random times almost never form such a chain.
  */
 final class OrderFaults {
-  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration QUERY_WINDOW = Duration.ofSeconds(3);
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -44,7 +45,6 @@ final class OrderFaults {
   private final SimulatedNode damagedNode;
 
   private final SimulatedFileSystem.Snapshot oldDisk;
-  private boolean blocksPullsFromHolder;
   private int remainingStepCount;
 
   OrderFaults(SimulatedCluster cluster, OrderHistory history, OrderWorkload workload) {
@@ -53,7 +53,7 @@ final class OrderFaults {
     this.workload = workload;
     network = cluster.network;
     random = cluster.scheduler.createRandom();
-    documentId = workload.pickId();
+    documentId = random.nextInt(4) == 0 ? workload.pickId() : workload.createWord();
     DatabaseInfo database = cluster.getDatabase();
     int shard = database.getShard(database.computeKey(documentId.getBytes(UTF_8))).index();
     List<Integer> nodeIds = new ArrayList<>(database.placement().get(shard));
@@ -65,30 +65,51 @@ final class OrderFaults {
     oldDisk = damagedNode.disk.createSnapshot();
   }
 
-  /** Runs the scheduler until the faults have ended and all nodes have recovered. */
+  /** Runs the scheduler until the faults have ended. */
   void runOrder() {
     RecordedWrite write = storeOnHolderOnly();
     if (damagedNode == holder && random.nextBoolean()) {
       startHolderOnOldDirectory();
     }
-    workload.startRequests(random.nextInt(6), Duration.ofMillis(10));
-    cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(100)));
+    if (random.nextInt(4) == 0) {
+      workload.addSubjects(write);
+    }
     interruptPrepare(write);
+    if (write.savedTime == History.NEVER
+        && !write.isRefused()
+        && holder.disk.containsText(write.marker)
+        && !first.disk.containsText(write.marker)) {
+      cluster.coverage.record(Event.UNSAVED_MATCH_AFTER_ORDER);
+    }
     injectFault();
-    workload.startRequests(24, Duration.ofMillis(2L << random.nextInt(7)));
-    cluster.scheduler.schedule(random.nextLong(Duration.ofSeconds(1).toNanos()), this::changeLinks);
-    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    scheduleQueries(write);
+    cluster.scheduler.schedule(random.nextLong(QUERY_WINDOW.toNanos()), this::changeLinks);
+    cluster.scheduler.runFor(QUERY_WINDOW);
     cluster.scheduler.runUntil(workload::hasSentAllRequests);
+    workload.addSubjects(write);
     stopFaults();
   }
 
+  /** Some runs have none, because the repair of a read could hide a defect of anti-entropy. */
+  private void scheduleQueries(RecordedWrite write) {
+    for (int count = random.nextInt(3) * 8; count > 0; count--) {
+      SimulatedNode node = random.nextBoolean() ? holder : workload.pickNode();
+      cluster.scheduler.schedule(
+          random.nextLong(QUERY_WINDOW.toNanos() >> random.nextInt(5)),
+          () -> workload.startQuery(node, write));
+    }
+  }
+
   private RecordedWrite storeOnHolderOnly() {
+    for (int count = random.nextInt(4); count > 0; count--) {
+      updateDocument(workload.pickNode());
+    }
     if (random.nextInt(3) == 0) {
       // The parent of the unsaved write is then on only two copies.
       isolateNode(random.nextBoolean() ? first : second);
       updateDocument(holder);
-      cluster.scheduler.runFor(Duration.ofMillis(100));
     }
+    cluster.scheduler.runFor(Duration.ofSeconds(random.nextInt(3)));
     List<Leaf> leaves = cluster.scheduler.await(workload.readLeaves(holder, documentId));
     network.heal();
     network.setFilter(
@@ -100,19 +121,23 @@ final class OrderFaults {
           return Messages.getMethodId(message) != SyncProtocol.FETCH.id()
               && (!Messages.isProposal(message) || targetId == holder.id);
         });
-    RecordedWrite write = workload.startUpdate(first, documentId, leaves);
+    RecordedWrite write = workload.startUpdate(first, documentId, leaves, workload.createWord());
     cluster.scheduler.runFor(Duration.ofMillis(80));
     isolateNode(holder);
     restartNode(first);
     restartNode(second);
-    network.setFilter(this::isDelivered);
+    network.setFilter((_, _, message) -> countPrepareStep(message));
     cluster.scheduler.runFor(Duration.ofMillis(100));
     return write;
   }
 
   private void updateDocument(SimulatedNode node) {
     workload.startUpdate(
-        node, documentId, cluster.scheduler.await(workload.readLeaves(node, documentId)));
+        node,
+        documentId,
+        cluster.scheduler.await(workload.readLeaves(node, documentId)),
+        workload.createWord());
+    cluster.scheduler.runFor(Duration.ofMillis(100));
   }
 
   private void startHolderOnOldDirectory() {
@@ -125,8 +150,7 @@ final class OrderFaults {
 
   /** Submits orders for {@code write} or its parent, and returns once they are saved. */
   private void interruptPrepare(RecordedWrite write) {
-    blocksPullsFromHolder = random.nextBoolean();
-    remainingStepCount = random.nextInt(24 * cluster.config.shardCount());
+    remainingStepCount = random.nextInt(32 * cluster.config.shardCount());
     if (random.nextBoolean()) {
       network.setReordering(random.nextDouble(0.5), Duration.ofMillis(10L << random.nextInt(6)));
     }
@@ -141,22 +165,33 @@ final class OrderFaults {
     }
     List<RecordedOrder> orders =
         List.copyOf(history.orders.subList(firstOrderIndex, history.orders.size()));
+    if (random.nextInt(4) == 0) {
+      scheduleQueries(write);
+    }
     workload.startRequests(12, Duration.ofMillis(2L << random.nextInt(6)));
     cluster.scheduler.tryRunUntil(
         () -> orders.stream().allMatch(order -> order.savedTime != History.NEVER), STEP_TIMEOUT);
   }
 
-  private boolean isDelivered(int sourceId, int targetId, byte[] message) {
-    int methodId = Messages.getMethodId(message);
-    if (methodId == PrepareReplica.RUN_STEP.id() && --remainingStepCount == 0) {
+  private boolean countPrepareStep(byte[] message) {
+    if (Messages.getMethodId(message) == PrepareReplica.RUN_STEP.id()
+        && --remainingStepCount == 0) {
       cluster.scheduler.schedule(0, this::injectFault);
     }
-    boolean isPull =
-        (methodId == SyncProtocol.FETCH.id() && targetId == holder.id && sourceId == second.id)
-            || (methodId == ConfirmationProtocol.CONFIRM.id()
-                && sourceId == holder.id
-                && targetId == second.id);
-    return !(blocksPullsFromHolder && isPull);
+    return true;
+  }
+
+  /** Delays the pulls, or the fetches, of a random set of directed links. */
+  private void delayAntiEntropy() {
+    long mask = random.nextLong() & (random.nextBoolean() ? random.nextLong() : -1);
+    network.delayMessagesUnless(
+        (sourceId, targetId, message) -> {
+          int methodId = Messages.getMethodId(message);
+          boolean isFetch = methodId == SyncProtocol.FETCH.id();
+          int bitIndex = 2 * (sourceId * cluster.config.nodeCount() + targetId) + (isFetch ? 1 : 0);
+          return (!isFetch && methodId != SyncProtocol.PULL.id()) || (mask >>> bitIndex & 1) == 0;
+        },
+        Duration.ofMillis(125L << random.nextInt(5)));
   }
 
   private void injectFault() {
@@ -176,8 +211,15 @@ final class OrderFaults {
   }
 
   private void changeLinks() {
+    // The calls that a partition has lost would otherwise stop the rounds until their timeout.
+    for (SimulatedNode source : cluster.nodes) {
+      cluster.nodes.stream()
+          .filter(target -> target != source && network.isBlocked(source.id, target.id))
+          .forEach(target -> network.disconnect(source.id, target.id));
+    }
     network.heal();
     cluster.trace("heal");
+    delayAntiEntropy();
     switch (random.nextInt(6)) {
       case 0 -> isolateNode(first);
       case 1 -> isolateNode(second);
@@ -213,12 +255,12 @@ final class OrderFaults {
     cluster.trace("faults stop");
     network.setFilter((_, _, _) -> true);
     cluster.scheduler.runFor(Duration.ofMillis(1));
+    network.delayMessagesUnless((_, _, _) -> true, Duration.ZERO);
     network.setReordering(0, Duration.ZERO);
     network.heal();
     if (holder.hasUnmountedDirectory()) {
       replaceDisk();
     }
-    cluster.scheduler.runUntil(() -> cluster.nodes.stream().allMatch(SimulatedNode::hasRecovered));
   }
 
   private void recordFault(Event event, SimulatedNode... nodes) {

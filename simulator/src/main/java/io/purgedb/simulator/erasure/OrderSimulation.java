@@ -32,6 +32,7 @@ public final class OrderSimulation {
   private final OrderHistory history = new OrderHistory();
   private final DocumentClient documents;
   private final OrderClient orders;
+  private final FinalCopyCheck copies;
   private boolean hasStoppedFaults;
 
   private OrderSimulation(long seed, @Nullable Consumer<String> traceOutput) {
@@ -42,6 +43,7 @@ public final class OrderSimulation {
     cluster.trace(cluster.config);
     requests = new Requests(cluster);
     documents = new DocumentClient(cluster, history);
+    copies = new FinalCopyCheck(cluster, history, documents);
     orders = new OrderClient(cluster, history);
   }
 
@@ -61,6 +63,7 @@ public final class OrderSimulation {
     scheduler.runUntil(workload::hasSentAllRequests);
     for (int count = 0; count < INTERRUPTED_ORDER_COUNT; count++) {
       new OrderFaults(cluster, history, workload).runOrder();
+      copies.awaitConvergence();
     }
     FaultInjector faults = new FaultInjector(cluster);
     faults.start();
@@ -87,7 +90,6 @@ public final class OrderSimulation {
 
   private void checkFinalState() {
     awaitFinalReceipts();
-    FinalCopyCheck copies = new FinalCopyCheck(cluster, history, documents);
     copies.awaitConvergence();
     for (SimulatedNode node : cluster.listUnfencedNodes()) {
       requests.awaitSuccess(() -> documents.listDocuments(node));

@@ -107,13 +107,8 @@ final class OrderWorkload {
     }
     String id = pickId();
     return switch (random.nextInt(32)) {
-      case 0, 1, 2, 3, 4, 5 -> readLeaves(node, id);
-      case 6, 7 -> documents.listDocuments(node);
-      case 8, 9 -> documents.searchPatient(node, pickRecent(patients));
-      case 10 -> documents.countDocuments(node);
-      case 11 -> documents.followChanges(node);
-      case 12 -> documents.scanStates(node, random.nextInt(cluster.config.shardCount()));
-      case 13 -> orders.countMatches(node, pickRecent(patients));
+      case 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13 ->
+          sendQuery(node, id, pickRecent(patients));
       case 14 -> releaseOrder(node);
       case 15 -> resendWrite(node, id);
       case 16 -> hasPurges ? purgeDocument(node, id) : readLeaves(node, id);
@@ -121,7 +116,22 @@ final class OrderWorkload {
           random.nextInt(100) < branchPercent
               ? documents.sendWrite(node, createBranch(id))
               : readLeaves(node, id)
-                  .thenCompose(leaves -> documents.sendWrite(pickNode(), createUpdate(id, leaves)));
+                  .thenCompose(
+                      leaves ->
+                          documents.sendWrite(
+                              pickNode(), createUpdate(id, leaves, pickRecent(patients))));
+    };
+  }
+
+  private CompletableFuture<?> sendQuery(SimulatedNode node, String id, String patient) {
+    return switch (random.nextInt(12)) {
+      case 0, 1 -> documents.listDocuments(node);
+      case 2, 3 -> documents.searchPatient(node, patient);
+      case 4 -> documents.countDocuments(node);
+      case 5 -> documents.followChanges(node);
+      case 6 -> documents.scanStates(node, random.nextInt(cluster.config.shardCount()));
+      case 7 -> orders.countMatches(node, patient);
+      default -> readLeaves(node, id);
     };
   }
 
@@ -140,11 +150,16 @@ final class OrderWorkload {
             });
   }
 
-  /** Sends a write of a child of one of {@code leaves}, and returns it. */
-  RecordedWrite startUpdate(SimulatedNode node, String id, List<Leaf> leaves) {
-    RecordedWrite write = createUpdate(id, leaves);
+  /** Starts a write of a child of one of {@code leaves}, and returns it. */
+  RecordedWrite startUpdate(SimulatedNode node, String id, List<Leaf> leaves, String patient) {
+    RecordedWrite write = createUpdate(id, leaves, patient);
     trackRequest(documents.sendWrite(node, write));
     return write;
+  }
+
+  /** Starts a read or query whose response depends on {@code write}. */
+  void startQuery(SimulatedNode node, RecordedWrite write) {
+    trackRequest(sendQuery(node, write.documentId, write.patient));
   }
 
   void startOrder(SimulatedNode node, String patient) {
@@ -213,22 +228,23 @@ final class OrderWorkload {
                             id.getBytes(UTF_8), List.of(pickRecent(leaves).revision()))));
   }
 
-  private RecordedWrite createUpdate(String id, List<Leaf> leaves) {
+  private RecordedWrite createUpdate(String id, List<Leaf> leaves, String patient) {
     Leaf parent = leaves.isEmpty() ? null : leaves.get(random.nextInt(leaves.size()));
     return parent == null || parent.isDeleted()
-        ? createWrite(id, List.of(), false)
-        : createWrite(id, getPath(parent), random.nextInt(100) < branchPercent);
+        ? createWrite(id, List.of(), patient, false)
+        : createWrite(id, getPath(parent), patient, random.nextInt(100) < branchPercent);
   }
 
   /** Imitates a device, which extends any revision that it has read. */
   private RecordedWrite createBranch(String id) {
     List<List<Revision>> paths = returnedPaths.getOrDefault(id, List.of());
-    return createWrite(id, paths.isEmpty() ? List.of() : pickRecent(paths), true);
+    return createWrite(
+        id, paths.isEmpty() ? List.of() : pickRecent(paths), pickRecent(patients), true);
   }
 
-  private RecordedWrite createWrite(String id, List<Revision> parentPath, boolean isExternal) {
+  private RecordedWrite createWrite(
+      String id, List<Revision> parentPath, String patient, boolean isExternal) {
     String marker = createWord();
-    String patient = pickRecent(patients);
     Revision parent = parentPath.isEmpty() ? null : parentPath.getFirst();
     Content content = createContent(marker, patient, parent != null && random.nextInt(12) == 0);
     Edit edit = new Edit.Update(id.getBytes(UTF_8), parent, content);
@@ -260,8 +276,14 @@ final class OrderWorkload {
   }
 
   /** A random word shares no long prefix with another, so prefix compression cannot hide it. */
-  private String createWord() {
+  String createWord() {
     return Long.toString(random.nextLong(1L << 58, 1L << 62), Character.MAX_RADIX);
+  }
+
+  /** Lets later requests use the document and the patient of {@code write}. */
+  void addSubjects(RecordedWrite write) {
+    ids.add(write.documentId);
+    patients.add(write.patient);
   }
 
   String pickId() {
