@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * A snapshot of one local copy for operators.
  *
- * @param awaitedNodeIds the peers that the copy must sync from before it serves
+ * @param awaitedNodeIds the peers that the copy must sync from before it serves; in a reseed, one
+ *     of them
  * @param awaitsMetadata the copy must also read from the metadata group before it serves
  * @param pendingCount an upper bound of the peers' changes and purges that it has yet to check
  * @param hasLostState the copy provably lost saved state, and has not recovered since
@@ -29,7 +30,7 @@ public record CopyStatus(
 
   /** Returns what a copy that refuses service waits for, as a verb phrase. */
   public String describeWait() {
-    return "must sync from nodes "
+    return (state == State.RESEEDING ? "must sync from one of the nodes " : "must sync from nodes ")
         + awaitedNodeIds
         + (awaitsMetadata ? " and reach a metadata leader" : "");
   }
