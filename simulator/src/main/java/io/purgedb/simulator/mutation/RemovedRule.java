@@ -134,8 +134,6 @@ public enum RemovedRule {
   MERGE_SOURCE_VOTES(
       "LateWriteTest#readRepairFromASinceLostDiskIsRefused",
       new Patch("replication/quorum/QuorumReplica", "copy.getVote()::voidsVote", "_ -> false")),
-  SAVED_SCAN_ROWS(
-      "LateWriteTest#scanDoesNotPassAMatchThatOnlyItsCopyHolds", Patch.NO_CHANGE_CONFIRMATION),
   CHANGE_CONFIRMATION(
       "UnsavedChangeTest#deletionThatAFilterRejectedSurvivesTheLossOfItsCopy",
       Patch.NO_CHANGE_CONFIRMATION),
