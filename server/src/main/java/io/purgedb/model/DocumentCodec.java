@@ -30,6 +30,12 @@ public final class DocumentCodec {
   /** Marks a leaf that {@link Leaf#isPending}. */
   private static final int PENDING_TAG = 7;
 
+  /**
+   * Is set in the first byte of the content, in place of any field of {@link LineageCodec}, if the
+   * leaf has {@link Lineage#OWN}, as most do.
+   */
+  private static final int OWN_LINEAGE_FLAG = 0x80;
+
   private DocumentCodec() {}
 
   public static void writeShard(ByteBuf buffer, ShardId shard) {
@@ -80,13 +86,17 @@ public final class DocumentCodec {
   }
 
   public static void writeContent(ByteBuf buffer, Content content) {
-    buffer.writeBoolean(content.isDeleted());
+    writeContent(buffer, content, 0);
+  }
+
+  private static void writeContent(ByteBuf buffer, Content content, int flags) {
+    buffer.writeByte(flags | (content.isDeleted() ? 1 : 0));
     writeBytes(buffer, content.body());
     writeBytes(buffer, content.attachments());
   }
 
   public static Content readContent(ByteBuf buffer) {
-    return new Content(buffer.readBoolean(), readBytes(buffer), readBytes(buffer));
+    return new Content((buffer.readByte() & 1) != 0, readBytes(buffer), readBytes(buffer));
   }
 
   /** Writes {@code document} without its key, with those archives that are loaded. */
@@ -128,7 +138,10 @@ public final class DocumentCodec {
     writeVarLong(buffer, leaf.version());
     writeLongs(buffer, leaf.recentHashes());
     writeArchive(buffer, leaf.archive());
-    LineageCodec.writeFields(buffer, leaf.lineage());
+    boolean hasOwnLineage = leaf.lineage().equals(Lineage.OWN);
+    if (!hasOwnLineage) {
+      LineageCodec.writeFields(buffer, leaf.lineage());
+    }
     if (leaf.contentStamp() != 0) {
       buffer.writeByte(CONTENT_STAMP_TAG).writeLong(leaf.contentStamp());
     }
@@ -138,7 +151,7 @@ public final class DocumentCodec {
     if (leaf.isPending()) {
       buffer.writeByte(PENDING_TAG);
     }
-    writeContent(buffer, leaf.content());
+    writeContent(buffer, leaf.content(), hasOwnLineage ? OWN_LINEAGE_FLAG : 0);
   }
 
   private static Leaf readLeaf(ByteBuf buffer) {
@@ -151,7 +164,7 @@ public final class DocumentCodec {
     long contentStamp = 0;
     List<Exemption> exemptions = List.of();
     boolean isPending = false;
-    while (buffer.getByte(buffer.readerIndex()) >= MIN_FIELD_TAG) {
+    while ((buffer.getUnsignedByte(buffer.readerIndex()) & ~OWN_LINEAGE_FLAG) >= MIN_FIELD_TAG) {
       int tag = buffer.readByte();
       switch (tag) {
         case CONTENT_STAMP_TAG -> contentStamp = buffer.readLong();
@@ -159,6 +172,9 @@ public final class DocumentCodec {
         case PENDING_TAG -> isPending = true;
         default -> lineage = LineageCodec.readField(buffer, tag, lineage);
       }
+    }
+    if ((buffer.getByte(buffer.readerIndex()) & OWN_LINEAGE_FLAG) != 0) {
+      lineage = Lineage.OWN;
     }
     return new Leaf(
         revision,

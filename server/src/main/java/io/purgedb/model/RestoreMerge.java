@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  *     order of their rank
  */
 public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf> droppedLeaves) {
-  /** The error of a request that would drop a leaf which may not be purged. */
-  public static final String AMBIGUITY_ERROR = "ambiguous_ancestry";
-
   /** Why a merge has {@link #droppedLeaves}. */
   public enum Outcome {
     /** It has none. */
@@ -54,16 +51,6 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
   /** As {@link #mergeStates(Document, Document, Document)}, without a replaced database. */
   public static RestoreMerge mergeStates(Document stored, Document incoming) {
     return mergeStates(stored, incoming, null);
-  }
-
-  /** Returns whether {@code stored} closes the epoch of a leaf that no purge has found. */
-  public static boolean closesUnseenTree(Covers stored, Document backup) {
-    return backup.leaves().stream()
-        .anyMatch(
-            leaf ->
-                leaf.epoch() > 0
-                    && leaf.getPosition() <= stored.watermark()
-                    && LegacyCovers.isConflict(backup, leaf, stored.merge(backup.covers()), false));
   }
 
   private static RestoreMerge applyEntry(Document backup, Document entry, @Nullable Document live) {

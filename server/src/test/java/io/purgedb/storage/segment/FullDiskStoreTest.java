@@ -118,6 +118,29 @@ class FullDiskStoreTest {
     purgeDocuments(7999, 8000);
   }
 
+  /** The links and the padding of the copies use the reserve before the pass reaches free space. */
+  @Test
+  void expectedFailureReclaimsReadySpaceBehindManySmallLiveRecords() {
+    for (int index = 0; index < 30_000; index++) {
+      fixture.write("id" + index, "x".repeat(200));
+      if (index % 64 == 0) {
+        fixture.sync();
+      }
+    }
+    fixture.sync();
+    fillDisk();
+
+    KnownBugs.expectFailure(
+        "F1",
+        () -> {
+          for (int index = 0; index < 400; index++) {
+            waitUntilAdmitted();
+            fixture.store.setAttribute("cursor", new byte[1000]);
+            fixture.sync();
+          }
+        });
+  }
+
   @Test
   void purgesReturnTheirSpaceBelowTheReserve() {
     writeDocuments(280);
