@@ -13,6 +13,7 @@ import java.io.PrintStream;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -151,6 +152,33 @@ final class OrderValidationTest {
     runOrder("'reference':'r','selector':{'identifier':{'$elemMatch':{'value':'MRN1'}}}");
 
     assertThat(listIds()).isEmpty();
+  }
+
+  @Test
+  void erasedUserIsRefusedOnceTheOrderIsSaved() throws Exception {
+    cluster.createDatabase("_users");
+    Map<String, String> credentials = LocalCluster.createBasicHeader("ann", "secret");
+    for (String scope : List.of("'ids':['org.couchdb.user:ann']", "'selector':{'name':'ann'}")) {
+      String user = "{'type':'user','name':'ann','roles':[],'password':'secret'}";
+      cluster
+          .send(0, ADMIN, "PUT", "/_users/org.couchdb.user:ann", user.replace('\'', '"'))
+          .expectStatus(201);
+      cluster.sendGet(0, credentials, "/_receipt_key").expectStatus(200);
+      String order = ("{'reference':'r','standing':false," + scope + "}").replace('\'', '"');
+
+      String path =
+          "/_users/_erasures/"
+              + cluster
+                  .send(0, ADMIN, "POST", "/_users/_erasures", order)
+                  .expectStatus(202)
+                  .path("id")
+                  .asString();
+      while (!cluster.sendGet(0, ADMIN, path).expectStatus(200).hasNonNull("saved_at")) {
+        Thread.sleep(20);
+      }
+
+      cluster.sendGet(0, credentials, "/_receipt_key").expectStatus(401);
+    }
   }
 
   @Test

@@ -118,7 +118,7 @@ class StatusPageTest extends ThreeNodeTestBase {
 
     waitForText("#receipts", "saved " + name + " case 19 0 of 1");
     assertThat(getText("#receipts"))
-        .contains("1 of the ids never existed.")
+        .contains("1 of the ids never existed.", "Standing: it refuses writes of its targets.")
         .doesNotContain("oldest case");
     browser.findElement(By.id("older-receipts")).click();
     waitForText("#receipts", name + " oldest case");

@@ -102,10 +102,10 @@ function renderRow(receipt) {
 
 /** @type {(receipt: Receipt) => string[]} */
 function describeStanding({standing_scope: scope, released_at: releasedAt, released_by: releasedBy}) {
-  if (scope !== null) {
+  if (scope) {
     return [`Standing: it refuses writes of its ${scope.replaceAll('_', ' ')}.`];
   }
-  return releasedAt === null ? [] : [`Released by ${releasedBy} at ${new Date(releasedAt).toLocaleString()}.`];
+  return releasedAt ? [`Released by ${releasedBy} at ${new Date(releasedAt).toLocaleString()}.`] : [];
 }
 
 /** The other tasks wait for a node that does not respond, so such a node is named alone. @type {(owed: Obligation[]) => string[]} */
