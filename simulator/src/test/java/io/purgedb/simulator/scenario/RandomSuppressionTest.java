@@ -75,12 +75,22 @@ class RandomSuppressionTest {
     Revision leaf = fixture.pushRevision(id, replacement, oldRevision);
     boolean isErased = fixture.random.nextInt(4) > 0;
     if (isErased) {
-      if (fixture.random.nextBoolean()) {
+      boolean hasAbandonedWrite = fixture.random.nextBoolean();
+      if (hasAbandonedWrite) {
         abandonWrite(id + "abandoned", body);
       }
       int previousSubmissionCount = fixture.submissionCount;
-      orderIds.add(fixture.saveOrder(body));
-      if (fixture.submissionCount == previousSubmissionCount + 1) {
+      String orderId = fixture.saveOrder(body);
+      orderIds.add(orderId);
+      if (hasAbandonedWrite) {
+        // A release would admit the delayed creation.
+        assertThat(fixture.pushRevision(id + "later", createContent(body))).isNull();
+      } else if (fixture.submissionCount == previousSubmissionCount + 1) {
+        fixture.callAnyNode(
+            node ->
+                fixture
+                    .getErasures(node)
+                    .releaseOrder(fixture.cluster.getDatabase(), orderId, "admin"));
         laterRevisions.put(id + "later", fixture.pushRevision(id + "later", createContent(body)));
       }
     }
