@@ -336,7 +336,7 @@ final class RandomPurgeHistoryTest extends RevisionTreeFixture {
 
   @Test
   void restoreByAnEarlierReleaseAdmitsNoAncestorOfAPurgedStemmedRevision() {
-    Revision conflict = appendRevisions(resetDocument(0), 1);
+    appendRevisions(resetDocument(0), 1);
     Document older = state;
     Revision ancestor = purgeStemmedRevision(true);
     state = restoreBackup(older, state).state();
@@ -445,7 +445,7 @@ final class RandomPurgeHistoryTest extends RevisionTreeFixture {
 
   @Test
   void repeatedPurgeAfterARestoreAdmitsNoAncestorOfAStemmedRevision() {
-    Revision conflict = appendRevisions(resetDocument(0), 1);
+    appendRevisions(resetDocument(0), 1);
     Document older = state;
     Revision ancestor = purgeStemmedRevision(false);
     Revision purged = revisions.get(revisions.indexOf(ancestor) + 1);
