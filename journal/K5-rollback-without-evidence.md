@@ -29,10 +29,7 @@ The commits pause while a [disk is full](N170-position-commit-stops-full-voters.
 
 **Tests.** `OperatorMistakeTest.metadataProvesTheRollbackOf*` and `rolledBackCopyWaitsForTheMetadataThatAPeerHasApplied`.
 
-**Still open:** two or three rebooted copies that return to states which neither an intact copy nor the metadata saw them pass. That is a snapshot from after the last record, or a rollback of all metadata too.
-No fix is possible while two disks suffice to save a change. Compare a run in which the nodes lose power at the snapshot with one in which they save a purge, tell no other node, and return to it:
-every disk, marker and message is then equal, and the first run must serve. A shorter period would only narrow the window, and nothing helps if all nodes return.
-`OperatorMistakeTest.expectedFailurePurgeSurvivesTheRollbackOfAllRebootedNodes` shows it.
+**Replaced** by [rollback witnesses](rollback-witnesses.md), whose entry has the argument for what stays impossible.
 
 ## K4: an unnoticed bit flip, and a later disk loss
 

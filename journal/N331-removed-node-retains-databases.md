@@ -9,8 +9,12 @@
 **Fix.** Once a node learns of its removal after it has erased its copies, it overwrites the file with only the version, and holds the state in memory.
 After a restart it has no state, like an empty directory. But it reports that version as published, and accepts only states that record its removal, so removed nodes form no cluster.
 
-**What remains.** A node that is stopped or cut off before it learns of its removal, or that was removed as lost, keeps its cache: the latter needs it to erase its copies after a restart.
-If the removal is the command that changes the voters, the Raft file stays until the next change. So the operator must still erase the directory, and the receipt of a design document lists every removed node.
+A node that was removed as lost but runs does the same once its own workers have erased their copies. After a read from the current voters it also erases its Raft files,
+which used to stay until the next change if the removal was the command that changed the voters.
+
+**Limit.** No program can erase the disk of a machine that is stopped or cut off: it receives the same messages as one that was never removed, and that one must keep its cache to start without the voters.
+Encrypting the cache with a key on other nodes would prevent every such start. A directory that was declared lost exits before it erases anything. Such a disk may also hold documents,
+so the operator must erase it, and the receipt of a design document lists every removed node.
 
 **Cost.** A second form of the file, with a value of 8 bytes. A removed node that restarts and reaches no member cannot tell a stale member the current state.
 
@@ -22,4 +26,4 @@ If the removal is the command that changes the voters, the Raft file stays until
 Deleting the cache was rejected: removed nodes that restart together would form a new, empty cluster. No such fix covers a node that is stopped before it learns of its removal.
 
 **Tests.** `MetadataErasureTest.removedNodeRetainsNoDatabase` and `removedNodesFormNoClusterAfterAReboot`.
-`expectedFailureNodeThatMissedItsRemovalRetainsNoDatabase` shows the remainder.
+`nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns` and `RemovedNodeTest` cover the lost node and the limit.

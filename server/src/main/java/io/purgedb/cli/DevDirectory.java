@@ -100,6 +100,7 @@ final class DevDirectory {
           new NodeConfig(
               nodeId,
               config.dataDirectory(),
+              config.witnessDirectory(),
               config.pidFile(),
               config.http(),
               admin,
@@ -162,6 +163,7 @@ final class DevDirectory {
     return new NodeConfig(
         0,
         "data",
+        "",
         "pid",
         new Listen(host, NodeConfigFile.DEFAULT_HTTP_PORT),
         new Admin("admin", PasswordHash.create(adminPassword).format()),
@@ -181,6 +183,7 @@ final class DevDirectory {
     return new NodeConfig(
         nodeId,
         config.dataDirectory(),
+        config.witnessDirectory(),
         config.pidFile(),
         new Listen(config.http().host(), basePort + nodeId),
         config.admin(),

@@ -79,6 +79,7 @@ final class NodeConfigureCommand implements Callable<Integer> {
     return new NodeConfig(
         nodeId,
         "data",
+        "",
         "pid",
         deriveListen(template.http(), member.host(), newHost, portOffset),
         template.admin(),

@@ -72,6 +72,7 @@ final class MetadataCache {
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private final LostDisks lostDisks;
   private boolean wasCorrupt;
+  private boolean storesOnlyVersion;
   private volatile ClusterMetadata current;
   private ClusterMetadata newest;
   private CompletableFuture<Void> newestPublication = CompletableFuture.completedFuture(null);
@@ -101,6 +102,7 @@ final class MetadataCache {
     }
     ClusterMetadata state = stored != null ? stored.state() : null;
     removedVersion = stored != null && state == null ? stored.version() : 0;
+    storesOnlyVersion = removedVersion > 0;
     newest = state != null ? state : MetadataRules.createEmpty(0, "", nodes);
     current = newest;
   }
@@ -160,6 +162,14 @@ final class MetadataCache {
     marker.set(IS_COMPLETE_FIELD, 0);
   }
 
+  /** Reduces the file to the version. The current state must record this node's removal. */
+  void eraseState() {
+    if (!storesOnlyVersion) {
+      storesOnlyVersion = true;
+      file.write(new StoredState(newest.version(), null));
+    }
+  }
+
   synchronized void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
     listener.accept(current);
@@ -176,8 +186,9 @@ final class MetadataCache {
         && !state.clusterId().equals(newest.clusterId())) {
       return CompletableFuture.failedFuture(reportOtherCluster(state));
     }
-    boolean isRemoved = FormerDisks.isRemovedAndErased(state, localNodeId);
-    if (removedVersion > 0 && state.version() > 0 && !isRemoved) {
+    if (storesOnlyVersion
+        && state.version() > newest.version()
+        && !state.removedNodeIds().contains(localNodeId)) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable(
               "Node " + localNodeId + " was removed from its cluster."));
@@ -198,7 +209,8 @@ final class MetadataCache {
     }
     if (state.version() > newest.version()) {
       newest = state;
-      file.write(new StoredState(state.version(), isRemoved ? null : state));
+      storesOnlyVersion |= FormerDisks.isRemovedAndErased(state, localNodeId);
+      file.write(new StoredState(state.version(), storesOnlyVersion ? null : state));
       CompletableFuture<Void> publication = new CompletableFuture<>();
       newestPublication = publication;
       Runnable task =

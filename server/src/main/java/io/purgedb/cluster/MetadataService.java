@@ -50,14 +50,6 @@ public interface MetadataService {
   CompletableFuture<ClusterMetadata> readLatest();
 
   /**
-   * Returns whether a member reports that it may lack the space for another version. A voter that
-   * cannot store a command stops answering reads too, so optional commands must then be omitted.
-   */
-  default CompletableFuture<Boolean> hasMemberWithFullDisk() {
-    return CompletableFuture.completedFuture(false);
-  }
-
-  /**
    * Like {@link #readLatest}, but without a Raft leader makes {@link #getCurrent} as new as the
    * current caches of a quorum of a shard's nodes, and those of the responsive holders and voters.
    * A change of the security object or a deletion of {@code database} is not acknowledged until one
@@ -92,6 +84,14 @@ public interface MetadataService {
    */
   default CompletableFuture<Boolean> hasErasedFormerStates() {
     return readLatest().thenApply(_ -> true);
+  }
+
+  /**
+   * Erases the metadata from the files of a removed node, which must have erased its copies. Fails
+   * like {@link #readLatest}.
+   */
+  default CompletableFuture<?> eraseFiles() {
+    return readLatest();
   }
 
   VoterState getVoterState();

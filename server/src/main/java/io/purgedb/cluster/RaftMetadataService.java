@@ -82,7 +82,7 @@ public final class RaftMetadataService implements MetadataService {
   private final LostDisks lostDisks;
   private final MetadataCache cache;
   private final MetadataDistributor distributor;
-  private final FreeSpaceProbe freeSpaceProbe;
+
   private final LeaderClient leader;
   private final MetadataLossGuard lossGuard;
   private final DivergedNodes divergedNodes;
@@ -153,7 +153,7 @@ public final class RaftMetadataService implements MetadataService {
     distributor =
         new MetadataDistributor(
             loop, rpc, cache, lostDisks, divergedNodes, machineToken.getValue());
-    freeSpaceProbe = new FreeSpaceProbe(loop, rpc, fileSystem, directory);
+
     fenceTimers = new FenceTimers(loop, this, distributor, lostDisks);
     leader =
         new LeaderClient(
@@ -197,12 +197,6 @@ public final class RaftMetadataService implements MetadataService {
   @Override
   public void addListener(Consumer<ClusterMetadata> listener) {
     cache.addListener(listener);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> hasMemberWithFullDisk() {
-    return CompletableFuture.completedFuture(getCurrent().listRemainingNodeIds())
-        .thenComposeAsync(freeSpaceProbe::hasFullDisk, loop);
   }
 
   @Override
@@ -260,6 +254,13 @@ public final class RaftMetadataService implements MetadataService {
     return voterHost
         .deleteEarlierFiles()
         .thenComposeAsync(group.voter()::completeWhenDurable, loop);
+  }
+
+  @Override
+  public CompletableFuture<?> eraseFiles() {
+    loop.execute(cache::eraseState);
+    // The read proves that the current voters no longer need the log of an earlier epoch.
+    return readLatest().thenComposeAsync(_ -> voterHost.deleteEarlierFiles(), loop);
   }
 
   @Override

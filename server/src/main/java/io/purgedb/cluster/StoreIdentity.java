@@ -4,8 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The store that a worker runs on. The cluster property {@code _store/<node id>/<worker index>}
- * holds the id of the store that the worker registered last, and {@code .../position} the last
- * recorded log position of a store whose copies had all recovered.
+ * holds the id of the store that the worker registered last.
  */
 public record StoreIdentity(int nodeId, int workerIndex, long storeId) {
   public boolean isRegistered(ClusterMetadata state) {
@@ -21,20 +20,6 @@ public record StoreIdentity(int nodeId, int workerIndex, long storeId) {
   public MetadataCommand createRegistrationCommand(ClusterMetadata state) {
     return new MetadataCommand.SetClusterProperty(
         formatPropertyName(), findRegisteredId(state), Long.toString(storeId));
-  }
-
-  public @Nullable String findRecordedPosition(ClusterMetadata state) {
-    return state.properties().get(formatPositionPropertyName());
-  }
-
-  /** Returns a command that fails if the recorded position has changed since {@code state}. */
-  public MetadataCommand createPositionCommand(ClusterMetadata state, String position) {
-    return new MetadataCommand.SetClusterProperty(
-        formatPositionPropertyName(), findRecordedPosition(state), position);
-  }
-
-  private String formatPositionPropertyName() {
-    return formatPropertyName() + "/position";
   }
 
   private @Nullable String findRegisteredId(ClusterMetadata state) {

@@ -17,7 +17,8 @@ import java.util.function.Function;
 
 /**
  * Tells the metadata group when a disk of this node goes out of service: when its data directory
- * was replaced, and when the node is leaving and has erased its last copy.
+ * was replaced, and when the node is leaving and has erased its last copy. After its removal and
+ * that erasure, the node erases the metadata too.
  */
 record DecommissionMonitor(
     EventLoop loop, int nodeId, MetadataService metadata, List<Worker> workers) {
@@ -26,11 +27,33 @@ record DecommissionMonitor(
   void scheduleCheck() {
     loop.schedule(
         CHECK_PERIOD_NANOS,
-        () ->
-            testAllWorkers(
-                    worker -> completedFuture(!ReplacedDirectory.isRecorded(worker.getStore())))
-                .thenComposeAsync(this::reportDisks, loop)
-                .whenCompleteAsync((_, _) -> scheduleCheck(), loop));
+        () -> {
+          if (metadata.getCurrent().removedNodeIds().contains(nodeId)) {
+            eraseMetadata();
+            return;
+          }
+          testAllWorkers(
+                  worker -> completedFuture(!ReplacedDirectory.isRecorded(worker.getStore())))
+              .thenComposeAsync(this::reportDisks, loop)
+              .whenCompleteAsync((_, _) -> scheduleCheck(), loop);
+        });
+  }
+
+  /** The workers need the metadata to erase their copies after a restart. */
+  private void eraseMetadata() {
+    testAllWorkers(Worker::hasErasedAllCopies)
+        .thenCompose(
+            hasErasedCopies ->
+                hasErasedCopies
+                    ? metadata.eraseFiles().thenApply(_ -> true)
+                    : completedFuture(false))
+        .whenCompleteAsync(
+            (isErased, failure) -> {
+              if (failure != null || !isErased) {
+                scheduleCheck();
+              }
+            },
+            loop);
   }
 
   private CompletableFuture<ClusterMetadata> reportDisks(boolean hasOriginalDirectory) {

@@ -9,6 +9,7 @@ import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.node.NodeConfig.Listen;
+import io.purgedb.replication.copy.WitnessFile;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.EpollEventLoop;
@@ -138,7 +139,12 @@ public final class Node implements AutoCloseable {
         startMetadataService(metadataLoop, transport, fileSystem, directory);
     // A removed or lost node must learn that before its copies take part in any quorum.
     waitForResult(metadata.awaitFirstPolls());
-    List<Worker> workers = startWorkers(workerLoops, transport, metadata, fileSystem, directory);
+    Path witnessDirectory =
+        config.witnessDirectory().isEmpty()
+            ? directory.getMetadataDirectory()
+            : baseDirectory.resolve(config.witnessDirectory());
+    List<Worker> workers =
+        startWorkers(workerLoops, transport, metadata, fileSystem, directory, witnessDirectory);
 
     HttpServer httpServer =
         HttpApi.start(
@@ -223,7 +229,8 @@ public final class Node implements AutoCloseable {
       TcpTransport transport,
       MetadataService metadata,
       FileSystem fileSystem,
-      DataDirectory directory)
+      DataDirectory directory,
+      Path witnessDirectory)
       throws IOException {
     List<CompletableFuture<Worker>> futures = new ArrayList<>();
     for (EpollEventLoop loop : loops) {
@@ -238,6 +245,7 @@ public final class Node implements AutoCloseable {
                       transport.getWorkerNetwork(workerIndex),
                       metadata,
                       directory.getWorkerDirectory(workerIndex),
+                      new WitnessFile(fileSystem, witnessDirectory, config.nodeId(), workerIndex),
                       workerIndex,
                       loops.size(),
                       config

@@ -14,11 +14,14 @@ import java.util.regex.Pattern;
  * value.
  *
  * @param dataDirectory absolute, or relative to the directory of {@code node.yaml}
+ * @param witnessDirectory like {@code dataDirectory}, or empty for its {@code metadata}
+ *     subdirectory
  * @param pidFile absolute, or relative to the directory of {@code node.yaml}
  */
 public record NodeConfig(
     int nodeId,
     String dataDirectory,
+    String witnessDirectory,
     String pidFile,
     Listen http,
     Admin admin,

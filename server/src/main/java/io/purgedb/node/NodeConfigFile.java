@@ -29,6 +29,8 @@ public final class NodeConfigFile {
   private static final int DEFAULT_WORKER_COUNT = 4;
 
   /** The component of {@link NodeConfig} whose settings are at the top level of the file. */
+  private static final String WITNESS_DIRECTORY = "witness_directory";
+
   private static final String TUNING = "tuning";
 
   private static final String SECURITY = "security";
@@ -83,6 +85,9 @@ public final class NodeConfigFile {
   public static String toYaml(NodeConfig config) {
     ObjectNode root = MAPPER.valueToTree(config);
     root.remove(TUNING);
+    if (config.witnessDirectory().isEmpty()) {
+      root.remove(WITNESS_DIRECTORY);
+    }
     if (config.security().equals(SecurityConfig.DEFAULT)) {
       root.remove(SECURITY);
     }
@@ -104,7 +109,10 @@ public final class NodeConfigFile {
   }
 
   private static void addDefaults(ObjectNode root) {
-    addMissing(root, Map.of("data_directory", "data", "pid_file", "pid", "http", Map.of()));
+    addMissing(
+        root,
+        Map.of(
+            "data_directory", "data", WITNESS_DIRECTORY, "", "pid_file", "pid", "http", Map.of()));
     addMissing(
         root.path("http"), Map.of("host", NodeConfig.LOOPBACK_HOST, "port", DEFAULT_HTTP_PORT));
     addMissingMembers(root, MAPPER.valueToTree(Map.of(SECURITY, SecurityConfig.DEFAULT)));

@@ -17,6 +17,7 @@ import io.purgedb.index.IndexManager;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.ReplicationConfig;
+import io.purgedb.replication.copy.WitnessFile;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ReplacedDirectory;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wires the store, replication and indexes of the shards that one event loop owns. It reaches the
@@ -91,6 +93,7 @@ public final class Worker {
       Network network,
       MetadataService metadataService,
       Path directory,
+      @Nullable WitnessFile witnessFile,
       int workerIndex,
       int workerCount,
       Config config)
@@ -122,7 +125,7 @@ public final class Worker {
             metadataService,
             new StoreIdentity(
                 rpc.getLocalNodeId(), workerIndex, ReplacedDirectory.computeInstanceId(store)));
-    replication.start(this::updateCopies);
+    replication.start(witnessFile, this::updateCopies);
   }
 
   public EventLoop getLoop() {

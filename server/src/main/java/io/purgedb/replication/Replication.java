@@ -20,8 +20,9 @@ import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.RetryPolicy;
+import io.purgedb.replication.copy.RollbackWitnesses;
 import io.purgedb.replication.copy.ShardCopy;
-import io.purgedb.replication.copy.StorePositionRecorder;
+import io.purgedb.replication.copy.WitnessFile;
 import io.purgedb.replication.quorum.ContentStamps;
 import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.EditAdmission;
@@ -89,6 +90,7 @@ public final class Replication implements ChangeCursors {
   private final AntiEntropy antiEntropy;
   private final CopyRecovery recovery;
   private final BarrierService barrier;
+  private final RollbackWitnesses witnesses;
   private final ChangeConfirmation changeConfirmation;
   private final SyncProbe syncProbe;
   private final CheckpointExpiry expiry;
@@ -121,7 +123,9 @@ public final class Replication implements ChangeCursors {
     maxCatchUpRate = config.maxCatchUpRate();
     SyncTarget target = new SyncTarget(context, writer, config);
     antiEntropy = new AntiEntropy(context, copies, target, syncDelay, periodNanos);
-    recovery = new CopyRecovery(context, copies, antiEntropy, this::recreateCopy, periodNanos);
+    witnesses = new RollbackWitnesses(loop, rpc, store, metadataService, copies, periodNanos);
+    recovery =
+        new CopyRecovery(context, copies, witnesses, antiEntropy, this::recreateCopy, periodNanos);
     loop.scheduleRepeatedly(
         periodNanos, new MoveDriver(context, store, metadataService, copies, target)::checkMoves);
     barrier = new BarrierService(context, copies, target, antiEntropy);
@@ -147,16 +151,15 @@ public final class Replication implements ChangeCursors {
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
-    loop.scheduleRepeatedly(
-        periodNanos,
-        new StorePositionRecorder(loop, store, metadataService, copies, workerCount)
-            ::submitPositionIfDue);
     loop.scheduleRepeatedly(periodNanos, this::updateFences);
   }
 
   /** Starts to follow the metadata. {@code listener} runs after the copies match a new state. */
-  public void start(Consumer<ClusterMetadata> listener) {
+  public void start(@Nullable WitnessFile witnessFile, Consumer<ClusterMetadata> listener) {
     copiesListener = listener;
+    if (witnessFile != null) {
+      witnesses.addFile(witnessFile);
+    }
     applyMetadata(metadataService.getCurrent());
     metadataService.addListener(
         _ -> context.loop().execute(() -> applyMetadata(metadataService.getCurrent())));
@@ -173,6 +176,10 @@ public final class Replication implements ChangeCursors {
 
   public RestoreProtocol getRestoreProtocol() {
     return restoreProtocol;
+  }
+
+  public RollbackWitnesses getWitnesses() {
+    return witnesses;
   }
 
   public SyncProbe getSyncProbe() {
@@ -434,6 +441,7 @@ public final class Replication implements ChangeCursors {
       editGate.applyMetadata(metadata);
       writer.forgetFormerStates();
       antiEntropy.updateLinks();
+      witnesses.applyMetadata();
       recovery.requestIncarnations();
       copiesListener.accept(metadata);
     }

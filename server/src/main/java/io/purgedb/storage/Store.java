@@ -44,13 +44,11 @@ public interface Store {
    */
   long getContinuityId();
 
-  /** Returns the end of the log, which is durable after {@link #awaitSync}. */
-  StorePosition getEndPosition();
-
   /**
-   * Returns whether this directory, or the one that it was copied from, reached {@code position}.
+   * Returns whether this directory, or the one that it was copied from, reached {@code logPosition}
+   * while it had {@code continuityId}.
    */
-  boolean includesPosition(StorePosition position);
+  boolean includesPosition(long continuityId, long logPosition);
 
   /** Returns whether the log had damaged or missing ranges when the store was opened. */
   boolean hasDamagedLog();

@@ -2,7 +2,6 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,7 +54,7 @@ class MetadataErasureTest {
     SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(4);
     group.createDatabase(1, "qzclinic");
 
-    removeNode(group, nodeId);
+    removeNode(group, nodeId, false);
 
     assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isEmpty();
 
@@ -68,23 +67,37 @@ class MetadataErasureTest {
     group.createDatabase(1, "other");
   }
 
-  @Test
-  void expectedFailureNodeThatMissedItsRemovalRetainsNoDatabase() {
+  @ParameterizedTest
+  @CsvSource({"0,true", "3,true", "3,false"})
+  void nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns(int nodeId, boolean isLost) {
     SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(4);
     group.createDatabase(1, "qzclinic");
-    group.killNode(3);
+    group.killNode(nodeId);
+    removeNode(group, nodeId, isLost);
+    assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isNotEmpty();
 
-    removeNode(group, 3);
+    group.startNode(nodeId);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    if (isLost) {
+      // Its copies are not erased yet.
+      assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isNotEmpty();
+      group.scheduler.await(group.services[nodeId].eraseFiles());
+    }
+    group.createDatabase(1, "other");
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    group.losePower(nodeId);
+    group.startNode(nodeId);
+    group.scheduler.runFor(Duration.ofSeconds(10));
 
-    List<?> files = List.copyOf(group.disks[3].findFilesContaining("qzclinic"));
-    KnownBugs.expectFailure("N331", () -> assertThat(files).isEmpty());
+    assertThat(group.services[nodeId].getCurrent().databases()).containsKey("other");
+    assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isEmpty();
   }
 
   @Test
   void removedNodesFormNoClusterAfterAReboot() {
     SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(6);
     List<Integer> removedIds = List.of(3, 4, 5);
-    removedIds.forEach(nodeId -> removeNode(group, nodeId));
+    removedIds.forEach(nodeId -> removeNode(group, nodeId, false));
     IntStream.range(0, 6).forEach(group::losePower);
     group.members = group.members.subList(3, 6);
 
@@ -94,9 +107,9 @@ class MetadataErasureTest {
     SimulatedMetadataGroup.assertUnavailable(() -> group.createDatabase(3, "db"));
   }
 
-  private static void removeNode(SimulatedMetadataGroup group, int nodeId) {
+  private static void removeNode(SimulatedMetadataGroup group, int nodeId, boolean isLost) {
     ClusterMetadata state =
-        group.submit(1, new MetadataCommand.ChangeNodes(List.of(), List.of(nodeId), false));
+        group.submit(1, new MetadataCommand.ChangeNodes(List.of(), List.of(nodeId), isLost));
     while (!state.removedNodeIds().contains(nodeId)) {
       List<MetadataCommand.AdvanceMoves.Step> steps =
           state.databases().values().stream()
@@ -107,7 +120,7 @@ class MetadataErasureTest {
               .toList();
       group.submit(
           1,
-          steps.isEmpty()
+          steps.isEmpty() && !isLost
               ? new MetadataCommand.ConfirmErasure(nodeId)
               : new MetadataCommand.AdvanceMoves(steps));
       group.scheduler.runFor(Duration.ofSeconds(10));

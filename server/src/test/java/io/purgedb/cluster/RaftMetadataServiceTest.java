@@ -303,19 +303,6 @@ final class RaftMetadataServiceTest {
     assertThat(unerasedFileCount).hasValue(0);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 3})
-  void reportsTheFullDiskOfAnyRunningMember(int fullNodeId) {
-    SimulatedMetadataGroup group = startGroup(4);
-    group.createDatabase(0, "patients");
-    group.killNode(2);
-    assertThat(group.scheduler.await(group.services[0].hasMemberWithFullDisk())).isFalse();
-
-    group.disks[fullNodeId].setCapacityBytes(0);
-
-    assertThat(group.scheduler.await(group.services[0].hasMemberWithFullDisk())).isTrue();
-  }
-
   @Test
   void nodeWithFullDiskStillFollows() {
     SimulatedMetadataGroup group = startGroup(4);

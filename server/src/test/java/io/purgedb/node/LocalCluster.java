@@ -137,6 +137,7 @@ final class LocalCluster implements AutoCloseable {
         new NodeConfig(
             file.nodeId(),
             file.dataDirectory(),
+            file.witnessDirectory(),
             file.pidFile(),
             file.http(),
             file.admin(),

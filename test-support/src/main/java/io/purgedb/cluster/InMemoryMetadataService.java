@@ -27,7 +27,6 @@ public final class InMemoryMetadataService implements MetadataService {
   private volatile ClusterMetadata state;
   private volatile boolean acceptsReads = true;
   private volatile boolean acceptsCommands = true;
-  private volatile boolean isDiskFull;
 
   /** Creates a cluster of the nodes 0 to {@code nodeCount - 1}, without zones. */
   public InMemoryMetadataService(int nodeCount) {
@@ -82,10 +81,6 @@ public final class InMemoryMetadataService implements MetadataService {
     return state.getCurrentState(database);
   }
 
-  public void setDiskFull(boolean isDiskFull) {
-    this.isDiskFull = isDiskFull;
-  }
-
   /** Makes {@link #readLatest} or {@link #submit} fail as without a majority of the voters. */
   public void setAvailability(boolean acceptsReads, boolean acceptsCommands) {
     this.acceptsReads = acceptsReads;
@@ -121,11 +116,6 @@ public final class InMemoryMetadataService implements MetadataService {
   public synchronized void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
     listener.accept(state);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> hasMemberWithFullDisk() {
-    return CompletableFuture.completedFuture(isDiskFull);
   }
 
   @Override

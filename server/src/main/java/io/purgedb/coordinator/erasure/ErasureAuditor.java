@@ -74,6 +74,7 @@ final class ErasureAuditor {
     final long startNanos;
     Stage stage = Stage.UNCONFIRMED;
     @Nullable AppliedCopy copy;
+    long witnessCounter;
     boolean isAdvancing;
 
     Progress(ShardId shard, boolean isHeld, long startNanos) {
@@ -201,6 +202,7 @@ final class ErasureAuditor {
         && hasPurges
         && !parts.replication().hasDeferredChunkErasure(entry.shard)) {
       entry.copy = new AppliedCopy(copy, copy.getIntegrityId(), copy.getPurgeLog().getSequence());
+      entry.witnessCounter = parts.replication().getWitnesses().requestCounter();
       entry.stage = Stage.PURGES_APPLIED;
     }
   }
@@ -229,7 +231,9 @@ final class ErasureAuditor {
     boolean awaitsRewrite =
         entry.stage != getFinalStage(group) || parts.store().hasUnreachableRecords();
     if (entry.copy != null) {
-      return listObligations(entry.copy, entry.stage != Stage.PURGES_APPLIED, awaitsRewrite);
+      List<Obligation> owed =
+          listObligations(entry.copy, entry.stage != Stage.PURGES_APPLIED, awaitsRewrite);
+      return owed.isEmpty() ? listWitnessObligations(entry) : owed;
     }
     Obligation.Task task =
         entry.isHeld ? Obligation.Task.APPLY_PURGES : Obligation.Task.ERASE_FORMER_COPY;
@@ -266,6 +270,19 @@ final class ErasureAuditor {
       owed.add(createObligation(Obligation.Task.ERASE_BODIES, null, shard));
     }
     return owed;
+  }
+
+  private List<Obligation> listWitnessObligations(Progress entry) {
+    return parts
+        .replication()
+        .getWitnesses()
+        .listAwaitedNodeIds(entry.shard, entry.witnessCounter)
+        .stream()
+        .map(
+            nodeId ->
+                new Obligation(
+                    nodeId, Obligation.Task.WITNESS_PURGES, null, List.of(entry.shard.index())))
+        .toList();
   }
 
   private Obligation createObligation(Obligation.Task task, @Nullable String consumer, int shard) {

@@ -23,6 +23,8 @@ public record Obligation(int node, Task task, @Nullable String consumer, List<In
     RESPOND,
     /** The copy has not confirmed that it holds every purge. */
     APPLY_PURGES,
+    /** The node has yet to store the counter that would prove a rollback to before the purges. */
+    WITNESS_PURGES,
     /** The node is the source or the target of a move. */
     FINISH_MOVE,
     /** The files may hold a copy that the node no longer hosts. */

@@ -32,7 +32,7 @@ public record CopyStatus(
   public String describeWait() {
     return (state == State.RESEEDING ? "must sync from one of the nodes " : "must sync from nodes ")
         + awaitedNodeIds
-        + (awaitsMetadata ? " and reach a metadata leader" : "");
+        + (awaitsMetadata ? " and reach a metadata leader and its witnesses" : "");
   }
 
   /** See {@link ShardCopy} for the transitions. */

@@ -10,6 +10,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.migration.LegacyStorePosition;
 import io.purgedb.rule.RuleIndex;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.AppliedMetadata;
@@ -42,10 +43,9 @@ import org.jspecify.annotations.Nullable;
  * applied metadata version.
  *
  * <p>A missing copy has lost state if the metadata names another store of this worker; see {@link
- * StoreIdentity}. All copies have if the store lacks the position that a {@link
- * StorePositionRecorder} committed. Database ids are unique only within one history of one cluster,
- * so the node stops if the store has applied the metadata of another, unless {@code accept-loss}
- * has abandoned that history.
+ * StoreIdentity}. All copies have if the {@link RollbackWitnesses} prove a rollback. Database ids
+ * are unique only within one history of one cluster, so the node stops if the store has applied the
+ * metadata of another, unless {@code accept-loss} has abandoned that history.
  */
 public final class LocalCopies {
   private static final String ATTRIBUTE = "placement";
@@ -239,7 +239,7 @@ public final class LocalCopies {
     // A store with a loss proof may never activate its new copies, so it records each separately.
     recordHeldDatabases(
         lossProofId == 0 ? metadata.version() : Math.min(otherStoreVersion, metadata.version()));
-    boolean isRolledBack = StorePositionRecorder.consumeRollbackProof(store, identity, metadata);
+    boolean isRolledBack = LegacyStorePosition.consumeRollbackProof(store, identity, metadata);
     // Both proofs also cover damage in place, which leaves no other directory behind.
     if ((lossProofId != 0 || isRolledBack) && !store.hasDamagedLog()) {
       ReplacedDirectory.recordRollback(store);
@@ -297,7 +297,10 @@ public final class LocalCopies {
     store.recordAppliedMetadata(new AppliedMetadata(identity.storeId(), maxDatabaseId));
   }
 
-  /** Returns whether {@code metadataVersion} may name a position that the store has not checked. */
+  /**
+   * Returns whether {@code metadataVersion} may hold evidence of a loss that the store has not
+   * checked.
+   */
   public boolean mayLackRollbackProof(long metadataVersion) {
     return metadataVersion > appliedVersion && !hasReachedHorizon();
   }

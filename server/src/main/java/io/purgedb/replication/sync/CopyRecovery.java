@@ -6,6 +6,7 @@ import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.RollbackWitnesses;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.quorum.QuorumProtocol;
@@ -28,14 +29,15 @@ import org.slf4j.LoggerFactory;
  * change may be on no disk, so the copy takes no incarnation and keeps asking.
  *
  * <p>Copies that recover together may have been rolled back together, with their metadata caches.
- * They wait for the latest metadata, whose recorded positions would prove that. So does a copy with
- * a lost peer, which may have been the only one to see its later state.
+ * They wait for the latest metadata and their {@link RollbackWitnesses}, which would prove that. So
+ * does a copy with a lost peer, which may have been the only one to see its later state.
  */
 public final class CopyRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRecovery.class);
 
   private final QuorumContext context;
   private final LocalCopies copies;
+  private final RollbackWitnesses witnesses;
   private final AntiEntropy antiEntropy;
   private final Consumer<ShardCopy> recreateCopy;
   private final Set<ShardCopy> askingCopies = new HashSet<>();
@@ -43,12 +45,14 @@ public final class CopyRecovery {
   public CopyRecovery(
       QuorumContext context,
       LocalCopies copies,
+      RollbackWitnesses witnesses,
       AntiEntropy antiEntropy,
       Consumer<ShardCopy> recreateCopy,
       long periodNanos) {
     this.recreateCopy = recreateCopy;
     this.context = context;
     this.copies = copies;
+    this.witnesses = witnesses;
     this.antiEntropy = antiEntropy;
     context.loop().scheduleRepeatedly(periodNanos, this::requestIncarnations);
   }
@@ -167,7 +171,7 @@ public final class CopyRecovery {
     copy.awaitsHorizon =
         copy.role.getKind() == CopyRole.Kind.HOLDER
             && (!arePeersActive || copy.hasLostPeer)
-            && !copies.hasReachedHorizon();
+            && !(copies.hasReachedHorizon() && witnesses.hasCheckedCopy(copy));
     boolean awaitsMetadata =
         copy.role.getKind() == CopyRole.Kind.HOLDER
             && responses.stream()

@@ -12,7 +12,6 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
-import io.purgedb.storage.StorePosition;
 import io.purgedb.storage.compaction.Compactor;
 import io.purgedb.storage.erasure.ErasablePurgeLog;
 import io.purgedb.storage.erasure.Eraser;
@@ -220,15 +219,10 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   }
 
   @Override
-  public StorePosition getEndPosition() {
-    return new StorePosition(state.continuityId, log.getEndPosition());
-  }
-
-  @Override
-  public boolean includesPosition(StorePosition position) {
+  public boolean includesPosition(long continuityId, long logPosition) {
     return new ContinuityHistory(
             getAttribute(HISTORY_ATTRIBUTE), state.continuityId, log.getEndPosition())
-        .includesPosition(position.continuityId(), position.logPosition());
+        .includesPosition(continuityId, logPosition);
   }
 
   @Override

@@ -20,6 +20,7 @@ const PAGE_ROW_COUNT = 20;
 const TASK_DESCRIPTIONS = {
   respond: 'respond',
   apply_purges: 'apply the purges',
+  witness_purges: 'witness the purges',
   finish_move: 'finish a move',
   erase_former_copy: 'erase a former copy',
   erase_bodies: 'overwrite the documents',

@@ -104,6 +104,7 @@ public final class QueryCluster {
           network.createEndpoint(nodeId, workerIndex, loop),
           metadata,
           Path.of("/data/worker" + workerIndex),
+          null,
           workerIndex,
           WORKER_COUNT,
           Worker.Config.DEFAULT);

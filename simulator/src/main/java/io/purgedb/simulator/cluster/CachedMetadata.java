@@ -63,11 +63,6 @@ public final class CachedMetadata implements MetadataService {
   }
 
   @Override
-  public CompletableFuture<Boolean> hasMemberWithFullDisk() {
-    return group.hasMemberWithFullDisk();
-  }
-
-  @Override
   public CompletableFuture<ClusterMetadata> readLatest() {
     return isConnected ? group.readLatest() : createFailure();
   }

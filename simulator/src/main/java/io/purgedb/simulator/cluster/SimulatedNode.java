@@ -14,6 +14,7 @@ import io.purgedb.node.ConfigException;
 import io.purgedb.node.Worker;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.replication.copy.WitnessFile;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.ShardStore;
@@ -37,6 +38,9 @@ public final class SimulatedNode {
   public final int id;
   public final SimulatedFileSystem disk;
   public final CachedMetadata metadata;
+
+  /** The volume of {@code witness_directory}, which no fault of {@link #disk} affects, or null. */
+  public @Nullable SimulatedFileSystem witnessDisk;
 
   private final SimulatedCluster cluster;
   private final SimulatedFileSystem.Snapshot emptyDisk;
@@ -339,6 +343,9 @@ public final class SimulatedNode {
                 cluster.network.createEndpoint(id, index, loop),
                 metadata,
                 Path.of("/data/worker" + index),
+                witnessDisk == null
+                    ? null
+                    : new WitnessFile(witnessDisk, Path.of("/witness"), id, index),
                 index,
                 config.getWorkerCount(id),
                 config.worker()));

@@ -58,11 +58,14 @@ public enum RemovedRule {
       "OperatorMistakeTest#twoUnmountedDirectoriesRefuseServiceUntilOneIsRemounted",
       new Patch("replication/copy/ShardCopy", "links.isEmpty() || hasLostPeer", "links.isEmpty()")),
   MARKER_EVIDENCE(
-      "OperatorMistakeTest#markerProvesFormerDirectoriesWithoutAPositionInTheMetadata",
+      "OperatorMistakeTest#markerProvesFormerDirectoriesWithoutAWitness",
       new Patch("replication/copy/LossGuard", "proofId != 0", "false")),
-  METADATA_EVIDENCE(
-      "OperatorMistakeTest#metadataProvesTheRollbackOfTwoDirectoriesThatTheThirdCopyMissed",
-      new Patch("replication/copy/StorePositionRecorder", "position == null", "true")),
+  WITNESS_EVIDENCE(
+      "RollbackWitnessTest#otherNodesProveTheRollbackOfAllCopies",
+      new Patch("replication/copy/RollbackWitnesses", "reportedCounter > ownCounter", "false")),
+  WITNESS_QUORUM(
+      "RollbackWitnessTest#rolledBackCopiesWaitForAStoppedWitness",
+      new Patch("replication/sync/CopyRecovery", "witnesses.hasCheckedCopy(copy)", "true")),
   PEER_EVIDENCE(
       "OperatorMistakeTest#formerMachineRecoversAlthoughItsMarkerIsCurrent",
       new Patch("replication/copy/ShardCopy", "observed.isAheadOf(stored)", "false")),

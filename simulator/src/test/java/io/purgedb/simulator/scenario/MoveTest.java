@@ -149,15 +149,16 @@ class MoveTest {
   void copyThatRecoveredBeforeAnyHolderKnewOfTheCutOverKeepsServing(long seed) {
     createScenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
-    scenario.network.isolate(target.id);
+    // The target only answers requests, because the recovery needs it as a witness.
+    target.metadata.setConnected(false);
     scenario.first.crashProcess();
     startMove(true);
     scenario.first.declareLost();
-    target.crashProcess();
     scenario.runForSeconds(1);
     scenario.second.cutPower();
     scenario.startNode(scenario.second);
     scenario.scheduler.runUntil(() -> getCopy(scenario.second).isServing());
+    target.crashProcess();
     Stream.of(scenario.second, scenario.third).forEach(node -> node.metadata.setConnected(false));
     advanceMove();
     assertThat(getMove().isCutOver()).isTrue();

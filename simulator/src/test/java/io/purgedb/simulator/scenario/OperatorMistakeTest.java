@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.ClusterMetadata;
-import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.ClusterStatus;
@@ -94,25 +92,24 @@ class OperatorMistakeTest {
   }
 
   @SeededTest
-  void markerProvesFormerDirectoriesWithoutAPositionInTheMetadata(long seed) {
+  void markerProvesFormerDirectoriesWithoutAWitness(long seed) {
     assertFormerDirectoriesRefuseService(seed, false);
   }
 
-  private void deleteRecordedPositions() {
-    MetadataService metadata = scenario.simulation.cluster.metadata;
-    metadata.getCurrent().properties().entrySet().stream()
-        .filter(entry -> entry.getKey().endsWith("/position"))
-        .sorted(Map.Entry.comparingByKey())
-        .forEach(
-            entry ->
-                scenario.scheduler.await(
-                    metadata.submit(
-                        new MetadataCommand.SetClusterProperty(
-                            entry.getKey(), entry.getValue(), null))));
+  private static Scenario createWithWitnessDirectories(long seed) {
+    Scenario created = new Scenario(seed);
+    for (SimulatedNode node : created.simulation.cluster.nodes) {
+      created.runForSeconds(1);
+      node.crashProcess();
+      node.witnessDisk = new SimulatedFileSystem(created.scheduler.createRandom());
+      created.startNode(node);
+    }
+    created.awaitEqualCopies();
+    return created;
   }
 
-  private void assertFormerDirectoriesRefuseService(long seed, boolean hasRecordedPositions) {
-    scenario = new Scenario(seed);
+  private void assertFormerDirectoriesRefuseService(long seed, boolean hasWitnesses) {
+    scenario = hasWitnesses ? createWithWitnessDirectories(seed) : new Scenario(seed);
     SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
@@ -121,9 +118,6 @@ class OperatorMistakeTest {
     scenario.saveEdit(scenario.first, createPurge(revision));
     scenario.runForSeconds(1);
 
-    if (!hasRecordedPositions) {
-      deleteRecordedPositions();
-    }
     restartNodes(node -> node.mountOtherDirectory(snapshots.get(node)), nodes);
     assertRefusal();
     restartNodes(SimulatedNode::cutPower, nodes);
@@ -315,7 +309,7 @@ class OperatorMistakeTest {
   }
 
   @SeededTest
-  void metadataProvesTheRollbackOfTwoDirectoriesThatTheThirdCopyMissed(long seed) {
+  void witnessFilesProveTheRollbackOfTwoDirectoriesThatTheThirdCopyMissed(long seed) {
     rollBackTwoNodesAfterAPurge(seed, false);
 
     assertRefusal();
@@ -337,7 +331,7 @@ class OperatorMistakeTest {
 
   @SeededTest
   void rolledBackCopyWithALostPeerWaitsForUnreachableMetadata(long seed) {
-    scenario = new Scenario(seed);
+    scenario = createWithWitnessDirectories(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(2);
     scenario.network.isolate(scenario.third.id);
@@ -369,24 +363,20 @@ class OperatorMistakeTest {
   }
 
   @SeededTest
-  void noPositionIsRecordedWhileAMemberHasAFullDisk(long seed) {
-    scenario = new Scenario(seed);
-    scenario.saveUpdate(scenario.first, null);
-    scenario.runForSeconds(2);
+  void neitherWritesNorRestartsChangeTheMetadata(long seed) {
+    scenario = createWithWitnessDirectories(seed);
     long version = scenario.first.metadata.getCurrent().version();
 
-    scenario.simulation.cluster.metadata.setDiskFull(true);
+    scenario.saveUpdate(scenario.first, null);
+    restartNodes(SimulatedNode::cutPower, scenario.first);
     scenario.runForSeconds(65);
-    assertThat(scenario.first.metadata.getCurrent().version()).isEqualTo(version);
 
-    scenario.simulation.cluster.metadata.setDiskFull(false);
-    scenario.runForSeconds(65);
-    assertThat(scenario.first.metadata.getCurrent().version()).isGreaterThan(version);
+    assertThat(scenario.first.metadata.getCurrent().version()).isEqualTo(version);
   }
 
   @Test
   void manyRebootsWithoutTheMetadataGroupLoseNoState() {
-    scenario = new Scenario(1);
+    scenario = createWithWitnessDirectories(1);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(65);
     Stream.of(scenario.first, scenario.second).forEach(node -> node.metadata.setConnected(false));
@@ -403,7 +393,7 @@ class OperatorMistakeTest {
 
   @SeededTest
   void rolledBackCopiesWaitForUnreachableMetadata(long seed) {
-    scenario = new Scenario(seed);
+    scenario = createWithWitnessDirectories(seed);
     SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(5);
@@ -466,7 +456,7 @@ class OperatorMistakeTest {
   }
 
   private void rollBackTwoNodesAfterAPurge(long seed, boolean includesMetadataCache) {
-    scenario = new Scenario(seed);
+    scenario = createWithWitnessDirectories(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(2);
     scenario.third.crashProcess();
@@ -490,8 +480,8 @@ class OperatorMistakeTest {
   }
 
   @SeededTest
-  void metadataProvesTheRollbackOfAllNodesToSnapshotsFromBeforeARestart(long seed) {
-    scenario = new Scenario(seed);
+  void witnessFilesProveTheRollbackOfAllNodesToSnapshotsFromBeforeARestart(long seed) {
+    scenario = createWithWitnessDirectories(seed);
     SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(2);
@@ -514,7 +504,7 @@ class OperatorMistakeTest {
 
   @SeededTest
   void copiesOfTheLatestDirectoriesOfAllNodesLoseNoState(long seed) {
-    scenario = new Scenario(seed);
+    scenario = createWithWitnessDirectories(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(65);
 
@@ -531,31 +521,6 @@ class OperatorMistakeTest {
     }
 
     scenario.assertConvergesTo(revision);
-  }
-
-  /** Expected to fail: no disk, marker or recorded log position holds evidence of the purge. */
-  @SeededTest
-  void expectedFailurePurgeSurvivesTheRollbackOfAllRebootedNodes(long seed) {
-    scenario = new Scenario(seed);
-    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
-    scenario.runForSeconds(5);
-    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
-    scenario.saveEdit(scenario.first, createPurge(revision));
-
-    assertThatThrownBy(
-            () -> {
-              restartNodes(
-                  node -> {
-                    node.cutPower();
-                    node.restoreDisk(snapshots.get(node));
-                  },
-                  scenario.first,
-                  scenario.second,
-                  scenario.third);
-              scenario.runForSeconds(3);
-              scenario.tryRead(scenario.first);
-            })
-        .hasMessageContaining("I2: ");
   }
 
   @SeededTest

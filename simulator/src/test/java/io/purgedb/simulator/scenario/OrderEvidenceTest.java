@@ -417,7 +417,10 @@ class OrderEvidenceTest {
     runForSeconds(20);
 
     assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
-    assertThat(readReceipt(orderId).owed()).map(Obligation::node).containsExactly(target.id);
+    assertThat(readReceipt(orderId).owed())
+        .filteredOn(owed -> owed.task() != Obligation.Task.WITNESS_PURGES)
+        .map(Obligation::node)
+        .containsExactly(target.id);
   }
 
   @SeededTest
@@ -503,7 +506,8 @@ class OrderEvidenceTest {
 
   @SeededTest
   void onlyAnOrderOfADesignDocumentWaitsForANodeWithoutACopy(long seed) {
-    startCluster(seed, 4, 1);
+    // The other two nodes without a copy are a majority of the witnesses.
+    startCluster(seed, 6, 1);
     SimulatedNode stopped =
         cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
     stopped.crashProcess();

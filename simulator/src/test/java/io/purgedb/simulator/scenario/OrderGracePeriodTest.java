@@ -13,6 +13,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.selector.Selector;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A selector order waits for the grace period of unused chunks once. All times are simulated. */
 class OrderGracePeriodTest {
@@ -64,12 +65,16 @@ class OrderGracePeriodTest {
   }
 
   private void startCluster(long seed) {
-    fixture = new ErasureFixture(seed, 1);
-    NodeInfo addedNode = new NodeInfo(NODE_WITHOUT_COPIES, "", "added", 1, false);
+    fixture = new ErasureFixture(seed, 1, 3);
+    // Two of these are a majority of the witnesses.
+    List<NodeInfo> addedNodes =
+        IntStream.range(NODE_WITHOUT_COPIES, NODE_WITHOUT_COPIES + 3)
+            .mapToObj(id -> new NodeInfo(id, "", "added" + id, 1, false))
+            .toList();
     fixture
         .cluster
         .metadata
-        .submit(new MetadataCommand.ChangeNodes(List.of(addedNode), List.of(), false))
+        .submit(new MetadataCommand.ChangeNodes(addedNodes, List.of(), false))
         .join();
     fixture.waitForEqualCopies();
     assertThat(fixture.getDatabase().assignsCopiesTo(NODE_WITHOUT_COPIES)).isFalse();

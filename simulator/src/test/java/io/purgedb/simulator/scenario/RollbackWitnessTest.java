@@ -1,0 +1,285 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static io.purgedb.simulator.scenario.Scenario.getCopy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Obligation;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.storage.ReplacedDirectory;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** All nodes of a shard reboot on snapshots, so no marker and no peer shows the rollback. */
+class RollbackWitnessTest {
+  private Scenario scenario;
+  private List<SimulatedNode> holders;
+  private List<SimulatedNode> otherNodes;
+  private List<SimulatedFileSystem.Snapshot> snapshots;
+  private KnownRevision revision;
+
+  @SeededTest
+  void otherNodesProveTheRollbackOfAllCopies(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 4 + (int) (seed % 5));
+    purgeDocument();
+
+    rollBackHolders();
+
+    assertRefusal();
+    holders.forEach(SimulatedNode::cutPower);
+    holders.forEach(scenario::startNode);
+    assertRefusal();
+    holders.forEach(SimulatedNode::remountDirectory);
+    holders.forEach(scenario::startNode);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void rolledBackCopiesWaitForAStoppedWitness(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 4);
+    purgeDocument();
+    otherNodes.forEach(SimulatedNode::cutPower);
+
+    rollBackHolders();
+
+    scenario.runForSeconds(20);
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+    assertThat(getCopy(scenario.first).status().describeWait()).contains("witnesses");
+    otherNodes.forEach(SimulatedNode::start);
+    assertRefusal();
+  }
+
+  @SeededTest
+  void witnessesWithEmptyDisksDoNotOutvoteAStoppedOne(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 6);
+    purgeDocument();
+    otherNodes.getFirst().crashProcess();
+    otherNodes.subList(1, 3).forEach(SimulatedNode::eraseDisk);
+    otherNodes.subList(1, 3).forEach(SimulatedNode::start);
+
+    rollBackHolders();
+
+    scenario.runForSeconds(20);
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+    otherNodes.getFirst().start();
+    assertRefusal();
+  }
+
+  @SeededTest
+  void witnessWithANewDiskLearnsTheCounterOfAnIdleStore(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 4);
+    purgeDocument();
+    otherNodes.forEach(SimulatedNode::eraseDisk);
+    otherNodes.forEach(SimulatedNode::start);
+    scenario.runForSeconds(65);
+
+    rollBackHolders();
+
+    assertRefusal();
+  }
+
+  @SeededTest
+  void mountPointsThatNoWitnessAccusesDoNotAccuseTheLatestDirectories(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 3);
+    for (SimulatedNode node : holders) {
+      node.unmountDirectory();
+      node.witnessDisk = new SimulatedFileSystem(scenario.scheduler.createRandom());
+    }
+    holders.forEach(scenario::startNode);
+    assertRefusal();
+
+    holders.forEach(SimulatedNode::remountDirectory);
+    holders.forEach(scenario::startNode);
+
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void rebootedCopiesNeedOnlyHalfOfTheWitnesses(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 5 + (int) (seed % 2));
+    otherNodes.getFirst().crashProcess();
+
+    holders.forEach(SimulatedNode::cutPower);
+    holders.forEach(scenario::startNode);
+    scenario.runForSeconds(10);
+
+    assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void declarationOfTheOnlyWitnessReleasesRebootedCopies(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 4);
+    otherNodes.getFirst().crashProcess();
+    holders.forEach(SimulatedNode::cutPower);
+    holders.forEach(scenario::startNode);
+
+    otherNodes.getFirst().declareLost();
+    scenario.runForSeconds(10);
+
+    assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void noWitnessAccusesAnIntactDiskAfterAPowerLoss(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 5);
+    holders.forEach(
+        node -> node.witnessDisk = new SimulatedFileSystem(scenario.scheduler.createRandom()));
+
+    for (int round = 0; round < 20; round++) {
+      revision = scenario.saveUpdate(scenario.first, revision);
+      for (SimulatedNode node : holders) {
+        node.execute(() -> getCopy(node).worker().getReplication().getWitnesses().requestCounter());
+      }
+      scenario.scheduler.runFor(Duration.ofNanos(round * round * 50_000L));
+      holders.forEach(SimulatedNode::cutPower);
+      holders.forEach(node -> node.witnessDisk.losePower());
+      holders.forEach(scenario::startNode);
+      scenario.awaitEqualCopies();
+    }
+
+    assertThat(holders)
+        .noneMatch(node -> ReplacedDirectory.isRecorded(getCopy(node).worker().getStore()));
+    scenario.assertConvergesTo(revision);
+  }
+
+  /** The documented limit: every disk is as after a power loss at the time of the snapshots. */
+  @SeededTest
+  void rollbackOfEveryDiskServesExactlyTheStateOfTheSnapshots(long seed) {
+    ErasureFixture fixture = new ErasureFixture(seed, 1, 0);
+    holders = fixture.cluster.nodes;
+    List<String> ids = fixture.saveDocuments("patient", 2, "{}");
+    fixture.purgeDocuments(0, ids.subList(0, 1));
+    fixture.waitForEqualCopies();
+    snapshots = holders.stream().map(node -> node.disk.createSnapshot()).toList();
+    fixture.purgeDocuments(0, ids.subList(1, 2));
+    fixture.runForSeconds(5);
+
+    rollBackHolders();
+    fixture.runForSeconds(8);
+
+    assertThat(fixture.readDocument(ids.get(0)).leaves()).isEmpty();
+    assertThat(fixture.readDocument(ids.get(1)).leaves()).hasSize(1);
+    fixture.waitForEqualCopies();
+  }
+
+  @SeededTest
+  void witnessDirectoriesProveTheRollbackOfEveryNode(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 3);
+    for (SimulatedNode node : holders) {
+      node.crashProcess();
+      node.witnessDisk = new SimulatedFileSystem(scenario.scheduler.createRandom());
+      scenario.startNode(node);
+    }
+    purgeDocument();
+    rollBackHolders();
+    assertRefusal();
+  }
+
+  @SeededTest
+  void positionThatRelease040RecordedProvesALoss(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 3);
+    for (SimulatedNode node : holders) {
+      long continuityId = getCopy(node).worker().getStore().getContinuityId();
+      node.crashProcess();
+      scenario.simulation.cluster.metadata.submit(
+          new MetadataCommand.SetClusterProperty(
+              "_store/" + node.id + "/0/position", null, continuityId + ":" + Long.MAX_VALUE));
+    }
+
+    rollBackHolders();
+
+    assertRefusal();
+  }
+
+  @SeededTest
+  void rollbackAtTheInstantOfAnErasedReceiptIsDetected(long seed) {
+    ErasureFixture fixture = new ErasureFixture(seed, 1);
+    NodeInfo added = new NodeInfo(3, "", "node3", 1, false);
+    fixture
+        .cluster
+        .metadata
+        .submit(new MetadataCommand.ChangeNodes(List.of(added), List.of(), false))
+        .join();
+    List<String> ids = fixture.saveDocuments("patient", 2, "{}");
+    fixture.waitForEqualCopies();
+    holders = fixture.cluster.nodes.subList(0, 3);
+    snapshots = holders.stream().map(node -> node.disk.createSnapshot()).toList();
+    fixture.getNode(added.id()).crashProcess();
+    String orderId =
+        fixture
+            .callErasures(
+                0,
+                service ->
+                    service.submitOrder(
+                        fixture.getDatabase(), new ErasureService.IdScope(ids), "case 17", "admin"))
+            .id();
+    Supplier<Receipt> readReceipt =
+        () ->
+            fixture.callErasures(0, service -> service.readReceipt(fixture.getDatabase(), orderId));
+    fixture.runForSeconds(60);
+    assertThat(readReceipt.get().owed())
+        .containsExactly(
+            new Obligation(added.id(), Obligation.Task.WITNESS_PURGES, null, List.of(0)));
+
+    fixture.restartNode(added.id());
+    for (int pollCount = 0; readReceipt.get().state() != Receipt.State.ERASED; pollCount++) {
+      assertThat(pollCount).isLessThan(6000);
+      fixture.scheduler.runFor(Duration.ofMillis(10));
+    }
+    fixture.getNode(added.id()).cutPower();
+    fixture.getNode(added.id()).start();
+    rollBackHolders();
+    fixture.runForSeconds(8);
+
+    assertThat(holders).allMatch(node -> getCopy(node).status().hasUnacceptedLoss());
+  }
+
+  private void saveDocumentAndCreateSnapshots(long seed, int nodeCount) {
+    scenario =
+        new Scenario(
+            seed,
+            random ->
+                new ClusterConfig(
+                    nodeCount,
+                    1,
+                    1,
+                    4,
+                    WriteRouting.LOCAL_COPY,
+                    ClusterConfig.createSingleShard(random).worker()));
+    holders = List.of(scenario.first, scenario.second, scenario.third);
+    otherNodes =
+        scenario.simulation.cluster.nodes.stream().filter(node -> !holders.contains(node)).toList();
+    revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(5);
+    snapshots = holders.stream().map(node -> node.disk.createSnapshot()).toList();
+  }
+
+  /** Waits for one period of the counters, and for their messages and syncs. */
+  private void purgeDocument() {
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.scheduler.runFor(Duration.ofMillis(1500));
+  }
+
+  private void rollBackHolders() {
+    holders.forEach(SimulatedNode::cutPower);
+    holders.forEach(node -> node.mountOtherDirectory(snapshots.get(holders.indexOf(node))));
+    holders.forEach(SimulatedNode::start);
+  }
+
+  private void assertRefusal() {
+    scenario.runForSeconds(8);
+    assertThat(holders).noneMatch(scenario::tryRead);
+    assertThat(holders)
+        .filteredOn(node -> getCopy(node).status().hasUnacceptedLoss())
+        .hasSizeGreaterThan(1);
+  }
+}
