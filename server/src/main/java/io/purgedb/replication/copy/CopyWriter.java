@@ -1,6 +1,7 @@
 package io.purgedb.replication.copy;
 
 import io.purgedb.model.Chunks;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.FilteredMerge;
@@ -69,7 +70,9 @@ public final class CopyWriter {
   /** Throws a definite refusal unless the store can take {@code mutation} now. */
   public void checkCapacity(ShardCopy copy, Mutation mutation) {
     if (mutation instanceof Mutation.AddLeaf write) {
-      checkPendingCompaction(write.id(), write.content().getSizeBytes());
+      if (awaitsCompaction(write.id(), write.content().getSizeBytes())) {
+        throw createCompactionRefusal();
+      }
       reserve.checkLeafSpace(
           copy,
           write.id(),
@@ -80,16 +83,18 @@ public final class CopyWriter {
     checkBacklog();
   }
 
-  /** Makes the coordinator retry a small order record for which compaction may yet free space. */
-  private void checkPendingCompaction(byte[] id, long sizeBytes) {
-    if (store.isDiskFull()
+  /** Returns whether {@code id} is a small order record for which compaction may yet free space. */
+  private boolean awaitsCompaction(byte[] id, long sizeBytes) {
+    return store.isDiskFull()
         && store.isCompacting()
         && HiddenIds.isHidden(id)
         && sizeBytes <= MAX_EXEMPT_BYTES
-        && !store.hasReadySpace(sizeBytes)) {
-      throw Refusals.createCopyUnavailable(
-          "The disk of node " + localNodeId + " is full, and its compaction is unfinished.");
-    }
+        && !store.hasReadySpace(sizeBytes);
+  }
+
+  private DatabaseException createCompactionRefusal() {
+    return Refusals.createCopyUnavailable(
+        "The disk of node " + localNodeId + " is full, and its compaction is unfinished.");
   }
 
   /**
@@ -194,8 +199,9 @@ public final class CopyWriter {
    */
   public @Nullable CompletableFuture<Void> prepareEdit(
       ShardCopy copy, Document document, Mutation mutation, Document next) {
-    if (mutation instanceof Mutation.AddLeaf write) {
-      checkPendingCompaction(write.id(), estimateSizeBytes(next));
+    if (mutation instanceof Mutation.AddLeaf write
+        && awaitsCompaction(write.id(), estimateSizeBytes(next))) {
+      return CompletableFuture.failedFuture(createCompactionRefusal());
     }
     LongList missingIds = copy.chunks.findMissingIds(document, mutation);
     return missingIds.isEmpty()
