@@ -21,12 +21,12 @@ creates the phase `ORPHANED`, which the job discards. It counts as frozen until 
 
 ## Order of a restore
 
-1. The client uploads covers, rules and receipts of both files. This costs a second read of the backup, and no purged content reaches a disk.
-2. The job merges the live or retained registry, and stores the digest of its rules.
+1. The job merges the live or retained registry, and stores the digest of its rules.
+2. The client uploads covers, rules and erasure records of both files, which costs a second read of the backup. Before step 1, it would write the requests of finished orders to disk again.
 3. The client uploads documents. Each copy applies its own rules, so the coordinator caches none.
 4. The job freezes the old database. If the rule digest has changed, it scans the staging database again. It then merges the final registry and publishes.
 
-Comparing the two databases' rules in step 4 was the first idea. It misses a rule that a former owner of step 2 stores late, so the digest is recorded instead.
+Comparing the two databases' rules in step 4 was the first idea. It misses a rule that a former owner of step 1 stores late, so the digest is recorded instead.
 
 A copy's ordinary merge drops only the violating leaf. A restore omits the whole document and covers the match, as in 0.4.0: the order would have purged it whole,
 and after the release a device could push an uncovered revision.

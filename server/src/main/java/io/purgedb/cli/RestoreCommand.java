@@ -110,6 +110,7 @@ final class RestoreCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(abortHook);
       try {
         RestoreClient restore = beginRestore(client, targetName, beginBody);
+        restore.waitWhileInPhase(RestorePhase.MERGING_REGISTRY);
         RestoreReport report = new RestoreReport();
         BackupUploader uploader = new BackupUploader(restore, keepIds, report);
         if (registry != null && !path.equals(registryPath)) {
@@ -117,7 +118,7 @@ final class RestoreCommand implements Callable<Integer> {
         }
         uploader.uploadRegistry(backup);
         restore.sendRequest("finish_registry");
-        restore.waitWhileInPhase(RestorePhase.MERGING_REGISTRY);
+
         long entryCount = uploader.uploadDocuments(secondPass);
         report.printDocuments(keepIds);
         if (report.hasUnresolvedDocuments() && !dropsUnresolved) {

@@ -159,11 +159,12 @@ abstract class BackupTestBase {
     long id =
         node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
     sendRestoreRequest("finish", id, 409);
-    sendRestoreRequest("finish_registry", id, 200);
+
     Polling.waitUntil(
         "the merge of the registry",
         () -> sendRestoreRequest("status", id, 200).path("phase").asString(),
-        "RECEIVING_DOCUMENTS"::equals);
+        "RECEIVING_REGISTRY"::equals);
+    sendRestoreRequest("finish_registry", id, 200);
     return id;
   }
 

@@ -2,10 +2,10 @@ package io.purgedb.cluster.lifecycle;
 
 /** The phases of a staging database. The metadata stores their names. */
 public enum RestorePhase {
-  /** The client uploads covers, rules and erasure records. */
-  RECEIVING_REGISTRY,
   /** The job merges the registry of the replaced database, and those of deleted ones. */
   MERGING_REGISTRY,
+  /** The client uploads covers, rules and erasure records. */
+  RECEIVING_REGISTRY,
   /** The client uploads the documents of the backup. */
   RECEIVING_DOCUMENTS,
   /** A document is neither kept nor dropped. The upload continues only to list the others. */
@@ -28,8 +28,8 @@ public enum RestorePhase {
 
   boolean canChangeTo(RestorePhase next) {
     return switch (this) {
-      case RECEIVING_REGISTRY -> next == MERGING_REGISTRY;
-      case MERGING_REGISTRY -> next == RECEIVING_DOCUMENTS;
+      case MERGING_REGISTRY -> next == RECEIVING_REGISTRY;
+      case RECEIVING_REGISTRY -> next == RECEIVING_DOCUMENTS;
       case RECEIVING_DOCUMENTS -> next == LISTING_UNRESOLVED || next == FREEZING;
       case FREEZING -> next == COMPLETING;
       case LISTING_UNRESOLVED, COMPLETING, ORPHANED -> false;

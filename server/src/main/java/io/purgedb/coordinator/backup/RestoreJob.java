@@ -190,7 +190,7 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
         .thenApply(
             ruleDigest ->
                 new Event.Advanced(
-                    state.withRuleDigest(ruleDigest).withPhase(RestorePhase.RECEIVING_DOCUMENTS)));
+                    state.withRuleDigest(ruleDigest).withPhase(RestorePhase.RECEIVING_REGISTRY)));
   }
 
   private CompletableFuture<Event> completeDatabase(DatabaseInfo staging, Staging state) {

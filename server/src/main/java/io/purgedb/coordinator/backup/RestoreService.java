@@ -141,9 +141,9 @@ public final class RestoreService {
     return writer.storeRules(staging, batch);
   }
 
-  /** Lets the job merge the registries that the cluster holds. */
   public CompletableFuture<?> finishRegistryUpload(DatabaseInfo staging) {
-    return advancePhase(staging, RestorePhase.RECEIVING_REGISTRY, RestorePhase.MERGING_REGISTRY);
+    checkPhase(staging, phase -> phase != RestorePhase.MERGING_REGISTRY);
+    return advancePhase(staging, RestorePhase.RECEIVING_REGISTRY, RestorePhase.RECEIVING_DOCUMENTS);
   }
 
   /**

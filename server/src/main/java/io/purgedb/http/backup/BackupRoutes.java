@@ -125,7 +125,7 @@ public final class BackupRoutes {
   private static Response confirmRestore(DatabaseInfo database) {
     if (!(database.getState() instanceof DatabaseState.Serving)) {
       throw DatabaseException.createUnavailable(
-          "A node has not yet confirmed the end of the restore, and may still serve the replaced database.");
+          "The cluster is still finishing the restore. Until every node is up, some may serve the replaced database.");
     }
     return Response.createOk(200);
   }
@@ -247,7 +247,7 @@ public final class BackupRoutes {
         Objects.requireNonNullElseGet(
             parameters.findString("instance"), () -> UUID.randomUUID().toString()),
         new DatabaseState.Staging(
-            RestorePhase.RECEIVING_REGISTRY,
+            RestorePhase.MERGING_REGISTRY,
             header.getBackupNumber(),
             parameters.getBoolean("drop_unresolved", false),
             0));

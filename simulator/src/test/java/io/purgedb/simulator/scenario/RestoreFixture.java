@@ -99,7 +99,6 @@ final class RestoreFixture {
   RestoreService.UploadResult restoreBackup(Backup backup, String... keepIds) {
     long id = beginRestore(backup, true);
     uploadRegistry(id, backup);
-    waitForPhase(id, RestorePhase.RECEIVING_DOCUMENTS);
     RestoreService.UploadResult result = uploadDocuments(id, backup, keepIds);
     assertThat(finishRestore(id)).isEqualTo(new DatabaseState.Serving());
     return result;
@@ -129,6 +128,10 @@ final class RestoreFixture {
   }
 
   void uploadRegistry(long id, Backup... files) {
+    waitUntil(
+        () ->
+            !(getState(id) instanceof DatabaseState.Staging state
+                && state.phase() == RestorePhase.MERGING_REGISTRY));
     for (Backup file : files) {
       List<Document> entries =
           StateScan.projectStates(file.states(), StateScan.Scope.REGISTRY_AND_HIDDEN);
@@ -161,10 +164,6 @@ final class RestoreFixture {
             getState(id) instanceof DatabaseState.Serving
                 || getState(id) instanceof DatabaseState.RestoreFailed);
     return getState(id);
-  }
-
-  void waitForPhase(long id, RestorePhase phase) {
-    waitUntil(() -> getState(id) instanceof DatabaseState.Staging state && state.phase() == phase);
   }
 
   void waitUntil(BooleanSupplier condition) {

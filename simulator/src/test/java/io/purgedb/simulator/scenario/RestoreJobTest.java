@@ -9,7 +9,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.ServerUuid;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.coordinator.backup.RestoreService;
 import io.purgedb.model.Document;
@@ -62,7 +61,6 @@ class RestoreJobTest extends RestoreTestBase {
     AtomicBoolean hasCrashed = restartInState(owner, id, stateName, seed * 2);
 
     restores.uploadRegistry(id, backup);
-    restores.waitForPhase(id, RestorePhase.RECEIVING_DOCUMENTS);
     restores.uploadDocuments(id, backup);
     purgeId("purged during");
 
@@ -189,8 +187,8 @@ class RestoreJobTest extends RestoreTestBase {
     long id = restores.beginRestore(backup, false);
 
     assertThatThrownBy(() -> restores.uploadDocuments(id, backup))
-        .hasMessageContaining("RECEIVING_REGISTRY");
-    assertThatThrownBy(() -> restores.finishRestore(id)).hasMessageContaining("RECEIVING_REGISTRY");
+        .hasMessageContaining("_REGISTRY");
+    assertThatThrownBy(() -> restores.finishRestore(id)).hasMessageContaining("_REGISTRY");
     assertThat(cluster.metadata.submit(new MetadataCommand.FinishRestore(id)))
         .isCompletedExceptionally();
     restores.uploadRegistry(id, backup);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -44,7 +43,6 @@ abstract class RestoreTestBase {
   long loadBackup(RestoreFixture.Backup backup, String... keepIds) {
     long id = restores.beginRestore(backup, false);
     restores.uploadRegistry(id, backup);
-    restores.waitForPhase(id, RestorePhase.RECEIVING_DOCUMENTS);
     restores.uploadDocuments(id, backup, keepIds);
     return id;
   }
