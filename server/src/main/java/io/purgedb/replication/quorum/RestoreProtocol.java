@@ -70,14 +70,14 @@ public final class RestoreProtocol {
                     DocumentCodec.writeShard(buffer, request.shard());
                     Encoding.writeList(buffer, request.rules(), RuleCodec::writeRule);
                     Encoding.writeList(buffer, request.inputs(), RestoreInput::writeInput);
-                    buffer.writeByte(request.mode().ordinal());
+                    Encoding.writeString(buffer, request.mode().name());
                   },
                   buffer ->
                       new MergeRequest(
                           DocumentCodec.readShard(buffer),
                           Encoding.readList(buffer, RuleCodec::readRule),
                           Encoding.readList(buffer, RestoreInput::readInput),
-                          Mode.values()[buffer.readByte()])),
+                          Mode.valueOf(Encoding.readString(buffer)))),
               new Codec<>(
                   (buffer, reply) -> {
                     Vote.write(buffer, reply.vote());

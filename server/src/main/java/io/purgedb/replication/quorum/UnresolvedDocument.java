@@ -19,10 +19,11 @@ public record UnresolvedDocument(String id, Cause cause) {
 
   static void writeDocument(ByteBuf buffer, UnresolvedDocument document) {
     Encoding.writeString(buffer, document.id);
-    buffer.writeByte(document.cause.ordinal());
+    Encoding.writeString(buffer, document.cause.name());
   }
 
   static UnresolvedDocument readDocument(ByteBuf buffer) {
-    return new UnresolvedDocument(Encoding.readString(buffer), Cause.values()[buffer.readByte()]);
+    return new UnresolvedDocument(
+        Encoding.readString(buffer), Cause.valueOf(Encoding.readString(buffer)));
   }
 }

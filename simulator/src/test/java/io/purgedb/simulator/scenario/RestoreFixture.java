@@ -124,7 +124,7 @@ final class RestoreFixture {
         cluster.metadata.getCurrent().databases().containsKey(source.name()),
         Long.toString(requests.random.nextLong()),
         new DatabaseState.Staging(
-            RestorePhase.RECEIVING_REGISTRY, backup.number(), dropsUnresolved, 0));
+            RestorePhase.MERGING_REGISTRY, backup.number(), dropsUnresolved, 0));
   }
 
   void uploadRegistry(long id, Backup... files) {
