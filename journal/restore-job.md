@@ -49,3 +49,13 @@ A cover that names an order stands until that order's release, which needs its r
 
 Timelines make N1 and N311 one input: a purge and a creation that did not know each other. The restore lists the document, and the server refuses to publish it unless the operator
 keeps or drops it. A purge during the restore is later than every creation in the file, so the last merge drops its conflicts without a report.
+
+## Cost
+
+`restore --replace` of 130,000 documents, 500 attachments and 20,000 purges on three nodes, alternating, on a busy machine:
+7.7, 6.2 and 6.8 s in 0.4.0, and 9.0, 6.3 and 8.6 s now. The second read of the file and one metadata read for each request are the likely causes; they were not measured separately.
+
+## Upgrade
+
+Checked by hand: a 0.4.0 cluster was killed with a frozen restore, a loading restore, a running deletion and a retained registry.
+After the upgrade both restores were discarded within 5 s, the deletion finished, and every purge and selector order still applied to the old backups.
