@@ -3,8 +3,9 @@ package io.purgedb.model;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Records that the revision at {@code generation} of a leaf's history was admitted after the
- * release of the rule {@code ruleId}. The leaf does not violate that rule.
+ * Records that the revision at {@code generation} of a leaf's history was still a leaf after the
+ * release of the rule {@code ruleId}, so that none of its descendants violates that rule.
+ * Generation 0 records that the document then had no leaf.
  */
 public record Exemption(RuleId ruleId, int generation) implements Comparable<Exemption> {
   static Exemption readExemption(ByteBuf buffer) {

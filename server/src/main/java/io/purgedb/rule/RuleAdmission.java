@@ -96,25 +96,24 @@ public record RuleAdmission(RuleSet rules) {
     }
     Revision junction = findJunction(document, write);
     Leaf parent = junction == null ? null : document.findLeaf(junction);
+    int junctionGeneration = junction == null ? 0 : junction.generation();
     SortedSet<Exemption> exemptions = new TreeSet<>();
     if (parent != null) {
       exemptions.addAll(parent.exemptions());
-    } else if (junction != null) {
+    } else {
       document.leaves().stream()
-          .filter(leaf -> leaf.contains(junction))
+          .filter(leaf -> junction == null || leaf.contains(junction))
           .flatMap(leaf -> leaf.exemptions().stream())
-          .filter(exemption -> exemption.generation() <= junction.generation())
+          .filter(exemption -> exemption.generation() <= junctionGeneration)
           .forEach(exemptions::add);
     }
     boolean isNewRevision = !write.path().getFirst().equals(junction);
     if (rules.hasReleasedSelector()
         && isNewRevision
         && (parent != null || document.leaves().isEmpty())) {
-      int firstNewGeneration =
-          junction == null ? write.path().getLast().generation() : junction.generation() + 1;
       rules.findViolatedRules(toRevision(write), List.copyOf(exemptions), (_, _) -> {}).stream()
           .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)
-          .forEach(ruleId -> exemptions.add(new Exemption(ruleId, firstNewGeneration)));
+          .forEach(ruleId -> exemptions.add(new Exemption(ruleId, junctionGeneration)));
     }
     return exemptions.isEmpty() ? write : write.withExemptions(List.copyOf(exemptions));
   }

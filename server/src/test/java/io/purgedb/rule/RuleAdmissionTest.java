@@ -26,6 +26,7 @@ import io.purgedb.rule.RuleAdmission.Blocked;
 import io.purgedb.rule.RuleAdmission.Forbidden;
 import io.purgedb.rule.RuleAdmission.Refusal;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RuleAdmissionTest {
@@ -74,22 +75,26 @@ class RuleAdmissionTest {
         new RuleAdmission(new RuleSet(HASH_KEY, List.of()))
             .addExemptions(exempt, createUpdate(exempt, OTHER, 1000));
 
-    assertThat(write.exemptions()).containsExactly(new Exemption(RULE_ID, 2));
+    assertThat(write.exemptions()).containsExactly(new Exemption(RULE_ID, 1));
   }
 
   @Test
-  void branchInheritsTheExemptionsOfTheRevisionsThatItShares() {
-    Mutation.AddLeaf push = createBranch(PARENT, getWinnerPath(PARENT), 2, MATCH);
-    Document exempt = applyAfterRelease(PARENT, push);
+  void branchMayMatchOnlyBelowARevisionThatWasALeafAfterTheRelease() {
+    Document current = updateWinner(PARENT, OTHER);
+    Mutation.AddLeaf push = createBranch(current, getWinnerPath(current), 2, MATCH);
+    Document exempt = applyAfterRelease(current, push);
 
-    assertThat(
-            findRefusal(
-                RELEASED, exempt, createBranch(exempt, push.path().subList(1, 3), 1, MATCH)))
-        .isNull();
-    assertThat(findRefusal(RELEASED, exempt, createBranch(exempt, getWinnerPath(PARENT), 1, MATCH)))
-        .isInstanceOf(Forbidden.class);
-    assertThat(findRefusal(RELEASED, exempt, createBranch(exempt, List.of(), 1, MATCH)))
-        .isInstanceOf(Forbidden.class);
+    assertThat(IntStream.rangeClosed(1, 4))
+        .map(distance -> createBranch(exempt, getWinnerPath(exempt).subList(distance, 4), 1, MATCH))
+        .map(branch -> findRefusal(RELEASED, exempt, branch) == null)
+        .containsExactly(true, true, false, false);
+  }
+
+  @Test
+  void matchThatCreatesADocumentAfterTheReleaseAdmitsASecondRoot() {
+    Document exempt = applyAfterRelease(ABSENT, createUpdate(ABSENT, MATCH, 1000));
+
+    assertThat(findRefusal(RELEASED, exempt, createBranch(exempt, List.of(), 1, MATCH))).isNull();
   }
 
   private static Document applyAfterRelease(Document document, Mutation.AddLeaf write) {

@@ -142,7 +142,7 @@ final class CopyRuleMutations {
           new SourceMutation(
               "EXEMPTION_GENERATION",
               "RuleReleaseTest#onlyBranchesOfRevisionsFromAfterTheReleaseMayMatch",
-              new Patch(ADMISSION, "exemption.generation() <= junction.generation()", "true")),
+              new Patch(ADMISSION, "exemption.generation() <= junctionGeneration", "true")),
           new SourceMutation(
               "RULES_LOADED_BEFORE_SERVICE",
               "RuleStorageTest#restartedCopiesAcceptNoWriteBeforeTheirRulesAreLoaded",

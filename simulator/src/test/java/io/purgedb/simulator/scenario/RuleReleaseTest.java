@@ -81,7 +81,7 @@ class RuleReleaseTest extends CopyRuleTestBase {
     assertConvergesTo(saveEdit(write));
 
     assertThat(loadState(third).getWinner().exemptions())
-        .containsExactly(new Exemption(RULE_ID, 1));
+        .containsExactly(new Exemption(RULE_ID, 0));
   }
 
   @SeededTest

@@ -95,7 +95,7 @@ class SuppressionTest {
   }
 
   @Test
-  void expectedFailureConflictOfAMatchFromAfterTheReleaseIsStored() {
+  void conflictOfAMatchFromAfterTheReleaseIsStored() {
     startWithSupersededMatch(1);
     saveReleasedOrder(SELECTOR);
     Revision leaf = fixture.readDocument(ID).getWinner().revision();
@@ -106,7 +106,7 @@ class SuppressionTest {
         Arrays.asList(
             fixture.pushRevision(ID, MATCHING, leaf), fixture.pushRevision("new", MATCHING));
 
-    KnownBugs.expectFailure("K21", () -> assertThat(conflicts).doesNotContainNull());
+    assertThat(conflicts).doesNotContainNull();
   }
 
   @SeededTest
