@@ -64,7 +64,11 @@ class RandomOrderTest {
     int operationIndex = (int) (seed % 4);
     switch (operationIndex) {
       case 0 -> fixture.recreateDatabase(fixture.deleteDatabase());
-      case 1 -> fixture.replaceDatabase(backupNumber, backup);
+      case 1 -> {
+        // A restore is refused while a node is suspected to be down.
+        cluster.scheduler.runUntil(this::areAllHoldersReachable);
+        fixture.replaceDatabase(backupNumber, backup);
+      }
       case 2 -> startMove(cluster.nodes.get(random.nextInt(COPY_COUNT)));
       default -> {
         holder.eraseDisk();
@@ -85,6 +89,15 @@ class RandomOrderTest {
     }
     assertThat(ids).flatMap(id -> fixture.readDocument(id).leaves()).allMatch(Leaf::isDeleted);
     assertThat(fixture.readDocument(OTHER_ID).findLeaf(otherRevision)).isNotNull();
+  }
+
+  private boolean areAllHoldersReachable() {
+    return cluster.nodes.subList(0, COPY_COUNT).stream()
+        .allMatch(
+            node ->
+                node.getQueries() != null
+                    && IntStream.range(0, COPY_COUNT)
+                        .allMatch(node.getWorkers().getFirst().getParts().rpc()::isReachable));
   }
 
   private void startCluster(long seed) {
