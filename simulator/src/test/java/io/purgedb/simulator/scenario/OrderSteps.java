@@ -122,7 +122,8 @@ final class OrderSteps {
     if (shard.index() != 0) {
       return call.get();
     }
-    NodeStep after = new NodeStep(before.nodeId, Step.values()[before.step.ordinal() + 1]);
+    NodeStep after =
+        new NodeStep(before.nodeId, Step.valueOf(before.step.name().replace("BEFORE", "AFTER")));
     return reachStep(before)
         .thenCompose(_ -> call.get())
         .thenCompose(result -> reachStep(after).thenApply(_ -> result));
