@@ -6,6 +6,7 @@ import io.purgedb.system.history.RecordedEdit;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedOrder;
 import io.purgedb.system.history.RecordedRevision;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,45 +25,52 @@ import tools.jackson.databind.JsonNode;
  * feed.
  */
 final class ErasureChecks {
-  private static final List<String> RECEIPT_STATES = List.of("running", "saved", "erased");
-
   private ErasureChecks() {}
 
-  /** The state of an accepted order never goes back, and is {@code erased} in the end. */
+  /**
+   * The state of an accepted order never goes back, and is {@code erased} in the end. Only an order
+   * with too many matches fails or gets 400.
+   */
   static void checkOrders(RecordedHistory history, Consumer<String> violations) {
-    for (RecordedExchange order : listAcceptedOrders(history)) {
-      List<RecordedExchange> receipts =
-          history.listReceipts(order).stream().filter(receipt -> receipt.status() == 200).toList();
+    for (RecordedOrder order : history.getOrders()) {
+      List<String> states =
+          order.isFailed() ? List.of("running", "failed") : List.of("running", "saved", "erased");
+      List<RecordedExchange> receipts = order.getReceipts();
       List<Integer> stateIndexes =
-          receipts.stream()
-              .map(receipt -> RECEIPT_STATES.indexOf(receipt.response().path("state").asString()))
-              .toList();
+          receipts.stream().map(RecordedOrder::parseState).map(states::indexOf).toList();
+      JsonNode lastResponse =
+          (receipts.isEmpty() ? order.getSubmission() : receipts.getLast()).response();
       if (stateIndexes.contains(-1)
           || !stateIndexes.equals(stateIndexes.stream().sorted().toList())) {
-        violations.accept("the receipts of " + order + " have the state indexes " + stateIndexes);
-      } else if (!stateIndexes.contains(RECEIPT_STATES.size() - 1)) {
         violations.accept(
-            order
-                + " was never erased; last receipt: "
-                + (receipts.isEmpty() ? null : receipts.getLast().response()));
+            "the receipts of %s have the indexes %s in %s".formatted(order, stateIndexes, states));
+      } else if (order.getId() != null && !stateIndexes.contains(states.size() - 1)) {
+        violations.accept(order + " was never erased; last response: " + lastResponse);
+      } else if (order.isFailed() && !TargetCountChecks.mayExceedMaxMatches(history, order)) {
+        violations.accept(order + " failed within its max_matches: " + lastResponse);
       }
     }
   }
 
   /**
    * After a receipt says {@code erased}, no file holds a body of its documents that was saved
-   * before the order. After a selector order, none holds any superseded body.
+   * before the order. After a selector order, none holds any superseded body, nor a match while the
+   * order stands.
    */
   static void checkFiles(RecordedHistory history, Consumer<String> violations) {
     List<RecordedExchange> searches = history.listExchanges(Kind.FILE_SEARCH);
     List<RecordedExchange> rollbacks = history.listExchanges(Kind.DISK_ROLLBACK);
-    for (RecordedExchange order : listAcceptedOrders(history)) {
-      Set<String> writeIds =
-          history.getDocuments().stream()
-              .flatMap(document -> streamErasedEdits(document, order))
-              .flatMap(edit -> Stream.ofNullable(edit.writeId()))
-              .collect(Collectors.toSet());
-      Optional<RecordedExchange> receipt = history.findErasedReceipt(order);
+    for (RecordedOrder order : history.getOrders()) {
+      Set<String> erasedWriteIds =
+          collectWriteIds(
+              history.getDocuments().stream()
+                  .flatMap(document -> streamErasedEdits(document, order)));
+      Set<String> matchingWriteIds =
+          collectWriteIds(
+              history.listAffectedDocuments(order).stream()
+                  .flatMap(document -> document.getEdits().stream())
+                  .filter(order::matchesEdit));
+      Optional<RecordedExchange> receipt = order.findReceipt("erased");
       for (RecordedExchange search : searches) {
         // No erasure reaches a backup.
         boolean hasOldDisk =
@@ -70,14 +78,17 @@ final class ErasureChecks {
                 .anyMatch(
                     rollback ->
                         rollback.url().equals(search.url())
-                            && !rollback.precedes(order)
+                            && !rollback.precedes(order.getSubmission())
                             && !search.precedes(rollback));
         if (!hasOldDisk && receipt.isPresent() && receipt.get().precedes(search)) {
           search
               .response()
               .valueStream()
               .map(JsonNode::stringValue)
-              .filter(writeIds::contains)
+              .filter(
+                  writeId ->
+                      erasedWriteIds.contains(writeId)
+                          || (matchingWriteIds.contains(writeId) && order.isStandingDuring(search)))
               .forEach(
                   writeId ->
                       violations.accept(
@@ -87,22 +98,24 @@ final class ErasureChecks {
     }
   }
 
+  private static Set<String> collectWriteIds(Stream<RecordedEdit> edits) {
+    return edits.flatMap(edit -> Stream.ofNullable(edit.writeId())).collect(Collectors.toSet());
+  }
+
   /** Returns the edits that were saved before {@code order}, and whose bodies it has to erase. */
   private static Stream<RecordedEdit> streamErasedEdits(
-      RecordedDocument document, RecordedExchange order) {
-    boolean isPurged =
-        document.getPurges().stream()
-            .map(Purge::exchange)
-            .anyMatch(purge -> purge.status() == 202 && purge.response().equals(order.response()));
-    if (!isPurged && order.kind() != Kind.SELECTOR_ORDER) {
+      RecordedDocument document, RecordedOrder order) {
+    boolean isPurged = document.isCertainTarget(order);
+    if (!isPurged && order.getSubject() == null) {
       return Stream.empty();
     }
+    RecordedExchange submission = order.getSubmission();
     return document.getEdits().stream()
-        .filter(edit -> edit.exchange().precedes(order))
+        .filter(edit -> edit.exchange().precedes(submission))
         .filter(
             edit ->
                 edit.revision() != null
-                    && (isPurged || isSuperseded(document, edit.revision(), order)));
+                    && (isPurged || isSuperseded(document, edit.revision(), submission)));
   }
 
   /** A copy that lags may store a replay of a superseded revision, also after the order. */
@@ -116,43 +129,23 @@ final class ErasureChecks {
   }
 
   /**
-   * After a selector order is {@code erased}, a replicated revision that matches it is refused if
-   * its parent was superseded before the order.
+   * After a selector order is {@code saved}, and also after its release, a replicated revision that
+   * matches it is refused if its parent was superseded before the order.
    */
-  static void checkSuppression(RecordedHistory history, Consumer<String> violations) {
-    for (RecordedExchange order : history.listExchanges(Kind.SELECTOR_ORDER)) {
-      Optional<RecordedExchange> receipt =
-          order.status() == 202 ? history.findErasedReceipt(order) : Optional.empty();
-      if (receipt.isEmpty()) {
-        continue;
-      }
-      String subject = RecordedHistory.parseSelectedSubject(order);
-      for (RecordedDocument document : history.getDocuments()) {
-        document.getEdits().stream()
-            .filter(edit -> edit.isReplicated() && receipt.get().precedes(edit.exchange()))
-            .filter(
-                edit -> edit.exchange().request().at("/docs/0/subject").asString().equals(subject))
-            .filter(
-                edit -> edit.parent() != null && document.isSupersededBefore(edit.parent(), order))
-            .filter(
-                edit ->
-                    document.getObservations().stream()
-                        .anyMatch(
-                            observation -> Objects.equals(observation.writeId(), edit.writeId())))
-            .forEach(
-                edit ->
-                    violations.accept(
-                        "%s: %s stored %s after %s"
-                            .formatted(document.getId(), edit.exchange(), subject, receipt.get())));
-      }
-    }
-  }
-
-  static List<RecordedExchange> listAcceptedOrders(RecordedHistory history) {
-    return Stream.of(Kind.ERASURE_ORDER, Kind.SELECTOR_ORDER)
-        .flatMap(kind -> history.listExchanges(kind).stream())
-        .filter(order -> order.status() == 202)
-        .toList();
+  static void checkBranches(
+      RecordedOrder order, RecordedDocument document, Consumer<String> violations) {
+    document.getEdits().stream()
+        .filter(edit -> edit.isReplicated() && order.isSavedBefore(edit.exchange()))
+        .filter(order::matchesEdit)
+        .filter(
+            edit ->
+                edit.parent() != null
+                    && document.isSupersededBefore(edit.parent(), order.getSubmission()))
+        .filter(
+            edit ->
+                document.getObservations().stream()
+                    .anyMatch(observation -> Objects.equals(observation.writeId(), edit.writeId())))
+        .forEach(edit -> violations.accept(edit.exchange() + " stored a match of " + order));
   }
 
   /**

@@ -1,10 +1,14 @@
 package io.purgedb.system.check;
 
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedEdit;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Checks a history against every promise, and prints the result. */
@@ -13,11 +17,13 @@ public final class HistoryReport {
 
   /**
    * The {@code record} command assumes no healthy period, and has no access to nodes. In {@code
-   * faults}, selector orders are an option. Partitions are an option of both.
+   * faults}, selector orders are an option. Partitions are an option of both. Orders are listed
+   * only after a lost response.
    */
   private static final Set<RecordedExchange.Kind> OPTIONAL_KINDS =
       Set.of(
           RecordedExchange.Kind.SELECTOR_ORDER,
+          RecordedExchange.Kind.ORDER_LIST,
           RecordedExchange.Kind.PARTITION_INFO,
           RecordedExchange.Kind.RACING_PUT,
           RecordedExchange.Kind.FILE_SEARCH,
@@ -57,6 +63,9 @@ public final class HistoryReport {
         history.getExchanges().size(),
         history.getDocuments().size(),
         history.getExchanges().stream().filter(RecordedExchange::isShed).count());
+    reportOrders(history, RecordedExchange.Kind.ERASURE_ORDER, failures::add);
+    // A short run may have few selector orders.
+    reportOrders(history, RecordedExchange.Kind.SELECTOR_ORDER, _ -> {});
     for (Promise promise : Promise.values()) {
       List<String> violations = promise.findViolations(history);
       System.out.printf("%-36s %,d violations%n", promise, violations.size());
@@ -66,6 +75,40 @@ public final class HistoryReport {
     }
     if (!failures.isEmpty()) {
       throw new AssertionError(String.join("\n", failures));
+    }
+  }
+
+  /** Prints how many writes tested the orders of {@code kind}, and fails if a count is zero. */
+  private static void reportOrders(
+      RecordedHistory history, RecordedExchange.Kind kind, Consumer<String> failures) {
+    List<RecordedOrder> orders =
+        history.getOrders().stream().filter(order -> order.getSubmission().kind() == kind).toList();
+    int targetCount = 0;
+    int refusedCount = 0;
+    int admittedCount = 0;
+    for (RecordedOrder order : orders) {
+      for (RecordedDocument document : history.listAffectedDocuments(order)) {
+        targetCount += document.isCertainTarget(order) ? 1 : 0;
+        for (RecordedEdit edit :
+            StandingOrderChecks.streamAffectedEdits(order, document).toList()) {
+          refusedCount += edit.isRefusedBy(order) ? 1 : 0;
+          admittedCount +=
+              edit.revision() != null && order.isReleasedBefore(edit.exchange()) ? 1 : 0;
+        }
+      }
+    }
+    String summary =
+        "%s: %,d saved, %,d failed, %,d certain targets, %,d writes refused, %,d saved after a release"
+            .formatted(
+                kind,
+                orders.stream().filter(order -> order.findSavedReceipt().isPresent()).count(),
+                orders.stream().filter(RecordedOrder::isFailed).count(),
+                targetCount,
+                refusedCount,
+                admittedCount);
+    System.out.println(summary);
+    if (refusedCount == 0 || admittedCount == 0) {
+      failures.accept("expected refused and saved writes in " + summary);
     }
   }
 

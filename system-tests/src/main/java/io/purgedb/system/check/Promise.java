@@ -2,6 +2,8 @@ package io.purgedb.system.check;
 
 import io.purgedb.system.history.RecordedDocument;
 import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -45,8 +47,28 @@ public enum Promise {
    * registration.
    */
   PURGE_FEED_SKIPS_NOTHING,
-  /** A receipt whose state goes back, or is not {@code erased} 2 minutes after the load. */
+  /**
+   * A receipt whose state goes back, or is not {@code erased} 2 minutes after the load; a failure
+   * without too many matches.
+   */
   ERASURE_ORDER_COMPLETES,
+  /** After {@code saved}, a match or a leaf of a target that was not admitted after the release. */
+  ERASED_MATCH_NEVER_RETURNS,
+  /** An acknowledged match or write of a target, between {@code saved} and the first release. */
+  STANDING_ORDER_REFUSES_WRITES,
+  /** A 403 that names a released order, except for a matching replicated branch. */
+  RELEASED_ORDER_ADMITS_WRITES,
+  /** A 403 that neither a purge nor an order explains. A failed order explains none. */
+  FORBIDDEN_WRITE_HAS_CAUSE,
+  /**
+   * A member {@code standing} that contradicts the releases, or 409 for a saved order's release.
+   */
+  RECEIPT_MATCHES_RELEASE,
+  /**
+   * A {@code target_count} below the documents that the order purged or closed to writes, or above
+   * its possible matches or {@code max_matches}.
+   */
+  ORDER_COUNTS_ITS_TARGETS,
   /**
    * A body in a node's files after its receipt said {@code erased}, or any superseded body after a
    * selector order, unless an old disk restored it. {@code faults} searches them during each fault
@@ -63,7 +85,7 @@ public enum Promise {
   /** After {@code remaining: []}, any revision that shares a root with a named one. */
   PURGED_TREE_NEVER_RETURNS,
   /**
-   * After a selector order is {@code erased}, a stored replicated revision that matches it, and
+   * After a selector order is {@code saved}, a stored replicated revision that matches it, and
    * whose parent was superseded before the order.
    */
   ERASED_CONTENT_IS_SUPPRESSED,
@@ -86,6 +108,10 @@ public enum Promise {
   RESPONSES_FOLLOW_API,
   /** Final reads, listings, searches or counts that differ between nodes. */
   NODES_CONVERGE;
+
+  private interface OrderChecker {
+    void checkDocument(RecordedOrder order, RecordedDocument document, Consumer<String> violations);
+  }
 
   /** Returns a description of each violation of this promise. */
   public List<String> findViolations(RecordedHistory history) {
@@ -110,7 +136,16 @@ public enum Promise {
       case REVOKED_USER_IS_REFUSED -> checkHistory(history, AccessChecks::checkRevocations);
       case FENCED_NODE_GIVES_NO_VERDICT -> checkHistory(history, AccessChecks::checkFencedNodes);
       case PURGED_TREE_NEVER_RETURNS -> checkDocuments(history, PurgeChecks::checkTrees);
-      case ERASED_CONTENT_IS_SUPPRESSED -> checkHistory(history, ErasureChecks::checkSuppression);
+      case ERASED_CONTENT_IS_SUPPRESSED -> checkOrders(history, ErasureChecks::checkBranches);
+      case ERASED_MATCH_NEVER_RETURNS ->
+          checkOrders(history, StandingOrderChecks::checkObservations);
+      case STANDING_ORDER_REFUSES_WRITES ->
+          checkOrders(history, StandingOrderChecks::checkStandingWrites);
+      case RELEASED_ORDER_ADMITS_WRITES ->
+          checkOrders(history, StandingOrderChecks::checkReleasedWrites);
+      case FORBIDDEN_WRITE_HAS_CAUSE -> checkHistory(history, StandingOrderChecks::checkRefusals);
+      case RECEIPT_MATCHES_RELEASE -> checkHistory(history, StandingOrderChecks::checkReleases);
+      case ORDER_COUNTS_ITS_TARGETS -> checkHistory(history, TargetCountChecks::checkTargetCounts);
       case TWO_LOST_COPIES_REFUSE_SERVICE -> checkHistory(history, StatusChecks::checkLostCopies);
       case FOREIGN_DIRECTORY_GIVES_NO_VERDICT ->
           checkHistory(history, StatusChecks::checkForeignDirectories);
@@ -130,6 +165,18 @@ public enum Promise {
             (document, violations) ->
                 checker.accept(document, text -> violations.accept(document.getId() + ": " + text)))
         .toList();
+  }
+
+  /** Checks each order against each document that it names, or for which a match was sent. */
+  private static List<String> checkOrders(RecordedHistory history, OrderChecker checker) {
+    List<String> violations = new ArrayList<>();
+    for (RecordedOrder order : history.getOrders()) {
+      for (RecordedDocument document : history.listAffectedDocuments(order)) {
+        checker.checkDocument(
+            order, document, text -> violations.add(document.getId() + ": " + text));
+      }
+    }
+    return violations;
   }
 
   private static List<String> checkHistory(

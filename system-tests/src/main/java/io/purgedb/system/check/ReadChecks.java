@@ -4,12 +4,13 @@ import io.purgedb.system.history.DocumentObservation;
 import io.purgedb.system.history.RecordedDocument;
 import io.purgedb.system.history.RecordedEdit;
 import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedOrder;
 import io.purgedb.system.history.RecordedRevision;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** A response reflects every revision that was saved or read before its request started. */
 final class ReadChecks {
@@ -21,6 +22,22 @@ final class ReadChecks {
         document.getFirstSaves(),
         (observation, revision) -> lacksRevision(document, observation, revision),
         violations);
+  }
+
+  /** Returns whether a saved write is missing that only {@code order} can have purged. */
+  static boolean hasLostSavedWrite(RecordedDocument document, RecordedOrder order) {
+    List<String> losses = new ArrayList<>();
+    checkLaterObservations(
+        document,
+        document.getFirstSaves(),
+        (observation, revision) ->
+            !isReflected(document, observation, revision)
+                && document
+                    .streamPossiblePurges(revision, observation.exchange())
+                    .allMatch(purge -> order.equals(purge.order()))
+                && document.mayBePurged(revision, observation.exchange()),
+        losses::add);
+    return !losses.isEmpty();
   }
 
   /** No purge excuses this, because the purge of a revision covers its ancestors. */
@@ -82,11 +99,12 @@ final class ReadChecks {
             .filter(edit -> inheritsAttachment(document, edit, observation))
             .anyMatch(
                 edit ->
-                    streamRevisions(document, edit)
+                    document
+                        .streamRevisions(edit)
                         .noneMatch(
                             created ->
                                 document.isSupersededBefore(created, download)
-                                    || isPurgedBefore(document, created, download)
+                                    || document.isPurgedBefore(created, download)
                                     || (!created.equals(revision)
                                         && document.descendsFrom(revision, created))));
   }
@@ -114,35 +132,21 @@ final class ReadChecks {
     return edit.exchange().request().path("_attachments").path(attachmentName).has("stub");
   }
 
-  private static boolean isPurgedBefore(
-      RecordedDocument document, RecordedRevision revision, RecordedExchange other) {
-    return document.getPurges().stream()
-        .filter(purge -> purge.isSavedBefore(other))
-        .flatMap(purge -> purge.removed().stream())
-        .anyMatch(leaf -> document.descendsFrom(leaf, revision));
-  }
-
-  /** An edit with an unknown outcome has a revision only if a read has shown it. */
-  private static Stream<RecordedRevision> streamRevisions(
-      RecordedDocument document, RecordedEdit edit) {
-    return Stream.concat(
-        Stream.ofNullable(edit.revision()),
-        document.getFirstReads().keySet().stream()
-            .filter(read -> edit.equals(document.findCreator(read))));
-  }
-
   private static boolean lacksRevision(
       RecordedDocument document, DocumentObservation observation, RecordedRevision revision) {
+    return !isReflected(document, observation, revision)
+        && !document.mayBePurged(revision, observation.exchange());
+  }
+
+  private static boolean isReflected(
+      RecordedDocument document, DocumentObservation observation, RecordedRevision revision) {
     List<RecordedRevision> leaves = observation.leaves();
-    boolean isExplained =
-        switch (observation.scope()) {
-          case ALL_LEAVES ->
-              leaves.stream().anyMatch(leaf -> document.mayDescendFrom(leaf, revision));
-          case LIVE_WINNER ->
-              leaves.stream().anyMatch(winner -> winner.compareTo(revision) >= 0)
-                  || document.mayBeDeleted(revision, observation.exchange());
-          case SOME_LEAVES -> true;
-        };
-    return !isExplained && !document.mayBePurged(revision, observation.exchange());
+    return switch (observation.scope()) {
+      case ALL_LEAVES -> leaves.stream().anyMatch(leaf -> document.mayDescendFrom(leaf, revision));
+      case LIVE_WINNER ->
+          leaves.stream().anyMatch(winner -> winner.compareTo(revision) >= 0)
+              || document.mayBeDeleted(revision, observation.exchange());
+      case SOME_LEAVES -> true;
+    };
   }
 }

@@ -5,6 +5,7 @@ import io.purgedb.system.history.NodeState.Condition;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedOrder;
 import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -99,11 +100,11 @@ final class StatusChecks {
         history.listExchanges(Kind.NODE_STATE).stream()
             .filter(period -> NodeState.parseExchange(period).holdsEveryShard())
             .toList();
-    for (RecordedExchange order : ErasureChecks.listAcceptedOrders(history)) {
+    for (RecordedOrder order : history.getOrders()) {
       for (RecordedExchange period : periods) {
-        if (isDuring(order, period)) {
-          history
-              .findErasedReceipt(order)
+        if (isDuring(order.getSubmission(), period)) {
+          order
+              .findReceipt("erased")
               .filter(receipt -> isDuring(receipt, period))
               .ifPresent(receipt -> violations.accept(describeViolation(receipt, period)));
         }

@@ -46,7 +46,10 @@ final class WriteChecks {
     }
   }
 
-  /** An update is refused if its parent was superseded before, and not if that is still a leaf. */
+  /**
+   * An update is refused if its parent was superseded before, and only by an order if that is still
+   * a leaf.
+   */
   static void checkVerdicts(RecordedDocument document, Consumer<String> violations) {
     for (RecordedEdit edit : document.getEdits()) {
       RecordedRevision parent = edit.parent();
@@ -58,6 +61,7 @@ final class WriteChecks {
       }
       if (edit.outcome() == Outcome.REFUSED
           && edit.exchange().status() < 500
+          && edit.parseRefusingOrderId() == null
           && document.isCertainlyLeaf(parent, edit.exchange())) {
         violations.accept(edit.exchange() + " refused an edit of the leaf " + parent);
       }

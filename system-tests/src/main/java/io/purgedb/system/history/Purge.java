@@ -2,6 +2,7 @@ package io.purgedb.system.history;
 
 import io.purgedb.system.history.RecordedExchange.Outcome;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -10,16 +11,14 @@ import tools.jackson.databind.JsonNode;
  * @param named empty for {@code "*"}
  * @param removed the leaves that the response lists as {@code purged}
  * @param mayHaveQuorum false if its node certainly got no reply from a second copy
+ * @param order null for {@code _purge}
  */
 public record Purge(
     RecordedExchange exchange,
     List<RecordedRevision> named,
     List<RecordedRevision> removed,
-    boolean mayHaveQuorum) {
-  static Purge createWildcard(RecordedExchange exchange) {
-    return new Purge(exchange, List.of(), List.of(), /* mayHaveQuorum= */ true);
-  }
-
+    boolean mayHaveQuorum,
+    @Nullable RecordedOrder order) {
   public boolean isWildcard() {
     return named.isEmpty();
   }
@@ -33,6 +32,11 @@ public record Purge(
 
   public boolean isSavedBefore(RecordedExchange other) {
     return exchange.getOutcome() == Outcome.SAVED && exchange.precedes(other);
+  }
+
+  /** Also holds for a saved order of which the document is only a possible target. */
+  boolean hasEndedBefore(RecordedExchange other) {
+    return order == null ? isSavedBefore(other) : order.isSavedBefore(other);
   }
 
   /** Returns whether the purge may have been applied before {@code other} ended. */

@@ -17,7 +17,7 @@ public final class RecordedDocument {
   private final String id;
   private final List<RecordedEdit> edits = new ArrayList<>();
   private final List<Purge> purges = new ArrayList<>();
-  private final List<RecordedExchange> replays = new ArrayList<>();
+  private final List<RecordedEdit> replays = new ArrayList<>();
   private final List<RecordedExchange> downloads = new ArrayList<>();
   private final List<DocumentObservation> observations = new ArrayList<>();
   private final Map<RecordedRevision, RecordedRevision> parentByRevision = new HashMap<>();
@@ -54,8 +54,12 @@ public final class RecordedDocument {
     purges.add(purge);
   }
 
-  void addReplay(RecordedExchange exchange) {
-    replays.add(exchange);
+  void removePurge(Purge purge) {
+    purges.remove(purge);
+  }
+
+  void addReplay(RecordedEdit replay) {
+    replays.add(replay);
   }
 
   void addDownload(RecordedExchange exchange) {
@@ -102,7 +106,11 @@ public final class RecordedDocument {
   }
 
   public List<RecordedExchange> getReplays() {
-    return replays;
+    return replays.stream().map(RecordedEdit::exchange).toList();
+  }
+
+  public Stream<RecordedEdit> streamEditsAndReplays() {
+    return Stream.concat(edits.stream(), replays.stream());
   }
 
   public List<RecordedExchange> getDownloads() {
@@ -133,6 +141,13 @@ public final class RecordedDocument {
     return creatorByRevision.get(revision);
   }
 
+  /** An edit with an unknown outcome has a revision only if a read has shown it. */
+  public Stream<RecordedRevision> streamRevisions(RecordedEdit edit) {
+    return Stream.concat(
+        Stream.ofNullable(edit.revision()),
+        firstReadByRevision.keySet().stream().filter(read -> edit.equals(findCreator(read))));
+  }
+
   /** Returns {@code revision} and its known ancestors, newest first. */
   public Stream<RecordedRevision> streamLineage(RecordedRevision revision) {
     return Stream.iterate(revision, current -> current != null, parentByRevision::get);
@@ -157,17 +172,40 @@ public final class RecordedDocument {
 
   /** Returns whether a child of {@code revision} was saved before {@code other} started. */
   public boolean isSupersededBefore(RecordedRevision revision, RecordedExchange other) {
+    return streamSavedChildren(revision).anyMatch(edit -> edit.exchange().precedes(other));
+  }
+
+  Stream<RecordedEdit> streamSavedChildren(RecordedRevision revision) {
     return edits.stream()
-        .anyMatch(
-            edit ->
-                edit.outcome() == Outcome.SAVED
-                    && revision.equals(edit.parent())
-                    && edit.exchange().precedes(other));
+        .filter(edit -> edit.outcome() == Outcome.SAVED && revision.equals(edit.parent()));
+  }
+
+  /** Returns whether a purge reported the removal of {@code revision} or of a descendant. */
+  public boolean isPurgedBefore(RecordedRevision revision, RecordedExchange other) {
+    return purges.stream()
+        .filter(purge -> purge.isSavedBefore(other))
+        .flatMap(purge -> purge.removed().stream())
+        .anyMatch(leaf -> descendsFrom(leaf, revision));
   }
 
   /** Returns whether a purge may have removed {@code revision} before {@code other} ended. */
   public boolean mayBePurged(RecordedRevision revision, RecordedExchange other) {
-    return purges.stream().anyMatch(purge -> purge.mayAffect(other) && mayCover(purge, revision));
+    return streamPossiblePurges(revision, other).findAny().isPresent();
+  }
+
+  /** Returns the purges that may have removed {@code revision} before {@code other} ended. */
+  public Stream<Purge> streamPossiblePurges(RecordedRevision revision, RecordedExchange other) {
+    return purges.stream().filter(purge -> purge.mayAffect(other) && mayCover(purge, revision));
+  }
+
+  public boolean mayBeTarget(RecordedOrder order) {
+    return purges.stream().anyMatch(purge -> order.equals(purge.order()));
+  }
+
+  public boolean isCertainTarget(RecordedOrder order) {
+    return purges.stream()
+        .anyMatch(
+            purge -> order.equals(purge.order()) && purge.exchange().getOutcome() == Outcome.SAVED);
   }
 
   /** Returns whether the revision's branch may end in a tombstone when {@code other} ends. */
@@ -201,7 +239,7 @@ public final class RecordedDocument {
       return true;
     }
     RecordedEdit creator = findCreator(revision);
-    if (creator != null && purge.isSavedBefore(creator.exchange())) {
+    if (creator != null && purge.hasEndedBefore(creator.exchange())) {
       return false;
     }
     // A purge of every leaf also removes overlapping edits.

@@ -1,6 +1,8 @@
 package io.purgedb.system.history;
 
 import io.purgedb.system.history.RecordedExchange.Outcome;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param writeId the unique member of the body; null for {@code DELETE}, which has no body
  * @param parent null for a create
  * @param revision the result; null unless the edit is saved
+ * @param subject the member of the body that selector orders test
+ * @param forbiddenReason null unless the response or its row has the error {@code forbidden}
  */
 public record RecordedEdit(
     RecordedExchange exchange,
@@ -16,10 +20,28 @@ public record RecordedEdit(
     @Nullable String writeId,
     @Nullable RecordedRevision parent,
     boolean isDeletion,
-    @Nullable RecordedRevision revision) {
+    @Nullable RecordedRevision revision,
+    @Nullable String subject,
+    @Nullable String forbiddenReason) {
+  private static final Pattern ORDER_ID = Pattern.compile("\\b[0-9a-f]{28}\\b");
 
   public boolean isReplicated() {
-    return exchange.kind() == RecordedExchange.Kind.CONFLICT;
+    return exchange.kind() == RecordedExchange.Kind.CONFLICT
+        || exchange.kind() == RecordedExchange.Kind.REPLAY;
+  }
+
+  /** Returns the id of the order that {@code forbiddenReason} names, or null. */
+  public @Nullable String parseRefusingOrderId() {
+    if (forbiddenReason == null) {
+      return null;
+    }
+    Matcher matcher = ORDER_ID.matcher(forbiddenReason);
+    return matcher.find() ? matcher.group() : null;
+  }
+
+  public boolean isRefusedBy(RecordedOrder order) {
+    String orderId = parseRefusingOrderId();
+    return orderId != null && orderId.equals(order.getId());
   }
 
   /** Returns whether the edit may have been stored before {@code other} ended. */

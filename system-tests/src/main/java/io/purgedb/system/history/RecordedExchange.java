@@ -32,10 +32,10 @@ public record RecordedExchange(
   /** The form of a request, with the statuses below 500 that the API permits for it. */
   public enum Kind {
     /** {@code PUT} of a document. Its member {@code write} is unique. */
-    PUT(201, 409, 412),
+    PUT(201, 403, 409, 412),
     /** One of several simultaneous updates of one revision, while the cluster is healthy. */
     RACING_PUT(201, 409),
-    DELETE(200, 404, 409),
+    DELETE(200, 403, 404, 409),
     BULK_DOCS(201),
     /** {@code new_edits=false} with a new sibling or child of a revision that was read. */
     CONFLICT(201),
@@ -69,9 +69,12 @@ public record RecordedExchange(
     /** {@code GET} of the partition that consists of the {@code ids}. */
     PARTITION_INFO(200),
     ERASURE_ORDER(202),
-    /** An erasure order for the member {@code write} of one body of the id. */
-    SELECTOR_ORDER(202),
+    /** An erasure order for one value of the member {@code subject}. */
+    SELECTOR_ORDER(202, 400),
     RECEIPT(200),
+    ORDER_RELEASE(200, 409),
+    /** The search for an order with an unknown outcome, by its reference. */
+    ORDER_LIST(200),
     FEED_REGISTER(201, 412),
     FEED_UNREGISTER(200, 404),
     /** The next batch of the purge feed. */

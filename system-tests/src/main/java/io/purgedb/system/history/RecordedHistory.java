@@ -1,19 +1,19 @@
 package io.purgedb.system.history;
 
-import io.purgedb.system.harness.Reply;
 import io.purgedb.system.history.DocumentObservation.Scope;
 import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedExchange.Outcome;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
@@ -30,12 +30,10 @@ public final class RecordedHistory {
   /** The only documents that are not part of the workload. */
   public static final List<String> DESIGN_IDS = List.of(DESIGN_ID, JSON_INDEX_ID);
 
-  /** A body's member {@code subject} is this prefix and the {@code write} that introduced it. */
-  public static final String SUBJECT_PREFIX = "subject";
-
   private final List<RecordedExchange> exchanges;
   private final List<RecordedExchange> alonePeriods;
-  private final Map<String, List<RecordedExchange>> receiptsByOrderId;
+  private final List<RecordedOrder> orders;
+  private final Map<String, Set<RecordedDocument>> documentsBySubject = new HashMap<>();
   private final Map<String, RecordedDocument> documentById = new TreeMap<>();
 
   /** The exchanges of each client must be in the order in which it sent them. */
@@ -48,12 +46,14 @@ public final class RecordedHistory {
                     NodeState.parseExchange(period).condition()
                         == NodeState.Condition.ALONE_UNTIL_KILLED)
             .toList();
-    receiptsByOrderId =
-        listExchanges(Kind.RECEIPT).stream()
-            .collect(Collectors.groupingBy(RecordedExchange::parseLastSegment));
+    orders = RecordedOrder.collectOrders(exchanges);
     exchanges.forEach(this::addExchange);
     documentById.values().forEach(RecordedDocument::resolveCreators);
-    listExchanges(Kind.SELECTOR_ORDER).forEach(this::addSelectorOrder);
+    for (RecordedOrder order : orders) {
+      listAffectedDocuments(order)
+          .forEach(document -> OrderTargets.addPossiblePurge(document, order));
+    }
+    documentById.values().forEach(OrderTargets::confirmPurges);
   }
 
   /** Reads a file with one {@link RecordedExchange} per line, as JSON. */
@@ -76,20 +76,21 @@ public final class RecordedHistory {
     return exchanges.stream().filter(exchange -> exchange.kind() == kind).toList();
   }
 
-  /** Returns the requests for the receipt of an accepted order, in the order of their sending. */
-  public List<RecordedExchange> listReceipts(RecordedExchange order) {
-    return receiptsByOrderId.getOrDefault(order.response().required("id").stringValue(), List.of());
+  /** Includes the orders that were refused, or whose outcome is unknown. */
+  public List<RecordedOrder> getOrders() {
+    return orders;
   }
 
-  /** Returns the first receipt of an accepted order that has the state {@code erased}. */
-  public Optional<RecordedExchange> findErasedReceipt(RecordedExchange order) {
-    return listReceipts(order).stream()
-        .filter(receipt -> receipt.response().path("state").asString().equals("erased"))
-        .findFirst();
+  /** With a null {@code orderId}, returns the orders whose id no response has shown. */
+  public List<RecordedOrder> listOrdersWithId(@Nullable String orderId) {
+    return orders.stream().filter(order -> Objects.equals(order.getId(), orderId)).toList();
   }
 
-  public static String parseSelectedSubject(RecordedExchange selectorOrder) {
-    return selectorOrder.request().requiredAt("/selector/subject").stringValue();
+  /** Returns the documents that {@code order} names, or for which a client sent a match. */
+  public List<RecordedDocument> listAffectedDocuments(RecordedOrder order) {
+    return order.getSubject() == null
+        ? order.getSubmission().ids().stream().map(this::getDocument).toList()
+        : List.copyOf(documentsBySubject.getOrDefault(order.getSubject(), Set.of()));
   }
 
   /** Returns the id of a document, or of a row of a query. */
@@ -127,7 +128,7 @@ public final class RecordedHistory {
           addEdit(exchange, request.required("docs").required(index), outcome, row);
         }
       }
-      case CONFLICT -> addConflict(exchange, request.required("docs").required(0));
+      case CONFLICT -> addEdit(exchange.ids().getFirst(), parseReplicatedEdit(exchange));
       case PURGE -> exchange.ids().forEach(id -> addPurge(exchange, id));
       case READ, READ_REVISION -> addRead(exchange);
       case OPEN_REVS -> {
@@ -147,10 +148,10 @@ public final class RecordedHistory {
       case SEARCH_GROUP, SEARCH_WRITE -> addWinners(exchange, "hits", "/rev");
       case CHANGES, LONGPOLL, CONTINUOUS ->
           response.path("results").forEach(row -> addChange(exchange, row));
-      case ERASURE_ORDER -> addErasureOrder(exchange);
-      case REPLAY -> getDocument(exchange.ids().getFirst()).addReplay(exchange);
-      // Its effect depends on the document's other exchanges, so it is added last.
-      case SELECTOR_ORDER -> {}
+      case REPLAY ->
+          getDocument(exchange.ids().getFirst()).addReplay(parseReplicatedEdit(exchange));
+      // Their effect depends on the other exchanges, so it is added last.
+      case ERASURE_ORDER, SELECTOR_ORDER -> {}
       // These show no revision.
       case DATABASE_INFO,
           PARTITION_INFO,
@@ -165,6 +166,8 @@ public final class RecordedHistory {
           NODE_FENCE,
           DISK_WIPE,
           RECEIPT,
+          ORDER_RELEASE,
+          ORDER_LIST,
           FEED_REGISTER,
           FEED_UNREGISTER,
           FEED_READ,
@@ -175,15 +178,25 @@ public final class RecordedHistory {
   }
 
   private void addEdit(RecordedExchange exchange, JsonNode body, Outcome outcome, JsonNode result) {
-    getDocument(body.required("_id").stringValue())
-        .addEdit(
-            new RecordedEdit(
-                exchange,
-                outcome,
-                findWriteId(body),
-                body.has("_rev") ? parseRevision(body.required("_rev")) : null,
-                body.has("_deleted"),
-                outcome == Outcome.SAVED ? parseRevision(result.required("rev")) : null));
+    addEdit(
+        body.required("_id").stringValue(),
+        new RecordedEdit(
+            exchange,
+            outcome,
+            findWriteId(body),
+            body.has("_rev") ? parseRevision(body.required("_rev")) : null,
+            body.has("_deleted"),
+            outcome == Outcome.SAVED ? parseRevision(result.required("rev")) : null,
+            findSubject(body),
+            findForbiddenReason(result)));
+  }
+
+  private void addEdit(String id, RecordedEdit edit) {
+    RecordedDocument document = getDocument(id);
+    document.addEdit(edit);
+    if (edit.subject() != null) {
+      documentsBySubject.computeIfAbsent(edit.subject(), _ -> new LinkedHashSet<>()).add(document);
+    }
   }
 
   private void addDeletion(RecordedExchange exchange) {
@@ -191,23 +204,26 @@ public final class RecordedHistory {
     RecordedRevision parent = RecordedRevision.parse(exchange.getParameter("rev"));
     RecordedRevision revision =
         outcome == Outcome.SAVED ? parseRevision(exchange.response().required("rev")) : null;
-    getDocument(exchange.ids().getFirst())
-        .addEdit(new RecordedEdit(exchange, outcome, null, parent, true, revision));
+    String forbiddenReason = findForbiddenReason(exchange.response());
+    addEdit(
+        exchange.ids().getFirst(),
+        new RecordedEdit(exchange, outcome, null, parent, true, revision, null, forbiddenReason));
   }
 
-  private void addConflict(RecordedExchange exchange, JsonNode body) {
+  private static RecordedEdit parseReplicatedEdit(RecordedExchange exchange) {
+    JsonNode body = exchange.request().requiredAt("/docs/0");
     // Only a refused document has a row.
     Outcome outcome = exchange.response().has(0) ? Outcome.REFUSED : exchange.getOutcome();
     List<RecordedRevision> lineage = parseLineage(body);
-    getDocument(exchange.ids().getFirst())
-        .addEdit(
-            new RecordedEdit(
-                exchange,
-                outcome,
-                findWriteId(body),
-                lineage.size() > 1 ? lineage.get(1) : null,
-                false,
-                outcome == Outcome.SAVED ? lineage.getFirst() : null));
+    return new RecordedEdit(
+        exchange,
+        outcome,
+        findWriteId(body),
+        lineage.size() > 1 ? lineage.get(1) : null,
+        false,
+        outcome == Outcome.SAVED ? lineage.getFirst() : null,
+        findSubject(body),
+        findForbiddenReason(exchange.response().path(0)));
   }
 
   private void addPurge(RecordedExchange exchange, String id) {
@@ -218,7 +234,8 @@ public final class RecordedHistory {
             exchange,
             parseRevisions(exchange.request().required(id)),
             removed,
-            mayHaveQuorum(exchange)));
+            mayHaveQuorum(exchange),
+            /* order= */ null));
     if (exchange.getOutcome() == Outcome.SAVED) {
       List<RecordedRevision> remaining =
           parseRevisions(exchange.response().required("remaining").required(id));
@@ -234,45 +251,6 @@ public final class RecordedHistory {
                 period.url().equals(request.url())
                     && period.startMicros() < request.startMicros()
                     && !period.precedes(request));
-  }
-
-  private void addErasureOrder(RecordedExchange order) {
-    RecordedExchange purge = convertToPurge(order);
-    order.ids().forEach(id -> getDocument(id).addPurge(Purge.createWildcard(purge)));
-  }
-
-  /**
-   * An order purges the document if the selected body is a leaf, and spares it if that body was
-   * superseded before. If the history proves neither, the outcome is unknown.
-   */
-  private void addSelectorOrder(RecordedExchange order) {
-    RecordedDocument document = getDocument(order.ids().getFirst());
-    RecordedEdit edit =
-        document.findEdit(parseSelectedSubject(order).substring(SUBJECT_PREFIX.length()));
-    RecordedRevision revision = edit == null ? null : edit.revision();
-    if (revision != null && document.isSupersededBefore(revision, order)) {
-      return;
-    }
-    RecordedExchange purge = convertToPurge(order);
-    if (purge.getOutcome() == Outcome.SAVED
-        && (revision == null || !document.isCertainlyLeaf(revision, purge))) {
-      purge = purge.withEnd(purge.endMicros(), Reply.NO_RESPONSE);
-    }
-    document.addPurge(Purge.createWildcard(purge));
-  }
-
-  /** An order is a purge with "*" that lasts until a receipt says that it is saved. */
-  private RecordedExchange convertToPurge(RecordedExchange order) {
-    if (order.status() != 202) {
-      return order;
-    }
-    return listReceipts(order).stream()
-        .filter(
-            receipt ->
-                Set.of("saved", "erased").contains(receipt.response().path("state").asString()))
-        .findFirst()
-        .map(receipt -> order.withEnd(receipt.endMicros(), order.status()))
-        .orElse(order.withEnd(order.endMicros(), Reply.NO_RESPONSE));
   }
 
   /** Adds the rows of {@code open_revs=all}, or of one document in {@code _bulk_get}. */
@@ -365,6 +343,16 @@ public final class RecordedHistory {
 
   private static @Nullable String findWriteId(JsonNode body) {
     return body.has("write") ? body.required("write").stringValue() : null;
+  }
+
+  private static @Nullable String findSubject(JsonNode body) {
+    return body.path("subject").stringValue(null);
+  }
+
+  private static @Nullable String findForbiddenReason(JsonNode result) {
+    return result.path("error").asString().equals("forbidden")
+        ? result.path("reason").asString()
+        : null;
   }
 
   private static List<RecordedRevision> parseLineage(JsonNode body) {

@@ -1,6 +1,5 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.RecordedHistory;
 import io.purgedb.system.history.RecordedRevision;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +34,7 @@ final class ContendedKeys {
 
   private final Map<Integer, List<JsonNode>> readDocumentsByKey = new HashMap<>();
   private int writeCount;
+  private int takenSubjectCount;
   private int selectorKey = RACE_KEY_COUNT + 1;
 
   static String formatId(int key) {
@@ -70,7 +70,7 @@ final class ContendedKeys {
         .createObjectNode()
         .put("_id", formatId(key))
         .put("write", writeId)
-        .put("subject", RecordedHistory.SUBJECT_PREFIX + writeId)
+        .put("subject", "subject" + writeId)
         .put("group", formatGroupTerm(key));
   }
 
@@ -111,6 +111,23 @@ final class ContendedKeys {
     }
     selectorKey += OLD_KEY_STRIDE;
     return selectorKey - OLD_KEY_STRIDE;
+  }
+
+  /**
+   * Selects the subject that the next call of {@link #takeSharedSubject} returns, or a recent one.
+   */
+  synchronized String selectSharedSubject(RandomGenerator random) {
+    return formatSharedSubject(
+        Math.max(0, takenSubjectCount - (random.nextBoolean() ? 0 : random.nextInt(1, 4))));
+  }
+
+  /** Returns a subject of several documents that no earlier call returned. */
+  synchronized String takeSharedSubject() {
+    return formatSharedSubject(takenSubjectCount++);
+  }
+
+  private static String formatSharedSubject(int index) {
+    return "patient" + index;
   }
 
   /** Returns keys that were never written, and moves the window past them. */

@@ -156,6 +156,9 @@ final class DocumentClient {
   private ObjectNode createBody(int key) {
     String writeId = "client" + client.clientIndex() + "write" + writeCount++;
     ObjectNode body = ContendedKeys.createBody(key, writeId);
+    if (random.nextInt(5) == 0) {
+      body.put("subject", keys.selectSharedSubject(random));
+    }
     if (random.nextInt(4) == 0) {
       putData(body.putObject("_attachments").putObject(writeId), writeId);
     }

@@ -2,29 +2,57 @@ package io.purgedb.system.recorder;
 
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedExchange.Outcome;
+import io.purgedb.system.history.RecordedOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Submits erasure orders and polls their receipts, each request through a random URL. */
+/** Submits and releases erasure orders and polls their receipts, each through a random URL. */
 final class ErasureClient {
-  private static final int ORDERS_PER_SELECTOR_ORDER = 10;
+  private static final int ORDERS_PER_SELECTOR_ORDER = 4;
+
+  /** After this many lists without it, an order with an unknown outcome is no longer searched. */
+  private static final int MAX_EMPTY_LIST_COUNT = 3;
+
+  private enum ReleaseMode {
+    AT_SUBMISSION,
+    /** Some requests reach the order while it is running. */
+    AFTER_SAVED,
+    AFTER_ERASED,
+    NEVER
+  }
+
+  private static final class UnfinishedOrder {
+    final String reference;
+
+    /** Sends a write that the order affects. Runs after each change of the receipt's state. */
+    final Runnable probe;
+
+    ReleaseMode releaseMode;
+    @Nullable String id;
+    String state = "running";
+    int emptyListCount;
+
+    UnfinishedOrder(String reference, ReleaseMode releaseMode, Runnable probe) {
+      this.reference = reference;
+      this.releaseMode = releaseMode;
+      this.probe = probe;
+    }
+  }
 
   private final List<RecordingClient> clients;
   private final ContendedKeys keys;
   private final RandomGenerator random;
-  private final List<String> unfinishedOrderIds = new ArrayList<>();
-
-  /** For each selector order, the replication of a matching revision that follows its erasure. */
-  private final Map<String, Runnable> replicationByOrderId = new HashMap<>();
-
+  private final List<UnfinishedOrder> unfinishedOrders = new ArrayList<>();
   private int submitCount;
+  private int probeCount;
   private volatile boolean sendsSelectorOrders;
 
   ErasureClient(List<RecordingClient> clients, ContendedKeys keys, RandomGenerator random) {
@@ -39,40 +67,70 @@ final class ErasureClient {
 
   /** Prefers the newest order, so that the history bounds the time of its purges closely. */
   void runOperation() {
-    if (unfinishedOrderIds.isEmpty() || random.nextInt(10) == 0) {
+    if (unfinishedOrders.isEmpty() || random.nextInt(10) == 0) {
       submitOrder();
     } else {
-      int orderCount = unfinishedOrderIds.size();
-      String orderId =
-          unfinishedOrderIds.get(
-              random.nextBoolean() ? orderCount - 1 : random.nextInt(orderCount));
-      if (pollReceipt(orderId)) {
-        unfinishedOrderIds.remove(orderId);
+      int orderCount = unfinishedOrders.size();
+      int index = random.nextBoolean() ? orderCount - 1 : random.nextInt(orderCount);
+      if (advanceOrder(unfinishedOrders.get(index))) {
+        unfinishedOrders.remove(index);
       }
     }
   }
 
-  /** Reads the receipt of each unfinished order, and returns whether all are erased. */
-  boolean pollAllReceipts() {
-    unfinishedOrderIds.removeIf(this::pollReceipt);
-    return unfinishedOrderIds.isEmpty();
+  /** Sends the next request of each unfinished order, and returns whether all are finished. */
+  boolean advanceAllOrders() {
+    unfinishedOrders.removeIf(this::advanceOrder);
+    return unfinishedOrders.isEmpty();
   }
 
   private void submitOrder() {
-    if (sendsSelectorOrders && ++submitCount % ORDERS_PER_SELECTOR_ORDER == 0) {
-      submitSelectorOrder();
-      return;
+    if (++submitCount % ORDERS_PER_SELECTOR_ORDER != 0 || !sendsSelectorOrders) {
+      submitIdOrder();
+    } else if (random.nextInt(3) == 0) {
+      submitOldDocumentOrder();
+    } else {
+      submitSharedSubjectOrder();
     }
-    List<String> ids =
-        IntStream.range(0, 2)
-            .mapToObj(_ -> ContendedKeys.formatId(keys.selectWriteKey(random)))
-            .distinct()
-            .toList();
-    sendOrder(Kind.ERASURE_ORDER, ids, "ids", ids);
+  }
+
+  private void submitIdOrder() {
+    List<Integer> targetKeys =
+        IntStream.range(0, 2).mapToObj(_ -> keys.selectWriteKey(random)).distinct().toList();
+    List<String> ids = targetKeys.stream().map(ContendedKeys::formatId).toList();
+    int key = targetKeys.getFirst();
+    sendOrder(
+        Kind.ERASURE_ORDER,
+        ids,
+        Map.of("ids", ids),
+        () -> selectClient().putDocument(key, createProbeBody(key)));
+  }
+
+  /** Selects a subject that the other clients are writing. Some orders exceed their bound. */
+  private void submitSharedSubjectOrder() {
+    String subject = keys.takeSharedSubject();
+    sendOrder(
+        Kind.SELECTOR_ORDER,
+        List.of(),
+        Map.of(
+            "selector",
+            Map.of("subject", subject),
+            "max_matches",
+            random.nextInt(3) == 0 ? random.nextInt(1, 4) : 1_000),
+        () -> {
+          int key = keys.selectWriteKey(random);
+          ObjectNode body = createProbeBody(key).put("subject", subject);
+          selectClient()
+              .readDocument(key)
+              .response()
+              .optional("_rev")
+              .ifPresent(revision -> body.set("_rev", revision));
+          selectClient().putDocument(key, body);
+        });
   }
 
   /** Selects the current body of an old key, or one that is probably superseded. */
-  private void submitSelectorOrder() {
+  private void submitOldDocumentOrder() {
     Integer key = keys.takeSelectorKey();
     if (key == null) {
       return;
@@ -85,44 +143,83 @@ final class ErasureClient {
       return;
     }
     JsonNode subject = document.required("subject");
-    ObjectNode child =
-        ContendedKeys.attachToHistory(
-            ContendedKeys.createBody(key, "device" + key).set("subject", subject),
-            document,
-            /* isChild= */ true,
-            random);
     sendOrder(
-            Kind.SELECTOR_ORDER,
-            List.of(ContendedKeys.formatId(key)),
-            "selector",
-            Map.of("subject", subject))
-        .ifPresent(
-            orderId ->
-                replicationByOrderId.put(
-                    orderId, () -> selectClient().replicateDocument(Kind.CONFLICT, key, child)));
+        Kind.SELECTOR_ORDER,
+        List.of(),
+        Map.of("selector", Map.of("subject", subject)),
+        () ->
+            selectClient()
+                .replicateDocument(
+                    Kind.CONFLICT,
+                    key,
+                    ContendedKeys.attachToHistory(
+                        createProbeBody(key).set("subject", subject),
+                        document,
+                        /* isChild= */ true,
+                        random)));
   }
 
-  /** Returns the id of the order if it was accepted. */
-  private Optional<String> sendOrder(
-      Kind kind, List<String> ids, String targetName, Object target) {
-    Object body = Map.of(targetName, target, "reference", "recorder");
-    RecordedExchange order = selectClient().sendRequest(kind, ids, "POST", "/_erasures", body);
-    if (order.status() != 202) {
-      return Optional.empty();
+  private void sendOrder(Kind kind, List<String> ids, Map<String, ?> members, Runnable probe) {
+    ReleaseMode mode = ReleaseMode.values()[random.nextInt(ReleaseMode.values().length)];
+    UnfinishedOrder order = new UnfinishedOrder("recorder" + submitCount, mode, probe);
+    Map<String, Object> body = new HashMap<>(members);
+    body.put("reference", order.reference);
+    if (mode == ReleaseMode.AT_SUBMISSION) {
+      body.put("standing", false);
     }
-    unfinishedOrderIds.add(order.response().required("id").stringValue());
-    return Optional.of(unfinishedOrderIds.getLast());
+    RecordedExchange submission = selectClient().sendRequest(kind, ids, "POST", "/_erasures", body);
+    order.id = submission.response().path("id").stringValue(null);
+    if (submission.getOutcome() != Outcome.REFUSED) {
+      unfinishedOrders.add(order);
+    }
   }
 
-  /** Returns whether the order is erased, and then runs its pending replication. */
-  private boolean pollReceipt(String orderId) {
+  /** Returns whether the order needs no further request. */
+  private boolean advanceOrder(UnfinishedOrder order) {
+    if (order.id == null) {
+      RecordedExchange list = sendRequest(Kind.ORDER_LIST, "GET", "?reference=" + order.reference);
+      order.id = list.response().at("/erasures/0/id").stringValue(null);
+      return order.id == null
+          && list.status() == 200
+          && ++order.emptyListCount == MAX_EMPTY_LIST_COUNT;
+    }
+    boolean isRelease =
+        isReleaseDue(order)
+            || (order.releaseMode == ReleaseMode.AFTER_SAVED && random.nextInt(4) == 0);
     RecordedExchange receipt =
-        selectClient().sendRequest(Kind.RECEIPT, List.of(), "GET", "/_erasures/" + orderId, null);
-    boolean isErased = receipt.response().path("state").asString().equals("erased");
-    if (isErased) {
-      Optional.ofNullable(replicationByOrderId.remove(orderId)).ifPresent(Runnable::run);
+        isRelease
+            ? sendRequest(Kind.ORDER_RELEASE, "POST", "/" + order.id + "/release")
+            : sendRequest(Kind.RECEIPT, "GET", "/" + order.id);
+    if (receipt.status() != 200) {
+      return false;
     }
-    return isErased;
+    if (isRelease) {
+      order.releaseMode = ReleaseMode.NEVER;
+    }
+    String state = RecordedOrder.parseState(receipt);
+    if (isRelease || !state.equals(order.state)) {
+      order.state = state;
+      order.probe.run();
+    }
+    return state.equals("failed") || (state.equals("erased") && !isReleaseDue(order));
+  }
+
+  private static boolean isReleaseDue(UnfinishedOrder order) {
+    return switch (order.releaseMode) {
+      case AFTER_SAVED -> !order.state.equals("running");
+      case AFTER_ERASED -> order.state.equals("erased");
+      case AT_SUBMISSION, NEVER -> false;
+    };
+  }
+
+  private RecordedExchange sendRequest(Kind kind, String method, String suffix) {
+    return selectClient()
+        .sendRequest(
+            kind, List.of(), method, "/_erasures" + suffix, method.equals("GET") ? null : Map.of());
+  }
+
+  private ObjectNode createProbeBody(int key) {
+    return ContendedKeys.createBody(key, "probe" + probeCount++);
   }
 
   private RecordingClient selectClient() {

@@ -266,7 +266,7 @@ public final class Recorder {
       Polling.sleepFor(ERASURE_POLL_PERIOD);
       Polling.waitUntil(
           "the head of the purge feed", purgeFeedClient::readBatch, isAtHead -> isAtHead);
-    } while (!erasureClient.pollAllReceipts() && System.nanoTime() < deadlineNanos);
+    } while (!erasureClient.advanceAllOrders() && System.nanoTime() < deadlineNanos);
     Polling.waitUntil(
         "the removal of the consumer", purgeFeedClient::unregisterConsumer, isRemoved -> isRemoved);
   }

@@ -70,7 +70,7 @@ final class ErasureCases {
               ERASED_BODY_IS_IN_NO_FILE,
               "superseded body after a selector order",
               PromiseTest.UPDATE.andThen(
-                  history -> history.addSelectorOrder("w1").addReceipt("erased")),
+                  history -> history.addSelectorOrder("w1").addReceipt("erased", 0)),
               history -> history.addFileAction(Kind.FILE_SEARCH, "w2"),
               history -> history.addFileAction(Kind.FILE_SEARCH, "w1", "w2")),
           new Case(

@@ -18,10 +18,15 @@ import tools.jackson.databind.json.JsonMapper;
 final class HistoryBuilder {
   static final String FIRST_ROW_TOKEN = "first-row";
   private static final String ID = "key";
+  private static final String ORDER_ID = "01a31c5e0f2b7d41c09a5e33b8f0";
+  private static final String SUBJECT_PREFIX = "subject";
+  static final String ORDER_REASON = "The erasure order " + ORDER_ID + " refuses the write.";
 
   private final List<RecordedExchange> exchanges = new ArrayList<>();
   private long nowMicros;
   private int finalRound;
+  private boolean isStanding = true;
+  private int targetCount = 1;
 
   RecordedHistory build() {
     return new RecordedHistory(exchanges);
@@ -68,12 +73,43 @@ final class HistoryBuilder {
 
   private HistoryBuilder addPut(
       Kind kind, String writeId, String parent, int status, String revision) {
-    Map<String, Object> body = new HashMap<>(Map.of("_id", ID, "write", writeId));
+    return addWrite(kind, createBody(ID, writeId, writeId, parent), status, revision);
+  }
+
+  /** Adds a write with the subject of w1. */
+  HistoryBuilder addMatchingPut(String writeId, String parent, int status, String revision) {
+    return addWrite(Kind.PUT, createBody(ID, writeId, "w1", parent), status, revision);
+  }
+
+  /** Saves another id with the subject of w1. */
+  HistoryBuilder addMatchInSecondDocument() {
+    return addWrite(Kind.PUT, createBody("second", "second", "w1", null), 201, "1-s");
+  }
+
+  /** Adds a write with the subject of {@code subjectWriteId}, which gets 403. */
+  HistoryBuilder addForbiddenPut(String subjectWriteId, String parent, String reason) {
+    return addExchange(
+        Kind.PUT,
+        "",
+        createBody(ID, "forbidden", subjectWriteId, parent),
+        403,
+        Map.of("error", "forbidden", "reason", reason));
+  }
+
+  private HistoryBuilder addWrite(Kind kind, Object body, int status, String revision) {
+    return addExchange(
+        kind, "", body, status, revision == null ? Map.of() : Map.of("rev", revision));
+  }
+
+  private static Object createBody(
+      String id, String writeId, String subjectWriteId, String parent) {
+    Map<String, Object> body =
+        new HashMap<>(
+            Map.of("_id", id, "write", writeId, "subject", SUBJECT_PREFIX + subjectWriteId));
     if (parent != null) {
       body.put("_rev", parent);
     }
-    return addExchange(
-        kind, "", body, status, revision == null ? Map.of() : Map.of("rev", revision));
+    return body;
   }
 
   HistoryBuilder addUnavailablePut(String writeId, String reason) {
@@ -189,7 +225,8 @@ final class HistoryBuilder {
   /** Adds a replication of 1-a, with a row for each error. */
   HistoryBuilder addReplay(String... errors) {
     Object rows = Arrays.stream(errors).map(error -> Map.of("error", error)).toList();
-    return addExchange(Kind.REPLAY, "", Map.of("docs", List.of(Map.of("_rev", "1-a"))), 201, rows);
+    Object body = Map.of("_rev", "1-a", "_revisions", Map.of("start", 1, "ids", List.of("a")));
+    return addExchange(Kind.REPLAY, "", Map.of("docs", List.of(body)), 201, rows);
   }
 
   /** Adds a replication of 2-b, a child of 1-a, with a row for each error. */
@@ -201,13 +238,20 @@ final class HistoryBuilder {
 
   /** Adds a replication of 2-c, a child of 1-a with the subject of w1. */
   HistoryBuilder addMatchingBranch(String... errors) {
-    Object rows = Arrays.stream(errors).map(error -> Map.of("error", error)).toList();
+    return addBranch(Arrays.stream(errors).map(error -> Map.of("error", error)).toList());
+  }
+
+  HistoryBuilder addBranchThatOrderRefuses() {
+    return addBranch(List.of(Map.of("error", "forbidden", "reason", ORDER_REASON)));
+  }
+
+  private HistoryBuilder addBranch(Object rows) {
     Object body =
         Map.of(
             "write",
             "w3",
             "subject",
-            RecordedHistory.SUBJECT_PREFIX + "w1",
+            SUBJECT_PREFIX + "w1",
             "_revisions",
             Map.of("start", 2, "ids", List.of("c", "a")));
     return addExchange(Kind.CONFLICT, "", Map.of("docs", List.of(body)), 201, rows);
@@ -267,12 +311,31 @@ final class HistoryBuilder {
   }
 
   HistoryBuilder addErasureOrder() {
-    return addExchange(Kind.ERASURE_ORDER, "", null, 202, Map.of("id", "order"));
+    return addErasureOrder(Map.of(), 202);
+  }
+
+  HistoryBuilder addErasureOrder(Map<String, Object> body, int status) {
+    isStanding = (boolean) body.getOrDefault("standing", true);
+    return addOrder(Kind.ERASURE_ORDER, body, status);
   }
 
   HistoryBuilder addSelectorOrder(String writeId) {
-    Object body = Map.of("selector", Map.of("subject", RecordedHistory.SUBJECT_PREFIX + writeId));
-    return addExchange(Kind.SELECTOR_ORDER, "", body, 202, Map.of("id", "order"));
+    return addSelectorOrder(writeId, 1_000, 202);
+  }
+
+  HistoryBuilder addSelectorOrder(String writeId, int maxMatchCount, int status) {
+    Object selector = Map.of("subject", SUBJECT_PREFIX + writeId);
+    return addOrder(
+        Kind.SELECTOR_ORDER, Map.of("selector", selector, "max_matches", maxMatchCount), status);
+  }
+
+  private HistoryBuilder addOrder(Kind kind, Object body, int status) {
+    return addExchange(kind, "", body, status, status == 202 ? Map.of("id", ORDER_ID) : Map.of());
+  }
+
+  HistoryBuilder addOrderList(String reference) {
+    Object receipt = Map.of("id", ORDER_ID, "reference", reference);
+    return addExchange(Kind.ORDER_LIST, "", null, 200, Map.of("erasures", List.of(receipt)));
   }
 
   /** Adds an exchange of which only the status matters. */
@@ -280,8 +343,34 @@ final class HistoryBuilder {
     return addExchange(kind, "", null, status, Map.of());
   }
 
+  /** Sets the member {@code standing} of the next receipts. */
+  HistoryBuilder setStanding(boolean isStanding) {
+    this.isStanding = isStanding;
+    return this;
+  }
+
   HistoryBuilder addReceipt(String state) {
-    return addExchange(Kind.RECEIPT, "/order", null, 200, Map.of("state", state));
+    return addExchange(Kind.RECEIPT, "/db/_erasures/" + ORDER_ID, null, 200, createReceipt(state));
+  }
+
+  HistoryBuilder addReceipt(String state, int targetCount) {
+    this.targetCount = targetCount;
+    return addReceipt(state);
+  }
+
+  /** With the status 200, the response is a receipt with the state {@code erased}. */
+  HistoryBuilder addRelease(int status) {
+    isStanding &= status != 200;
+    return addExchange(
+        Kind.ORDER_RELEASE,
+        "/db/_erasures/" + ORDER_ID + "/release",
+        null,
+        status,
+        status == 200 ? createReceipt("erased") : Map.of());
+  }
+
+  private Object createReceipt(String state) {
+    return Map.of("state", state, "standing", isStanding, "target_count", targetCount);
   }
 
   HistoryBuilder addFileAction(Kind kind, String... writeIds) {

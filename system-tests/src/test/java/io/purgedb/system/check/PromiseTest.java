@@ -274,7 +274,11 @@ class PromiseTest {
               SAVED_WRITE_IS_REFLECTED,
               "id created after its erasure order",
               history ->
-                  history.addErasureOrder().addReceipt("erased").addPut("w2", null, 201, "1-b"),
+                  history
+                      .addErasureOrder()
+                      .addReceipt("erased")
+                      .addRelease(200)
+                      .addPut("w2", null, 201, "1-b"),
               history -> history.addRead("1-b", "w2"),
               HistoryBuilder::addMissingRead),
           new Case(
@@ -376,7 +380,7 @@ class PromiseTest {
                   history
                       .addSelectorOrder("w1")
                       .addPut("w2", "1-a", 201, "2-b")
-                      .addReceipt("erased")
+                      .addReceipt("erased", 0)
                       .addRead("2-b", "w2"),
               history ->
                   history
@@ -387,7 +391,7 @@ class PromiseTest {
           new Case(
               SAVED_WRITE_IS_REFLECTED,
               "selector order for a superseded revision",
-              UPDATE.andThen(history -> history.addSelectorOrder("w1").addReceipt("erased")),
+              UPDATE.andThen(history -> history.addSelectorOrder("w1").addReceipt("erased", 0)),
               history -> history.addRead("2-b", "w2"),
               HistoryBuilder::addMissingRead),
           new Case(
@@ -449,7 +453,9 @@ class PromiseTest {
               history -> history.addDatabaseInfo(2)));
 
   static final List<Case> ALL_CASES =
-      Stream.of(CASES, ErasureCases.CASES, StateCases.CASES).flatMap(List::stream).toList();
+      Stream.of(CASES, ErasureCases.CASES, StandingOrderCases.CASES, StateCases.CASES)
+          .flatMap(List::stream)
+          .toList();
 
   @ParameterizedTest
   @FieldSource("ALL_CASES")

@@ -33,8 +33,8 @@ final class StateCases {
                   history
                       .addPut("w2", "1-a", 201, "2-b")
                       .addSelectorOrder("w1")
-                      .addReceipt("erased"),
-              history -> history.addMatchingBranch("forbidden"),
+                      .addReceipt("erased", 0),
+              HistoryBuilder::addBranchThatOrderRefuses,
               history -> history.addMatchingBranch()),
           new Case(
               Promise.TWO_LOST_COPIES_REFUSE_SERVICE,
