@@ -37,5 +37,6 @@ Earlier attempts applied N380's rule to more cases, and were dropped because the
 - If `accept-loss` continues from a log entry that was never committed, a returning disk counts as diverged, and the command is needed again.
 
 **Cost** (reasoned, not measured). About 14 bytes of metadata for each term with a command, and one more round trip in a voter's recovery. Voters without logs now need `accept-loss` even if a cache has everything.
+On real processes that also followed a short run of all voters on copied directories, whose store registrations a non-voter had cached.
 
 **Tests.** `MetadataHistoryTest`, `MetadataForkTest`, `MetadataForkStoreTest`, `MetadataFaultTest.onlyAnOperatorAbandonsAStateWhileAnyNodesAreRolledBack`, and `RollbackTest` on processes.

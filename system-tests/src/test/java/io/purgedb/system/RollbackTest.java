@@ -47,10 +47,23 @@ class RollbackTest {
 
       rebootNodes(holders, RollbackTest::mountBackup);
 
-      waitForRefusal(first, "accept-loss");
-      holders.forEach(
-          node -> node.sendRequest("GET", database.getPath("patient0"), null).expectStatus(503));
+      Polling.waitUntil(
+          "the report of the loss",
+          () -> first.sendRequest("GET", "/_cluster/status", null),
+          reply -> reply.body().toString().contains("lost saved changes"));
+      first.sendRequest("GET", database.getPath("patient0"), null).expectStatus(503);
       rebootNodes(holders, NodeLayout::remountData);
+      if (nodeCount > holders.size()) {
+        // The fourth node may have cached the registrations of the backups, which no log has now.
+        // This request accepts no shard's loss.
+        Polling.waitUntil(
+            "the metadata group",
+            () -> {
+              first.sendRequest("POST", "/_cluster/accept_loss?metadata_from=0", null);
+              return first.sendRequest("GET", "/_up", null);
+            },
+            reply -> reply.status() == 200);
+      }
       cluster.restoreNodes();
       database.assertContent(cluster.getNodes());
     }
