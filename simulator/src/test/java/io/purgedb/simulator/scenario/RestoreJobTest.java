@@ -9,6 +9,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.ServerUuid;
 import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.coordinator.backup.RestoreService;
 import io.purgedb.model.Document;
@@ -123,6 +124,23 @@ class RestoreJobTest extends RestoreTestBase {
 
     assertThat(restores.getState(id)).asString().contains("FREEZING");
     staleNodes.forEach(node -> node.metadata.setConnected(true));
+    assertThat(restores.waitForResult(id)).isEqualTo(SERVING);
+  }
+
+  @SeededTest
+  void publicationWithAnUnknownOutcomeWaitsForEveryMember(long seed) {
+    startCluster(seed);
+    long id = cluster.metadata.beginRestore(cluster.getDatabase(), RestorePhase.COMPLETING).id();
+    scheduler.runFor(Duration.ofSeconds(1));
+    SimulatedNode staleNode = cluster.nodes.getLast();
+    staleNode.metadata.setConnected(false);
+    cluster.metadata.submit(new MetadataCommand.FinishRestore(id)).join();
+
+    restores.startServices();
+    scheduler.runFor(Duration.ofSeconds(60));
+
+    assertThat(restores.getState(id)).isEqualTo(new DatabaseState.Published());
+    staleNode.metadata.setConnected(true);
     assertThat(restores.waitForResult(id)).isEqualTo(SERVING);
   }
 
