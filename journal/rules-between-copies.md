@@ -41,3 +41,9 @@ the model's schedule needs two concurrent rounds on one link, which the code nev
 The first version of `bin/simulate --orders` found no wrong response in 2,800 seeds, but that meant little: without refetches it first failed at seed 94, and without the source's test of a fetch
 not in 100 seeds. Its orders often had not been saved when the faults ended, and later requests could repair the document. It now gives the unsaved write a document and a patient of its own, delays single links, and
 compares the copies after each such order. Both mutations then fail at seed 5. In 2 of those 2,800 seeds, a copy still held bytes of an attachment upload that a standing order had refused.
+
+The second version ran 5,200 seeds, or 107 simulated hours, without a wrong response or a lost write. One seed halted a node: on a full disk, the refusal of an order's record was thrown
+in a task that treats exceptions as fatal. Release 0.4.0 has the same call. `OrderRecordSpaceTest` covers the fix.
+
+Within 200 seeds, the random runs notice 6 of the 14 mutations that `RuleSyncTest` covers. They miss the three of recovery, `CURSOR_IGNORES_NEW_RULE`, `FETCH_IGNORES_SOURCE_RULE`,
+`QUERY_IGNORES_RULE_DIGEST`, `VOLATILE_REFETCH` and `REFETCH_IGNORES_OVERFLOW`. For those rules the evidence is the scripts, and in part the model. The speed of the scan was not measured.
