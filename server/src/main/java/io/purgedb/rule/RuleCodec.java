@@ -13,6 +13,7 @@ import io.purgedb.model.RuleRecords;
  * The binary form of a rule in messages, data files and backups: the id, one byte each for the
  * ordinals of the phase and of the selector's kind, and the selector's JSON with its length.
  */
+@SuppressWarnings("EnumOrdinal") // The declaration order is the merge order, and is stored.
 public final class RuleCodec {
   private RuleCodec() {}
 

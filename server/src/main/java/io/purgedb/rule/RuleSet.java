@@ -89,6 +89,7 @@ public final class RuleSet {
     return true;
   }
 
+  @SuppressWarnings("EnumOrdinal") // The ordinals index PHASES and KINDS.
   private static byte encodeState(Rule rule) {
     return (byte)
         (1 + rule.selector().getKind().ordinal() * PHASES.length + rule.phase().ordinal());
