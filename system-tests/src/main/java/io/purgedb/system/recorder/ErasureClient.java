@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Submits and releases erasure orders and polls their receipts, each through a random URL. */
 final class ErasureClient {
   private static final int ORDERS_PER_SELECTOR_ORDER = 4;
+  private static final int DEFAULT_MAX_MATCH_COUNT = 1_000;
 
   /** After this many lists without it, an order with an unknown outcome is no longer searched. */
   private static final int MAX_EMPTY_LIST_COUNT = 3;
@@ -51,7 +54,9 @@ final class ErasureClient {
   private final ContendedKeys keys;
   private final RandomGenerator random;
   private final List<UnfinishedOrder> unfinishedOrders = new ArrayList<>();
+  private final Queue<String> requestedSubjects = new ConcurrentLinkedQueue<>();
   private int submitCount;
+  private int referenceCount;
   private int probeCount;
   private volatile boolean sendsSelectorOrders;
 
@@ -65,9 +70,21 @@ final class ErasureClient {
     sendsSelectorOrders = true;
   }
 
+  /** Makes an order for {@code subject} the next operation, if selector orders are enabled. */
+  void requestOrder(String subject) {
+    if (sendsSelectorOrders) {
+      requestedSubjects.add(subject);
+    }
+  }
+
   /** Prefers the newest order, so that the history bounds the time of its purges closely. */
   void runOperation() {
-    if (unfinishedOrders.isEmpty() || random.nextInt(10) == 0) {
+    String subject = requestedSubjects.poll();
+    if (subject != null) {
+      if (!submitSubjectOrder(subject, DEFAULT_MAX_MATCH_COUNT)) {
+        requestedSubjects.add(subject);
+      }
+    } else if (unfinishedOrders.isEmpty() || random.nextInt(10) == 0) {
       submitOrder();
     } else {
       int orderCount = unfinishedOrders.size();
@@ -90,7 +107,10 @@ final class ErasureClient {
     } else if (random.nextInt(3) == 0) {
       submitOldDocumentOrder();
     } else {
-      submitSharedSubjectOrder();
+      // The other clients are writing this subject. Some orders exceed their bound.
+      submitSubjectOrder(
+          keys.takeSharedSubject(),
+          random.nextInt(3) == 0 ? random.nextInt(1, 4) : DEFAULT_MAX_MATCH_COUNT);
     }
   }
 
@@ -106,17 +126,11 @@ final class ErasureClient {
         () -> selectClient().putDocument(key, createProbeBody(key)));
   }
 
-  /** Selects a subject that the other clients are writing. Some orders exceed their bound. */
-  private void submitSharedSubjectOrder() {
-    String subject = keys.takeSharedSubject();
-    sendOrder(
+  private boolean submitSubjectOrder(String subject, int maxMatchCount) {
+    return sendOrder(
         Kind.SELECTOR_ORDER,
         List.of(),
-        Map.of(
-            "selector",
-            Map.of("subject", subject),
-            "max_matches",
-            random.nextInt(3) == 0 ? random.nextInt(1, 4) : 1_000),
+        Map.of("selector", Map.of("subject", subject), "max_matches", maxMatchCount),
         () -> {
           int key = keys.selectWriteKey(random);
           ObjectNode body = createProbeBody(key).put("subject", subject);
@@ -159,9 +173,10 @@ final class ErasureClient {
                         random)));
   }
 
-  private void sendOrder(Kind kind, List<String> ids, Map<String, ?> members, Runnable probe) {
+  /** Returns whether the order was accepted. */
+  private boolean sendOrder(Kind kind, List<String> ids, Map<String, ?> members, Runnable probe) {
     ReleaseMode mode = ReleaseMode.values()[random.nextInt(ReleaseMode.values().length)];
-    UnfinishedOrder order = new UnfinishedOrder("recorder" + submitCount, mode, probe);
+    UnfinishedOrder order = new UnfinishedOrder("recorder" + referenceCount++, mode, probe);
     Map<String, Object> body = new HashMap<>(members);
     body.put("reference", order.reference);
     if (mode == ReleaseMode.AT_SUBMISSION) {
@@ -172,6 +187,7 @@ final class ErasureClient {
     if (submission.getOutcome() != Outcome.REFUSED) {
       unfinishedOrders.add(order);
     }
+    return order.id != null;
   }
 
   /** Returns whether the order needs no further request. */

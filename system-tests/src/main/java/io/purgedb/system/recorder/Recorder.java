@@ -162,7 +162,9 @@ public final class Recorder {
   public UnsavedChangeClient prepareUnsavedChanges(TestNode entryNode, RandomGenerator random) {
     UnsavedChangeClient client =
         new UnsavedChangeClient(
-            createClient(entryNode.getEndpoint(), NO_CLIENT_INDEX, 0, REQUEST_TIMEOUT), random);
+            createClient(entryNode.getEndpoint(), NO_CLIENT_INDEX, 0, REQUEST_TIMEOUT),
+            erasureClient,
+            random);
     client.createDocuments(keys);
     return client;
   }

@@ -39,7 +39,7 @@ final class ClusterFaultInjector {
     REBOOT_ALL,
     /**
      * Updates and purges reach one node, which is killed. The others purge the parents of the
-     * updates, and save siblings of the purged revisions.
+     * updates or erase their matches, and save siblings of the purged revisions.
      */
     UNSAVED_CHANGES,
     /** The other nodes hedge their requests to the node, and then get two replies. */
