@@ -93,7 +93,7 @@ public final class Timelines {
       return false;
     }
     boolean hasOnlyLegacyPurges = countAddedEpochs(known, merged, LEGACY) == addedCount;
-    return timeline == LEGACY || hasOnlyLegacyPurges
+    return (timeline == LEGACY || hasOnlyLegacyPurges)
         ? LegacyCovers.isConflict(holder, leaf, merged, hasOnlyLegacyPurges)
         : countAddedEpochs(known, merged, timeline) == 0;
   }

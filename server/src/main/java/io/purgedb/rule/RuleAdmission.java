@@ -10,7 +10,7 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,7 @@ public record RuleAdmission(RuleSet rules) {
     Revision junction = findJunction(document, write);
     Leaf parent = junction == null ? null : document.findLeaf(junction);
     int junctionGeneration = junction == null ? 0 : junction.generation();
-    SortedSet<Exemption> exemptions = new TreeSet<>();
+    NavigableSet<Exemption> exemptions = new TreeSet<>();
     if (parent != null) {
       exemptions.addAll(parent.exemptions());
     } else {

@@ -108,8 +108,7 @@ public final class RaftVoter {
       store.runWhenDurable(this::startNode);
     } else if (isVoter()) {
       recovery =
-          new VoterRecovery(
-              loop, rpc, epoch, () -> isStopped, store, state, membership, this::startNode);
+          new VoterRecovery(loop, rpc, epoch, () -> isStopped, store, membership, this::startNode);
       recovery.fetchImages();
     }
   }

@@ -44,7 +44,6 @@ final class VoterRecovery {
   private final long epoch;
   private final BooleanSupplier isCanceled;
   private final VoterStore store;
-  private final ReplicatedState state;
   private final RaftMembership membership;
   private final Runnable onRecovered;
   private final Map<Integer, RaftImage> images = new TreeMap<>();
@@ -59,7 +58,6 @@ final class VoterRecovery {
       long epoch,
       BooleanSupplier isCanceled,
       VoterStore store,
-      ReplicatedState state,
       RaftMembership membership,
       Runnable onRecovered) {
     this.membership = membership;
@@ -68,7 +66,6 @@ final class VoterRecovery {
     this.epoch = epoch;
     this.isCanceled = isCanceled;
     this.store = store;
-    this.state = state;
     this.onRecovered = onRecovered;
     this.lastLogNanos = loop.getNanos();
   }

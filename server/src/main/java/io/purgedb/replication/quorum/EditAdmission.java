@@ -467,9 +467,8 @@ public final class EditAdmission {
         cachedVerdict != null && cachedVerdict.documentDigest() == document.computeDigest()
             ? cachedVerdict.verdict()
             : EditRules.evaluate(document, request.edit(), copy.revsLimit);
-    if (needsStampRaise
-        && verdict instanceof Verdict.Unchanged(EditResult result)
-        && findRepeatedLeaf(document) instanceof Leaf leaf) {
+    Leaf leaf = needsStampRaise ? findRepeatedLeaf(document) : null;
+    if (leaf != null && verdict instanceof Verdict.Unchanged(EditResult result)) {
       long stamp = Math.max(leaf.contentStamp() + 1, createContentStamp());
       return new Verdict.Admitted(
           new Mutation.RaiseStamp(document.id(), leaf.revision(), stamp), result);

@@ -343,7 +343,7 @@ final class HistoryBuilder {
     return addExchange(kind, "", null, status, Map.of());
   }
 
-  /** Sets the member {@code standing} of the next receipts. */
+  /** Sets the member "standing" of the next receipts. */
   HistoryBuilder setStanding(boolean isStanding) {
     this.isStanding = isStanding;
     return this;
