@@ -83,11 +83,11 @@ public enum RemovedRule {
       new Patch("replication/sync/CopyRecovery", "!awaitsMetadata", "true")),
   CURRENT_PLACEMENT_WITHOUT_PEERS(
       "MoveTest#oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone",
-      new Patch("replication/sync/CopyRecovery", "(copies.hasReachedHorizon()", "(true"),
+      new Patch("replication/sync/CopyRecovery", "&& (copies.hasReachedHorizon()", "&& (true"),
       // The wait of a copy with a lost peer also prevents this recovery.
       new Patch("replication/sync/CopyRecovery", "|| copy.hasLostPeer", "")),
   HORIZON_WITH_LOST_PEER(
-      "OperatorMistakeTest#rolledBackCopyWithALostPeerWaitsForUnreachableMetadata",
+      "RollbackWitnessTest#rolledBackCopyWithALostPeerWaitsForAStoppedWitness",
       new Patch("replication/sync/CopyRecovery", "|| copy.hasLostPeer", "")),
   LOST_NODE_FENCE(
       "MoveTest#lostNodeThatStillRunsIsNoPartOfAQuorum",

@@ -59,6 +59,27 @@ class RollbackWitnessTest {
   }
 
   @SeededTest
+  void rolledBackCopyWithALostPeerWaitsForAStoppedWitness(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 4);
+    scenario.network.isolate(scenario.third.id);
+    purgeDocument();
+    otherNodes.forEach(SimulatedNode::crashProcess);
+    scenario.second.crashProcess();
+
+    scenario.first.cutPower();
+    scenario.first.mountOtherDirectory(snapshots.getFirst());
+    scenario.startNode(scenario.first);
+    scenario.network.heal();
+    scenario.second.declareLost();
+    scenario.runForSeconds(20);
+
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+    otherNodes.forEach(SimulatedNode::start);
+    scenario.runForSeconds(8);
+    assertThat(getCopy(scenario.first).status().hasUnacceptedLoss()).isTrue();
+  }
+
+  @SeededTest
   void witnessesWithEmptyDisksDoNotOutvoteAStoppedOne(long seed) {
     saveDocumentAndCreateSnapshots(seed, 6);
     purgeDocument();
