@@ -73,6 +73,9 @@ public final class RollbackWitnesses {
   /** The local node's entry is the file. */
   private final Map<Integer, Witness> witnessesByNodeId = new TreeMap<>();
 
+  /** Includes deselected witnesses, which still hold the counters that this process sent. */
+  private final Map<Integer, Witness> remoteWitnessesByNodeId = new HashMap<>();
+
   private final Map<ShardId, Integer> incarnationsAtStart = new HashMap<>();
   private final long counterAtStart;
   private long counter;
@@ -208,7 +211,10 @@ public final class RollbackWitnesses {
         WitnessSelection.selectWitnesses(
             store, metadata.getCurrent(), localNodeId, metadata.listFencedNodeIds());
     witnessesByNodeId.keySet().removeIf(id -> id != localNodeId && !nodeIds.contains(id));
-    nodeIds.forEach(id -> witnessesByNodeId.computeIfAbsent(id, this::createRemoteWitness));
+    for (int nodeId : nodeIds) {
+      witnessesByNodeId.put(
+          nodeId, remoteWitnessesByNodeId.computeIfAbsent(nodeId, this::createRemoteWitness));
+    }
   }
 
   private Witness createRemoteWitness(int nodeId) {
