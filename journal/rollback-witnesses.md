@@ -22,6 +22,13 @@ Copies that recover together wait for the witnesses outside their placement. A r
 **Failed attempt.** At first, a store raised its counter whenever no witness had a higher one. In the random simulation, empty mount points did so before the real directories had reached a witness, and these then counted as lost.
 A store that has not recovered since its start now also needs a serving copy, and no lost one.
 
+Two more false losses came from witnesses that are deselected and later selected again, as when a cluster goes from four nodes to three and back:
+
+- The process forgot that it had sent the witness's counter itself. The fault scenario found that on real processes.
+- A store that recovered in between started below its former directory's counter, which that witness still had. A counter is now at least the metadata version times 2^32. `RandomWitnessTest` fails without that.
+
+A single copy can still be accused once more, and recover again, if it stops within about a second of its recovery from a real rollback, or restarts without having reached any witness since.
+
 **Cost** (reasoned, not measured). Under writes, each worker makes five small calls, five witness records and one 4 KiB synced write a second. An idle worker sends five calls a minute and writes nothing.
 On four or five nodes, a stopped node now delays the receipts of shards that it does not hold. On four nodes, it also keeps their rebooted copies waiting until `declare-lost`.
 

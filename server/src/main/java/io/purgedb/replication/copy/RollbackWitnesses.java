@@ -62,7 +62,13 @@ public final class RollbackWitnesses {
   private static final long RESEND_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Exceeds what the superseded directory may have counted without reaching a witness. */
-  private static final long COUNTER_GAP = 1L << 32;
+  private static final long COUNTER_GAP = 1L << 20;
+
+  /**
+   * A counter is at least the applied metadata version, shifted by this. So a recovered store also
+   * passes what its former directory sent to nodes that are no longer its witnesses.
+   */
+  private static final int VERSION_SHIFT = 32;
 
   private final EventLoop loop;
   private final Rpc rpc;
@@ -85,6 +91,7 @@ public final class RollbackWitnesses {
   private long nextUpdateNanos;
   private boolean isIncrementRequested;
   private boolean hasAppliedMetadata;
+  private boolean wasRegistered;
   private boolean wasStoreComplete;
   private boolean hasRollbackProof;
   private boolean hasRecordedLosses;
@@ -197,7 +204,12 @@ public final class RollbackWitnesses {
               .mapToLong(
                   copy -> copy.store.getUpdateSequence() + copy.store.getPurgeLog().getSequence())
               .sum();
-      isIncrementRequested |= sequenceSum != countedSequenceSum && !copies.getCopies().isEmpty();
+      // The registration of a new directory raises the version above that of the former one.
+      boolean isRegistered = copies.identity.isRegistered(metadata.getCurrent());
+      isIncrementRequested |=
+          (sequenceSum != countedSequenceSum || isRegistered != wasRegistered)
+              && !copies.getCopies().isEmpty();
+      wasRegistered = isRegistered;
       countedSequenceSum = sequenceSum;
     }
     recordLosses();
@@ -234,7 +246,9 @@ public final class RollbackWitnesses {
     }
     isIncrementRequested = false;
     long next =
-        highestReportedCounter > counter ? highestReportedCounter + COUNTER_GAP : counter + 1;
+        Math.max(
+            copies.getAppliedVersion() << VERSION_SHIFT,
+            highestReportedCounter > counter ? highestReportedCounter + COUNTER_GAP : counter + 1);
     counter = next;
     WitnessService.writeCounter(store, COUNTER_ATTRIBUTE, next);
     store
@@ -253,7 +267,7 @@ public final class RollbackWitnesses {
       wasStoreComplete = true;
       return true;
     }
-    if (highestReportedCounter > counter) {
+    if (highestReportedCounter > counter || isRolledBack()) {
       return false;
     }
     return wasStoreComplete
@@ -262,9 +276,18 @@ public final class RollbackWitnesses {
             && copies.getCopies().stream().noneMatch(ShardCopy::requiresIntactPeers));
   }
 
+  private boolean isRolledBack() {
+    return hasRollbackProof && !wasStoreComplete;
+  }
+
+  /** The store may have raised its counter before the proof of its rollback arrived. */
+  private long getCounterToSend() {
+    return isRolledBack() ? 0 : syncedCounter;
+  }
+
   private void callOutdatedWitnesses() {
     for (Witness witness : witnessesByNodeId.values()) {
-      if (witness.reportedCounter < syncedCounter) {
+      if (witness.reportedCounter < getCounterToSend()) {
         callWitness(witness);
       }
     }
@@ -276,7 +299,7 @@ public final class RollbackWitnesses {
     }
     witness.isCalling = true;
     // The first call must not overwrite what an earlier process sent.
-    long sentCounter = witness.hasAnswered() ? syncedCounter : 0;
+    long sentCounter = witness.hasAnswered() ? getCounterToSend() : 0;
     witness
         .call
         .apply(sentCounter)
@@ -307,6 +330,7 @@ public final class RollbackWitnesses {
             witness.nodeId,
             reportedCounter);
         hasRollbackProof = true;
+        wasStoreComplete = false;
         // Damage in place leaves no other directory behind.
         if (!store.hasDamagedLog()) {
           ReplacedDirectory.recordRollback(store);

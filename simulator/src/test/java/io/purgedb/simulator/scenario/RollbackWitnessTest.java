@@ -160,7 +160,7 @@ class RollbackWitnessTest {
       for (SimulatedNode node : holders) {
         node.execute(() -> getCopy(node).worker().getReplication().getWitnesses().requestCounter());
       }
-      scenario.scheduler.runFor(Duration.ofNanos(round * round * 50_000L));
+      scenario.scheduler.runFor(Duration.ofNanos(50_000L * round * round));
       holders.forEach(SimulatedNode::cutPower);
       holders.forEach(node -> node.witnessDisk.losePower());
       holders.forEach(scenario::startNode);
