@@ -14,8 +14,10 @@ an unsaved leaf, or makes it pending, its copy lacks the saved parent. If that i
 **Why the reset is safe** (reasoned). A leaf is dropped without a cover only if Prepare did not see it, or saw its descendant. The two preparing copies
 have then exchanged their states, so neither holds a stemmed ancestor, and the refetch restores their stem version. A copy that holds the parent, or a descendant of it, does not reset.
 
-**What remains** (reasoned, not reproduced). An unsaved match whose parent no copy stores can spread to all three copies while it is pending. All three then reset.
+**What remains (N400).** An unsaved match whose parent no copy stores can spread to all three copies while it is pending. All three then reset.
 If an old disk later brings an ancestor beyond `revs_limit`, that returns as a conflict. No saved write is lost.
+`PendingLeafTest.oldDiskReturnsNoStemmedAncestorAfterEveryCopyDroppedAMatch` shows it on all 8 seeds. A copy could skip the reset once it has refetched the key from
+both peers. But after an overflow of its refetches, it does not record when that is, and a wrong skip would lose a saved write.
 
 **Mutations.** The model's `proposer_skips_comparison` has no failing script here either: the proposer's second test of the rules already refuses each such case
 that could be constructed. `id_order_skips_comparison` cannot occur at a proposer, which locks the key, so its script removes the peers' comparison.

@@ -28,3 +28,7 @@ the sender's rule digest instead: one byte without rules, and no growth. The pri
 
 **A full disk (N152).** A copy that cannot store the successor of a match drops the match, and refetches the document once it has space.
 The other two copies hold the successor, so no quorum sees the document absent.
+
+**A purge that lacks space** first held back all later rules. If the copy had also missed Apply, its rule digest stayed behind, and the shard answered no read once another
+node stopped (`FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterRules`). A rule now waits only for the covers that name an order.
+The suspected blockage of a peer's recovery did not show after a power loss, with or without a missed rule.

@@ -100,6 +100,9 @@ public final class PeerLink {
    */
   public long lookAheadPurgeCursor;
 
+  /** During the look-ahead, the copy has all rules and covers of orders through this sequence. */
+  public long lookAheadRuleCursor;
+
   /** Increases when the cursors are reset, which voids the round in flight. */
   public int resetCount;
 
@@ -405,6 +408,7 @@ public final class PeerLink {
     durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
     durableUpdateCursor = Math.min(durableUpdateCursor, updateCursor);
     lookAheadPurgeCursor = 0;
+    lookAheadRuleCursor = 0;
     resetCount++;
     resumeRounds();
   }

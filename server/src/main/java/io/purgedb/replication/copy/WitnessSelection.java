@@ -39,7 +39,7 @@ final class WitnessSelection {
     List<Integer> nodeIds =
         Stream.of(savedIds, state.nodes().tailMap(localNodeId).keySet(), state.nodes().keySet())
             .flatMap(Collection::stream)
-            .filter(state.nodes()::containsKey)
+            .filter(id -> state.nodes().containsKey(id))
             .filter(id -> id != localNodeId && !fencedNodeIds.contains(id))
             .distinct()
             .limit(MAX_WITNESS_COUNT)

@@ -29,6 +29,20 @@ record PurgeMerger(CopyWriter writer, DocumentPuller puller) {
     return mergeMissing(copy, selectRecords(records, false), workClass);
   }
 
+  /** As {@link #applyPurges}, without the covers that name no order, on which no rule depends. */
+  CompletableFuture<Integer> applyOrders(
+      ShardCopy copy, List<PurgeRecord> records, WorkClass workClass) {
+    return applyPurges(
+        copy,
+        records.stream()
+            .filter(
+                record ->
+                    RuleRecords.isRule(record.state())
+                        || !record.state().covers().orderIds().isEmpty())
+            .toList(),
+        workClass);
+  }
+
   private static List<PurgeRecord> selectRecords(List<PurgeRecord> records, boolean isRule) {
     return records.stream().filter(record -> RuleRecords.isRule(record.state()) == isRule).toList();
   }

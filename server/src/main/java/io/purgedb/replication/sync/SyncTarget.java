@@ -279,7 +279,14 @@ public final class SyncTarget {
           _ -> {
             if (writer.isDiskFull() && link.resetCount == resetCount && !link.isReseeding()) {
               context.handleOutcome(
-                  applyLaterPurges(link, page), _ -> failLink(link), _ -> failLink(link));
+                  applyOrders(link, resetCount, link.getPosition().purgeCursor(), page)
+                      .thenCompose(
+                          _ ->
+                              link.resetCount == resetCount
+                                  ? applyLaterPurges(link, page)
+                                  : CompletableFuture.completedFuture(false)),
+                  _ -> failLink(link),
+                  _ -> failLink(link));
             } else {
               failLink(link);
             }
@@ -305,8 +312,8 @@ public final class SyncTarget {
                     || !isCurrent(link, resetCount, page.incarnation())) {
                   return CompletableFuture.completedFuture(false);
                 }
-                return purgeMerger
-                    .applyCovers(link.copy, page.purges(), workClass)
+                return applyOrders(link, resetCount, position.purgeCursor(), page)
+                    .thenCompose(_ -> purgeMerger.applyCovers(link.copy, page.purges(), workClass))
                     .handle(
                         (_, failure) -> {
                           if (link.resetCount == resetCount) {
@@ -314,6 +321,26 @@ public final class SyncTarget {
                           }
                           return failure == null;
                         });
+              });
+    }
+
+    /**
+     * Applies the rules of {@code page}, which follows {@code startCursor}, unless the cover of an
+     * order is missing. Without them the copy would form no read quorum. Never fails.
+     */
+    private CompletableFuture<?> applyOrders(
+        PeerLink link, int resetCount, long startCursor, Page page) {
+      if (startCursor > Math.max(link.getPosition().purgeCursor(), link.lookAheadRuleCursor)) {
+        return CompletableFuture.completedFuture(null);
+      }
+      return purgeMerger
+          .applyOrders(link.copy, page.purges(), workClass)
+          .handle(
+              (_, failure) -> {
+                if (failure == null && link.resetCount == resetCount) {
+                  link.lookAheadRuleCursor = Math.max(link.lookAheadRuleCursor, page.purgeCursor());
+                }
+                return null;
               });
     }
 

@@ -6,12 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Content;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Revision;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.ReplicationConfig;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -70,22 +77,7 @@ class FullDiskAdmissionTest {
 
   @Test
   void purgeThatLacksSpaceDoesNotBlockLaterPurges() {
-    startCluster(3);
-    SimulatedNode fullNode = cluster.nodes.getLast();
-    Content large = createContent("x".repeat(1_000_000));
-    Content conflict = createContent("qzconflict");
-    assertSaved(runEdits(0, 1, id -> new Edit.Update(id, null, large)));
-    assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(CONFLICT), conflict)));
-    assertSaved(runEdits(2, 3, id -> new Edit.Update(id, null, createContent(MARKER))));
-    scheduler.runFor(Duration.ofSeconds(5));
-    // The winner uses the ready space for its own rewrite, which this disk cannot allocate again.
-    fullNode.disk.setCapacityBytes(fullNode.disk.getUsedBytes() + SEGMENT_BYTES * 5 / 4);
-    assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(WINNER), large)));
-    scheduler.runUntil(() -> cluster.findDivergence() == null);
-    scheduler.runFor(Duration.ofSeconds(5));
-
-    fullNode.crashProcess();
-    assertSaved(runEdits(1, 2, id -> new Edit.Purge(id, List.of(CONFLICT))));
+    SimulatedNode fullNode = stopNodeBeforeAPurgeThatLacksSpace();
     for (int index = 100; index < 1300; index += 50) {
       assertSaved(runEdits(index, index + 50, Edit.PurgeAll::new));
     }
@@ -118,6 +110,64 @@ class FullDiskAdmissionTest {
       assertSaved(results);
       parent = results.getFirst().resultNow().revisions().getFirst();
     }
+  }
+
+  @Test
+  void purgeThatLacksSpaceDoesNotBlockLaterRules() {
+    SimulatedNode fullNode = stopNodeBeforeAPurgeThatLacksSpace();
+    saveRule(1);
+    for (int index = 100; index < 1300; index += 50) {
+      assertSaved(runEdits(index, index + 50, Edit.PurgeAll::new));
+    }
+    saveRule(2);
+    fullNode.start();
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(fullNode.disk.containsText("qzconflict")).isTrue();
+
+    cluster.nodes.getFirst().crashProcess();
+    CompletableFuture<Document> read =
+        fullNode.call(
+            () ->
+                fullNode
+                    .getDocuments()
+                    .read(cluster.getDatabase(), "document2".getBytes(UTF_8), false));
+    scheduler.runUntil(read::isDone);
+
+    assertThat(read).isCompleted();
+  }
+
+  /** Returns a stopped node that has missed a purge for which its disk has no space. */
+  private SimulatedNode stopNodeBeforeAPurgeThatLacksSpace() {
+    startCluster(3);
+    SimulatedNode fullNode = cluster.nodes.getLast();
+    Content large = createContent("x".repeat(1_000_000));
+    Content conflict = createContent("qzconflict");
+    assertSaved(runEdits(0, 1, id -> new Edit.Update(id, null, large)));
+    assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(CONFLICT), conflict)));
+    assertSaved(runEdits(2, 3, id -> new Edit.Update(id, null, createContent(MARKER))));
+    scheduler.runFor(Duration.ofSeconds(5));
+    // The winner uses the ready space for its own rewrite, which this disk cannot allocate again.
+    fullNode.disk.setCapacityBytes(fullNode.disk.getUsedBytes() + SEGMENT_BYTES * 5 / 4);
+    assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(WINNER), large)));
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    fullNode.crashProcess();
+    assertSaved(runEdits(1, 2, id -> new Edit.Purge(id, List.of(CONFLICT))));
+    return fullNode;
+  }
+
+  private void saveRule(int patient) {
+    Selector selector = Selector.parseExact(CopyRuleTestBase.encodeSelector("p" + patient));
+    Rule rule =
+        new Rule(
+            new RuleId(1, patient),
+            RulePhase.ENFORCED,
+            RuleSelector.hashSelector(selector, cluster.getDatabase().hashKey()));
+    ShardId shard = new ShardId(cluster.getDatabase().id(), 0);
+    scheduler.await(
+        CopyRuleTestBase.callRuleStore(
+            cluster.nodes.getFirst(), store -> store.applyRules(shard, List.of(), List.of(rule))));
   }
 
   private void startCluster(int nodeCount) {

@@ -22,6 +22,8 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleTarget;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.storage.PurgeLog;
+import io.purgedb.testing.KnownBugs;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -162,6 +164,30 @@ class PendingLeafTest extends CopyRuleTestBase {
     applyRule(createRule(ENFORCED));
 
     assertConvergesTo(winner, conflict);
+  }
+
+  @SeededTest
+  void oldDiskReturnsNoStemmedAncestorAfterEveryCopyDroppedAMatch(long seed) {
+    startCluster(seed);
+    Revision leaf = saveEdit(createUpdate(null, OTHER));
+    runForMillis(2000);
+    SimulatedFileSystem.Snapshot oldDisk = second.disk.createSnapshot();
+    for (int count = 0; count < 14; count++) {
+      leaf = saveEdit(createUpdate(leaf, OTHER));
+    }
+    storeOnThirdOnly(createBranch(MATCH, new Revision(leaf.generation() + 1, 1, 1), leaf));
+    storeRule(createRule(BLOCKED), first, second);
+    healNetwork();
+    applyRule(createRule(ENFORCED));
+    assertConvergesTo(leaf);
+
+    second.restoreDisk(oldDisk);
+    startNode(second);
+    healNetwork();
+
+    List<Leaf> leaves = scheduler.await(startRead(first)).leaves();
+    assertThat(leaves).map(Leaf::revision).contains(leaf);
+    KnownBugs.expectFailure("N400", () -> assertThat(leaves).hasSize(1));
   }
 
   @SeededTest
