@@ -1,6 +1,6 @@
 # N331: a removed node retains the names and hash keys of all databases
 
-**Found by** an independent test of the fix of [N231](N231-metadata-holds-design-document-id.md), run by a model, as a lead.
+**Found by** an independent test of the fix of [N231](N231-erased-design-id-stays-in-metadata.md), run by a model, as a lead.
 
 **Symptom.** After `node remove`, the node's file `metadata/cache` held every database's name, hash key and design document ids. No later deletion or order reaches a stopped, removed node.
 

@@ -44,8 +44,9 @@ Only a larger S helps, and each way to enlarge it before the response costs what
 
 That leaves two cases, which the guarantees state as limits:
 
-- All nodes and their witness directories return together. On three nodes, that is any snapshot of all whole machines.
-- A write or `_purge` was saved about a second before its nodes stopped, or while they reached no witness, and its copies return to just before it. An `erased` receipt has no such window.
+- The copies return together with their witness directories, and with half of their other witnesses while the rest do not respond, or with all of them. On three nodes, that is any snapshot of all whole machines.
+- A write or `_purge` was saved about a second before its nodes stopped, or while they reached no majority of their witnesses, and its copies return to just before it.
+  An `erased` receipt has no such window from four nodes on, or with a `witness_directory`.
 
 ## Tests
 

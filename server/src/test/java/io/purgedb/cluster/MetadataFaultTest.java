@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
 import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.cluster.raft.RaftLog;
+import io.purgedb.cluster.raft.VoterLogs;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.SimulatedFileSystem;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,7 +150,7 @@ final class MetadataFaultTest {
   /** Only the non-voters 3 and 4 keep their disks, so the commands and the checks use them. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void keepsOneHistoryWhileAnyVotersAreRolledBack(long seed) {
+  void keepsOneHistoryWhileAnyVotersAreRolledBack(long seed) throws IOException {
     group = new SimulatedMetadataGroup(seed, 5);
     AtomicLong publishedVersion = new AtomicLong();
     group.listener = state -> publishedVersion.accumulateAndGet(state.version(), Math::max);
@@ -173,7 +176,7 @@ final class MetadataFaultTest {
         group.network.isolate(random.nextInt(5));
       } else if (faultType < 6) {
         group.network.heal();
-      } else if (faultType < 9 && acceptance.isDone()) {
+      } else if (faultType < 9 && acceptance.isDone() && step < STEP_COUNT / 2 - 30) {
         acceptance = group.services[3].acceptLoss(null, false);
       }
       startRequests(3 + random.nextInt(2), "name" + step);
@@ -183,8 +186,13 @@ final class MetadataFaultTest {
     group.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(savedNames).isNotEmpty();
-    // The group must either serve every published version, or report a loss and serve nothing.
-    if (group.scheduler.await(group.services[3].acceptLoss(null, /* isDryRun= */ true))) {
+    // The markers are intact, so the voters must wait if and only if no log has a published
+    // version.
+    boolean hasLostVersion = computeMaxLogVersion() < publishedVersion.get();
+    assertThat(group.scheduler.await(group.services[3].acceptLoss(null, /* isDryRun= */ true)))
+        .as("whether the voters wait for version %s", publishedVersion)
+        .isEqualTo(hasLostVersion);
+    if (hasLostVersion) {
       SimulatedMetadataGroup.assertUnavailable(() -> group.readLatest(3));
       assertThat(group.acceptLoss(3)).isTrue();
     }
@@ -236,6 +244,24 @@ final class MetadataFaultTest {
       assertThat(group.readLatest(nodeId)).usingRecursiveComparison().isEqualTo(expected);
       assertThat(group.services[nodeId].findLossReason()).isEmpty();
     }
+  }
+
+  /** Returns the newest version that a voter's file of the current epoch leads to. */
+  private long computeMaxLogVersion() throws IOException {
+    ClusterMetadata cached = group.services[3].getCurrent();
+    long maxVersion = cached.voterEpoch();
+    for (int voterId : cached.getVoterIds()) {
+      SimulatedFileSystem copy = new SimulatedFileSystem(random.split());
+      copy.restore(group.disks[voterId].createSnapshot());
+      RaftLog log =
+          VoterLogs.readLog(
+              group.scheduler.createProcess("reader").createLoop(),
+              copy,
+              SimulatedMetadataGroup.DIRECTORY,
+              cached.voterEpoch());
+      maxVersion = Math.max(maxVersion, MetadataStateMachine.replayLog(cached, log).version());
+    }
+    return maxVersion;
   }
 
   /** Checks the content, so it does not depend on the ancestry that a state claims. */

@@ -156,7 +156,8 @@ class LateWriteTest {
 
   @SeededTest
   void matchThatWaitsAtAPausedNodeIsRefusedAfterTheOrder(long seed) {
-    startCluster(seed);
+    // The other two nodes without a copy are a majority of the witnesses.
+    startCluster(seed, 6);
     fixture.excludedNode = coordinator;
     coordinator.getProcess().pause();
     CompletableFuture<?> write = sendEdit(coordinator, LATE_CREATE);
@@ -424,12 +425,16 @@ class LateWriteTest {
   }
 
   private void startCluster(long seed) {
+    startCluster(seed, 4);
+  }
+
+  private void startCluster(long seed, int nodeCount) {
     scheduler = new Scheduler(seed);
     ClusterConfig base = ClusterConfig.createSingleShard(scheduler.createRandom());
     cluster =
         new SimulatedCluster(
             scheduler,
-            new ClusterConfig(4, 1, 1, base.revsLimit(), base.routing(), base.worker()),
+            new ClusterConfig(nodeCount, 1, 1, base.revsLimit(), base.routing(), base.worker()),
             null);
     scheduler.runUntil(() -> cluster.findDivergence() == null);
     fixture = new SuppressionFixture(cluster);
