@@ -34,8 +34,11 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
 
   record Selected(List<String> orderIds) implements Event {}
 
-  /** {@code decisions} are proposals until they are stored. */
-  record Prepared(List<Decision> decisions) implements Event {}
+  /**
+   * {@code decisions} are proposals until they are stored. If the disks lack the space, {@code
+   * smallDecisions} replace them, which cancel the orders with many matches.
+   */
+  record Prepared(List<Decision> decisions, List<Decision> smallDecisions) implements Event {}
 
   record Applied() implements Event {}
 
@@ -69,6 +72,16 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
     };
   }
 
+  /**
+   * The later proposal of an owner supersedes its earlier one, unless a new owner has read that.
+   */
+  @Override
+  public @Nullable Event findFullDiskEvent(Event event) {
+    return event instanceof Prepared prepared && !prepared.smallDecisions.equals(prepared.decisions)
+        ? new Prepared(prepared.smallDecisions, prepared.smallDecisions)
+        : null;
+  }
+
   private static Step<BatchState, Effect> enterState(BatchState state) {
     return new Step<>(
         state,
@@ -89,8 +102,7 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
       case SelectOrders _ -> selectOrders().thenApply(Selected::new);
       case PrepareOrders prepare ->
           readRequests(prepare.orderIds)
-              .thenCompose(new BatchPreparer(resources, records, scans)::prepareOrders)
-              .thenApply(Prepared::new);
+              .thenCompose(new BatchPreparer(resources, records, scans)::prepareOrders);
       case ApplyDecisions apply -> applyDecisions(apply.decisions).thenApply(_ -> new Applied());
     };
   }

@@ -20,7 +20,10 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
   /** Keeps the decisions within the size limit of a document. */
   private static final int MAX_MATCH_COUNT = 2 * ErasureService.MAX_TARGET_COUNT;
 
-  CompletableFuture<List<Decision>> prepareOrders(List<OrderRequest> requests) {
+  /** A cancellation would save at most 2 KiB of such a decision. */
+  private static final int MAX_SMALL_MATCH_COUNT = 64;
+
+  CompletableFuture<BatchJob.Event> prepareOrders(List<OrderRequest> requests) {
     EventLoop loop = resources.loop();
     return resources
         .mapRecords(requests, this::createEntry)
@@ -94,7 +97,7 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
                         resources.loop()));
   }
 
-  private List<Decision> proposeDecisions(
+  private BatchJob.Prepared proposeDecisions(
       List<Entry> entries, Map<String, DatabaseScan.Findings> findingsByOrderId) {
     List<Decision> decisions = new ArrayList<>();
     int matchCount = 0;
@@ -113,6 +116,21 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
             decision.withMatches(findings.matches, records.deriveDigestKey(decision.orderId())));
       }
     }
-    return decisions;
+    return new BatchJob.Prepared(decisions, cancelLargeDecisions(entries, decisions));
+  }
+
+  /** {@code decisions} are in the order of {@code entries}. */
+  private static List<Decision> cancelLargeDecisions(
+      List<Entry> entries, List<Decision> decisions) {
+    List<Decision> smallDecisions = new ArrayList<>(decisions);
+    for (int index = 0; index < entries.size(); index++) {
+      Decision initial = entries.get(index).decision;
+      long matchCount =
+          decisions.get(index).outcome().targetCount() - initial.outcome().targetCount();
+      if (matchCount > MAX_SMALL_MATCH_COUNT) {
+        smallDecisions.set(index, initial.withError(OrderFailures.DISKS_FULL, true));
+      }
+    }
+    return smallDecisions;
   }
 }

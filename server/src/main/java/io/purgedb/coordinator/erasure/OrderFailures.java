@@ -13,6 +13,9 @@ final class OrderFailures {
   static final String BATCH_TOO_LARGE =
       "Too many matching documents were written while the order ran. Submit the order again.";
 
+  static final String DISKS_FULL =
+      "The disks have no space for the list of the order's targets. Free space and submit the order again, or divide it by a further condition.";
+
   /** A registry export has no requests, and a backup reads the decisions before the rules. */
   static final String INCOMPLETE_FILE =
       "The database was restored from a file that was written before the order was saved. Submit the order again.";

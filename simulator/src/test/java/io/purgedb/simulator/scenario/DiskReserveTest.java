@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 
 /** Erasure while nodes have less free space than their disk reserve. */
 class DiskReserveTest {
@@ -48,6 +49,27 @@ class DiskReserveTest {
         IntStream.range(0, RESERVE_BYTES / 120).mapToObj(index -> "x" + index).toList();
     assertRefused(() -> submitOrder(new ErasureService.IdScope(manyIds)));
     assertErased(new ErasureService.IdScope(ids));
+  }
+
+  @Test
+  void orderWhoseDecisionExceedsTheFreeSpaceIsCancelled() {
+    Receipt receipt = runOrderWithManyMatches(16 << 10);
+
+    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
+    assertThat(receipt.error()).contains("no space");
+    assertThat(receipt.purgedCount()).isZero();
+    assertThat(countLeaves(ids.getFirst())).isOne();
+    // A blocked rule would refuse this edit of a match.
+    fixture.purgeDocuments(0, ids.subList(0, 1));
+    assertThat(countLeaves(ids.getFirst())).isZero();
+  }
+
+  @Test
+  void orderWhoseDecisionTakesTheLastFreeSpaceEnds() {
+    Receipt receipt = runOrderWithManyMatches(RESERVE_BYTES * 3 / 4);
+
+    KnownBugs.expectFailure(
+        "F3", () -> assertThat(receipt.state()).isNotEqualTo(Receipt.State.RUNNING));
   }
 
   @SeededTest
@@ -111,6 +133,23 @@ class DiskReserveTest {
 
     assertThat(failure == null || DatabaseException.hasStatus(failure, 503)).isTrue();
     KnownBugs.expectFailure("N81", () -> assertThat(failure).isNull());
+  }
+
+  /** The decision of the order has about 128 KiB, and each disk has {@code freeBytes}. */
+  private Receipt runOrderWithManyMatches(int freeBytes) {
+    fixture = new ErasureFixture(1, 1, 0, RESERVE_BYTES);
+    ids = fixture.saveDocuments("qzpatient", 4096, BODY);
+    fixture.runForSeconds(30);
+    fixture.cluster.nodes.forEach(
+        node -> node.disk.setCapacityBytes(node.disk.getUsedBytes() + freeBytes));
+    fixture.runForSeconds(2);
+    String orderId =
+        submitOrder(
+                new ErasureService.SelectorScope(
+                    Selector.parseExact(BODY.getBytes(UTF_8)), ids.size(), false, Duration.ZERO))
+            .id();
+    fixture.runForSeconds(30);
+    return fixture.callErasures(0, service -> service.readReceipt(fixture.getDatabase(), orderId));
   }
 
   private int countLeaves(String id) {
