@@ -10,8 +10,12 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Revision;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Unfinished orders as earlier releases stored them. The JSON has ' for each double quote. */
 class LegacyOrderTest {
   private static final String ORDER_ID = "01a31c5e0f2b0001c09a5e33b8f0";
+  private static final int RESERVE_BYTES = 1 << 20;
   private static final String BODY = "{\"qzfield\":\"qzvalue\"}";
   private static final String SELECTOR = "'{\\'qzfield\\':\\'qzvalue\\'}'";
 
@@ -29,7 +34,7 @@ class LegacyOrderTest {
 
   @BeforeEach
   void startCluster() {
-    fixture = new ErasureFixture(1, 2);
+    fixture = new ErasureFixture(1, 2, 1, RESERVE_BYTES);
     fixture.saveDocuments("qzvisit", 3, BODY);
   }
 
@@ -99,14 +104,70 @@ class LegacyOrderTest {
   void savedOrderErasesItsRetainedSelector() {
     fixture.purgeDocuments(1, List.of("qzvisit0", "qzvisit1", "qzvisit2"));
 
+    storeSavedSelectorOrder();
+
+    assertThat(assertErased(0).savedAt()).isEqualTo("2027-01-06T10:00:01Z");
+  }
+
+  @Test
+  void savedOrderErasesASupersededMatchOnAFullDisk() {
+    fixture.purgeDocuments(1, List.of("qzvisit1", "qzvisit2"));
+    Revision match = fixture.readDocument("qzvisit0").leaves().getFirst().revision();
+    fixture.runForSeconds(5);
+    SimulatedFileSystem disk = fixture.getNode(2).disk;
+    disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES * 3 / 4);
+    fixture.runForSeconds(2);
+    // The revision exceeds what a repair may take from the reserve.
+    byte[] body = ("{\"text\":\"" + "x".repeat(RESERVE_BYTES) + "\"}").getBytes(UTF_8);
+    fixture.saveEdit(
+        1,
+        new Edit.Update("qzvisit0".getBytes(UTF_8), match, new Content(false, body, new byte[0])));
+
+    storeSavedSelectorOrder();
+
+    expectMatchOnNodeAfterErasure(2);
+  }
+
+  @Test
+  void savedOrderErasesAnUnacknowledgedMatch() {
+    fixture.purgeDocuments(1, List.of("qzvisit0", "qzvisit1", "qzvisit2"));
+    fixture.waitForEqualCopies();
+    fixture.network.setFilter(
+        (sourceId, targetId, message) ->
+            sourceId != 2
+                && (targetId == 2
+                    || Scenario.getMethodId(message) != CopyRuleTestBase.PROPOSE_METHOD_ID));
+    SimulatedNode proposer = fixture.getNode(0);
+    Edit create =
+        new Edit.Update(
+            "unsaved".getBytes(UTF_8), null, new Content(false, BODY.getBytes(UTF_8), new byte[0]));
+    proposer.call(() -> proposer.getDocuments().edit(fixture.getDatabase(), create));
+    fixture.scheduler.runFor(Duration.ofMillis(100));
+    fixture.getNode(2).crashProcess();
+    proposer.crashProcess();
+    fixture.network.setFilter((_, _, _) -> true);
+    fixture.restartNode(0);
+    assertThat(fixture.readDocument("unsaved").leaves()).isEmpty();
+
+    storeSavedSelectorOrder();
+    fixture.restartNode(2);
+
+    expectMatchOnNodeAfterErasure(2);
+  }
+
+  private void expectMatchOnNodeAfterErasure(int nodeId) {
+    assertThat(readFinalReceipt().state()).isEqualTo(Receipt.State.ERASED);
+    List<Integer> nodeIds = fixture.findNodesWithMarker(BODY);
+    KnownBugs.expectFailure("F2", () -> assertThat(nodeIds).doesNotContain(nodeId));
+  }
+
+  private void storeSavedSelectorOrder() {
     storeOrder(
         formatReceipt(
             "'kind':'selector','leaves_only':true,'state':'saved','saved_at':'2027-01-06T10:00:01Z',"
                 + "'owed':[{'node':1,'task':'await_orders','consumer':null,'shards':[0]}]",
             0),
         "'targets':[],'selector':null,'search_selector':" + SELECTOR);
-
-    assertThat(assertErased(0).savedAt()).isEqualTo("2027-01-06T10:00:01Z");
   }
 
   private static String formatReceipt(String members, int targetCount) {
