@@ -9,9 +9,18 @@
 **Failed attempt.** A new copy read its log from the start if the cursor named a sequence of the former holder. All 16 simulated runs still ended with 410, with and without
 earlier consumed purges: each new copy has records without ids, and nothing distinguishes an unread purge among them from a delivered one.
 
-**Open.** A move would have to append the retained records although their covers are already merged, and to store which cursors may skip the records without ids.
-That was not built. A mistake in it would skip a purge silently, where the consumer now gets 410.
+**Fix.** Before a cut-over the target asks the three holders for each consumer's checkpoint (`ConsumerMoveGuard`). It waits if the consumer has a backlog, the source can
+deliver it, and one of the other two copies cannot. A shard's first move, and any move while a node is lost, does not wait. The checkpoint on the source pins records, so its expiry bounds the wait.
+A mistake in this rule gives a 410 or a delay, never a skipped purge. A commit now ignores a sequence that the copy did not issue, and the end of a copy's last reseed is durable.
 
-**Test** (expected to fail). `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy`.
+**Rejected.**
 
-**Examined, and not built.** Delaying a cut-over until every consumer has caught up would let a stopped consumer block the replacement of a node.
+- A flag in the sync page: an idle link gets no page when only a checkpoint advances.
+- Appending the retained records to the new copy, and storing which cursors may skip its records without ids: a mistake would skip a purge silently.
+- Waiting until every cursor is valid on the new copy: a stopped consumer without a backlog would delay moves, and in a shard without purges its checkpoint never expires.
+- Mapping the cursor of a consumer that has caught up to the new copy's head. The target can pull an unsaved purge from a holder that then loses its disk.
+  No holder shows a backlog, the target spreads the purge after the cut-over, and the mapped cursor skips it. This was reasoned, not run.
+
+**Open.** A consumer that has caught up, and then does not read while all three copies move, still gets 410.
+
+**Tests.** `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy` and the tests after it. `noMoveWaitsForAConsumerThatHasCaughtUp` has the expected failure.

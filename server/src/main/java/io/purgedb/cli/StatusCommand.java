@@ -8,6 +8,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.Convergence;
 import io.purgedb.coordinator.admin.CopyReport;
+import io.purgedb.coordinator.admin.WaitingMove;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +52,7 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
     }
     databases.printRows();
     printConditions(status.copies());
+    printWaitingMoves(status.waitingMoves());
     printUnreachable(status.unreachableNodes());
     if (!status.hasMetadataMajority()) {
       System.out.println("The metadata voters have no majority.");
@@ -138,6 +140,19 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
     counts.forEach(
         (each, count) ->
             table.addRow(each.node(), each.database(), count, each.state(), each.reason()));
+    table.printRows();
+  }
+
+  private static void printWaitingMoves(List<WaitingMove> moves) {
+    TextTable table = new TextTable("DATABASE", "SHARD", "FROM", "TO", "MOVE WAITS FOR CONSUMER");
+    for (WaitingMove move : moves) {
+      table.addRow(
+          move.database(),
+          move.shard(),
+          move.from(),
+          move.to(),
+          String.join(", ", move.consumers()));
+    }
     table.printRows();
   }
 

@@ -11,6 +11,7 @@ import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.erasure.ErasureWorker;
 import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.feed.ConsumerCheckpoints;
+import io.purgedb.coordinator.feed.ConsumerMoveGuard;
 import io.purgedb.coordinator.feed.FeedSource;
 import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.index.IndexManager;
@@ -118,6 +119,7 @@ public final class Worker {
     jobRunner = new JobRunner(parts);
     erasureWorker = new ErasureWorker(parts, jobRunner);
     new FeedSource(parts).registerMethods();
+    replication.getMoveDriver().setConsumerGuard(new ConsumerMoveGuard(parts));
     registration =
         new StoreRegistration(
             loop,

@@ -93,6 +93,7 @@ public final class Replication implements ChangeCursors {
   private final RollbackWitnesses witnesses;
   private final ChangeConfirmation changeConfirmation;
   private final SyncProbe syncProbe;
+  private final MoveDriver moveDriver;
   private final CheckpointExpiry expiry;
   private final EditAdmission.Services admissionServices;
   private Consumer<ClusterMetadata> copiesListener = _ -> {};
@@ -126,8 +127,8 @@ public final class Replication implements ChangeCursors {
     witnesses = new RollbackWitnesses(loop, rpc, store, metadataService, copies, periodNanos);
     recovery =
         new CopyRecovery(context, copies, witnesses, antiEntropy, this::recreateCopy, periodNanos);
-    loop.scheduleRepeatedly(
-        periodNanos, new MoveDriver(context, store, metadataService, copies, target)::checkMoves);
+    moveDriver = new MoveDriver(context, store, metadataService, copies, target);
+    loop.scheduleRepeatedly(periodNanos, moveDriver::checkMoves);
     barrier = new BarrierService(context, copies, target, antiEntropy);
     changeConfirmation = new ChangeConfirmation(context, copies, antiEntropy);
     syncProbe = new SyncProbe(context, copies, target, antiEntropy);
@@ -184,6 +185,10 @@ public final class Replication implements ChangeCursors {
 
   public SyncProbe getSyncProbe() {
     return syncProbe;
+  }
+
+  public MoveDriver getMoveDriver() {
+    return moveDriver;
   }
 
   public Barrier getBarrier() {
@@ -377,6 +382,11 @@ public final class Replication implements ChangeCursors {
     return copy != null
         && copy.isServing()
         && copy.links.stream().anyMatch(link -> link.fullDiskRoundNanos > startNanos);
+  }
+
+  /** Returns the purge sequence after the local copy's last reseed, whose records may lack ids. */
+  public long getReseededPurgeSequence(ShardId shard) {
+    return getCopy(shard).reseed.getLastPurgeSequence();
   }
 
   /** Returns the latest known incarnation of each copy index, or none without a local copy. */

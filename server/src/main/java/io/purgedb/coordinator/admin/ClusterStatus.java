@@ -27,6 +27,7 @@ public record ClusterStatus(
     Convergence convergence,
     List<Node> nodes,
     List<Database> databases,
+    List<WaitingMove> waitingMoves,
     List<CopyReport> copies) {
 
   /** A member, with the totals of its copies, or null for those if it is unreachable. */
@@ -129,6 +130,7 @@ public record ClusterStatus(
         convergence,
         nodes,
         databases,
+        report.nodes().values().stream().flatMap(node -> node.waitingMoves().stream()).toList(),
         copies);
   }
 

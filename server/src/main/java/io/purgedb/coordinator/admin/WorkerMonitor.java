@@ -112,6 +112,7 @@ final class WorkerMonitor {
         convergence.getConvergence(parts.replication().getCatchUpRate()),
         copies,
         checkpoints,
+        WaitingMove.listAll(parts),
         List.copyOf(tasks.values()));
   }
 

@@ -26,6 +26,7 @@ public record WorkerReport(
     Convergence convergence,
     List<CopyReport> copies,
     List<CheckpointReport> checkpoints,
+    List<WaitingMove> waitingMoves,
     List<Task> tasks) {
 
   /**
@@ -67,6 +68,7 @@ public record WorkerReport(
         Convergence.combine(parts.stream().map(WorkerReport::convergence).toList()),
         parts.stream().flatMap(part -> part.copies().stream()).toList(),
         parts.stream().flatMap(part -> part.checkpoints().stream()).toList(),
+        parts.stream().flatMap(part -> part.waitingMoves().stream()).toList(),
         parts.stream().flatMap(part -> part.tasks().stream()).toList());
   }
 }

@@ -181,8 +181,9 @@ public final class FeedSource {
       return Page.EXPIRED;
     }
     PurgeLog log = copy.getPurgeLog();
-    long sequence =
-        Math.max(checkpoint.sequence(), Math.min(position.sequence(), log.getSequence()));
+    // A sequence of a former holder or of a lost disk confirms none of this log's records.
+    long localSequence = parts.replication().clampSequence(copy.getShard(), position.sequence());
+    long sequence = Math.max(checkpoint.sequence(), Math.min(localSequence, log.getSequence()));
     if (!log.advanceCheckpoint(checkpoint.consumer(), sequence)) {
       log.registerCheckpoint(checkpoint.consumer(), sequence);
     }

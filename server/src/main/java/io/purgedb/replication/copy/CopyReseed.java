@@ -1,6 +1,7 @@
 package io.purgedb.replication.copy;
 
 import io.purgedb.storage.PurgeLog;
+import java.nio.ByteBuffer;
 
 /**
  * The rules by which a {@link ShardCopy} reseeds. After a notice of expiry it refuses service until
@@ -8,14 +9,17 @@ import io.purgedb.storage.PurgeLog;
  * copies, so it then holds them all. A round with a peer that expired it follows the registry
  * merge.
  *
- * <p>The notice is an attribute of the store, of one byte.
+ * <p>The notice is an attribute of the store, of one byte. Another holds the purge sequence after
+ * the last merged registry page, in eight bytes.
  */
 public final class CopyReseed {
   private static final String ATTRIBUTE = "expiry";
+  private static final String SEQUENCE_ATTRIBUTE = "reseeded_purge_sequence";
 
   private final ShardCopy copy;
   private boolean hasExpiryNotice;
   private long noticeLogicalTime;
+  private long lastPurgeSequence;
 
   CopyReseed(ShardCopy copy) {
     this.copy = copy;
@@ -49,9 +53,16 @@ public final class CopyReseed {
     return hasExpiryNotice;
   }
 
-  void readExpiryNotice() {
+  /** Returns the copy's purge sequence after the last merged registry page, or 0. */
+  public long getLastPurgeSequence() {
+    return lastPurgeSequence;
+  }
+
+  void readAttributes() {
     byte[] saved = copy.store.getAttribute(ATTRIBUTE);
     hasExpiryNotice = saved != null && saved[0] != 0;
+    byte[] savedSequence = copy.store.getAttribute(SEQUENCE_ATTRIBUTE);
+    lastPurgeSequence = savedSequence == null ? 0 : ByteBuffer.wrap(savedSequence).getLong();
   }
 
   private void setExpiryNotice(boolean hasNotice) {
@@ -75,7 +86,11 @@ public final class CopyReseed {
       source.purgeCursor = purgeSequence;
     }
     source.registryCursor = isComplete ? PeerLink.NO_RESEED : registryCursor;
-    copy.reseededPurgeSequence = copy.store.getPurgeLog().getSequence();
+    if (lastPurgeSequence != copy.store.getPurgeLog().getSequence()) {
+      lastPurgeSequence = copy.store.getPurgeLog().getSequence();
+      copy.store.setAttribute(
+          SEQUENCE_ATTRIBUTE, ByteBuffer.allocate(Long.BYTES).putLong(lastPurgeSequence).array());
+    }
     if (isComplete) {
       copy.save();
     } else {

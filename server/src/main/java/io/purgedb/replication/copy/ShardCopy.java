@@ -61,9 +61,6 @@ public final class ShardCopy {
   /** Whether the documents are accounts, whose edits revoke access. */
   boolean holdsUsers;
 
-  /** Purge records through this sequence came from a reseed, and do not count as pinned bytes. */
-  public long reseededPurgeSequence;
-
   /** When a round with any peer last left nothing to pull. */
   public long lastCompleteRoundNanos;
 
@@ -143,7 +140,7 @@ public final class ShardCopy {
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));
 
-      reseed.readExpiryNotice();
+      reseed.readAttributes();
     } else if (isFresh) {
       continuityId = store.getContinuityId();
       integrityId = store.getIntegrityId();

@@ -129,8 +129,9 @@ public final class CheckpointExpiry {
         checkpoint.sequence() >= previous.logSequence()
             || (hasAdvanced && lagCount <= previous.lagCount());
     long stalledSinceNanos = hasAdvanced ? nowNanos : previous.stalledSinceNanos();
+    // The records of a reseed do not count as pinned bytes.
     long pinnedBytes =
-        log.getSizeBytes(Math.max(checkpoint.sequence(), copy.reseededPurgeSequence));
+        log.getSizeBytes(Math.max(checkpoint.sequence(), copy.reseed.getLastPurgeSequence()));
     boolean isOverLimit =
         pinnedBytes > config.maxPinnedBytes() / copies.getCopies().size()
             || nowNanos - stalledSinceNanos > config.maxSilence().toNanos();

@@ -3,6 +3,7 @@ package io.purgedb.replication.sync;
 import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
+import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
@@ -11,13 +12,28 @@ import io.purgedb.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Advances the moves whose target is this worker. It cuts over once the pre-copy is current and the
- * shard's copies serve, and finishes once the new copy serves. All of its progress is in the
- * metadata, so it resumes after any failure.
+ * Advances the moves whose target is this worker. It cuts over once the pre-copy is current, the
+ * shard's copies serve and no purge consumer needs the source, and finishes once the new copy
+ * serves. All of its progress is in the metadata, so it resumes after any failure.
  */
 public final class MoveDriver {
+  /** Finds the external purge consumers that still need the source of a move. */
+  public interface ConsumerGuard {
+    /** Returns the checkpoint names of those consumers, or fails if a copy does not answer. */
+    CompletableFuture<List<String>> listAwaitedConsumers(ShardId shard, Move move);
+  }
+
+  /** A move that is ready for its cut-over, except that {@code consumers} have a backlog. */
+  public record ConsumerWait(ShardId shard, Move move, List<String> consumers) {}
+
+  /** The latest call of the {@link ConsumerGuard} for a move, and the result of an earlier one. */
+  private record ConsumerCheck(ConsumerWait lastResult, CompletableFuture<List<String>> call) {}
+
   /**
    * A pre-copy is current with a source if its latest round was complete, or one within this many
    * checks. Slow rounds with different sources need not end together.
@@ -36,6 +52,8 @@ public final class MoveDriver {
   private final LocalCopies copies;
   private final SyncTarget target;
   private final ArrayDeque<Long> checkLogicalTimes = new ArrayDeque<>();
+  private Map<ShardId, ConsumerCheck> consumerChecks = Map.of();
+  private ConsumerGuard consumerGuard = (_, _) -> CompletableFuture.completedFuture(List.of());
   private int finishDelayCheckCount;
   private boolean isSubmitting;
 
@@ -52,6 +70,17 @@ public final class MoveDriver {
     this.target = target;
   }
 
+  public void setConsumerGuard(ConsumerGuard guard) {
+    consumerGuard = guard;
+  }
+
+  public List<ConsumerWait> listConsumerWaits() {
+    return consumerChecks.values().stream()
+        .map(ConsumerCheck::lastResult)
+        .filter(result -> !result.consumers().isEmpty())
+        .toList();
+  }
+
   /** Call it once per anti-entropy period. */
   public void checkMoves() {
     checkLogicalTimes.add(target.incrementLogicalClock());
@@ -60,17 +89,21 @@ public final class MoveDriver {
     }
     List<AdvanceMoves.Step> steps = new ArrayList<>();
     List<AdvanceMoves.Step> finishSteps = new ArrayList<>();
+    Map<ShardId, ConsumerCheck> nextChecks = new TreeMap<>();
     int moveCount = 0;
     for (ShardCopy copy : copies.activity.listBusyCopies()) {
       Move move = copy.role.findIncomingMove();
       if (move != null) {
         moveCount++;
-        if (move.isCutOver() ? copy.isServing() : isReadyForCutOver(copy)) {
+        if (move.isCutOver()
+            ? copy.isServing()
+            : (isReadyForCutOver(copy) && pollConsumerGuard(copy.getShard(), move, nextChecks))) {
           (move.isCutOver() ? finishSteps : steps)
               .add(new AdvanceMoves.Step(copy.getShard().databaseId(), move));
         }
       }
     }
+    consumerChecks = nextChecks;
     finishDelayCheckCount = finishSteps.isEmpty() ? 0 : finishDelayCheckCount + 1;
     if (finishSteps.size() == moveCount || finishDelayCheckCount > MAX_FINISH_DELAY_CHECK_COUNT) {
       steps.addAll(finishSteps);
@@ -83,6 +116,34 @@ public final class MoveDriver {
           .thenCompose(_ -> metadata.submit(new AdvanceMoves(steps)))
           .whenCompleteAsync((_, _) -> isSubmitting = false, context.loop());
     }
+  }
+
+  /** Returns whether {@code move} may cut over. Otherwise adds its check to {@code nextChecks}. */
+  private boolean pollConsumerGuard(
+      ShardId shard, Move move, Map<ShardId, ConsumerCheck> nextChecks) {
+    ConsumerCheck check = consumerChecks.get(shard);
+    if (check == null || !check.lastResult.move.equals(move)) {
+      check = startConsumerCheck(shard, move, List.of());
+    }
+    if (check.call.isCompletedExceptionally()) {
+      check = startConsumerCheck(shard, move, check.lastResult.consumers);
+    } else if (check.call.isDone()) {
+      if (check.call.resultNow().isEmpty()) {
+        return true;
+      }
+      check = startConsumerCheck(shard, move, check.call.resultNow());
+    }
+    nextChecks.put(shard, check);
+    return false;
+  }
+
+  /** While a node is lost no move waits, because it may delay the moves of the lost copies. */
+  private ConsumerCheck startConsumerCheck(ShardId shard, Move move, List<String> lastConsumers) {
+    return new ConsumerCheck(
+        new ConsumerWait(shard, move, lastConsumers),
+        copies.getLostNodeIds().isEmpty()
+            ? consumerGuard.listAwaitedConsumers(shard, move)
+            : CompletableFuture.completedFuture(List.of()));
   }
 
   private boolean isReadyForCutOver(ShardCopy copy) {

@@ -54,7 +54,9 @@ class ConsumerRegistrationTest {
     fixture.callFeed(0, feed -> feed.commitCheckpoint(fixture.getDatabase(), "search", cursor));
     fixture.purgeDocuments(0, List.of("p2"));
     fixture.moveCopies(1, 3);
-    fixture.moveCopies(2, 4);
+    // A move from a running node would wait for the consumer.
+    fixture.replaceLostNode(2, 4);
+    fixture.waitForEqualCopies();
     Supplier<List<String>> readIds =
         () ->
             fixture

@@ -176,14 +176,23 @@ final class ErasureFixture {
     waitForEqualCopies();
   }
 
-  private void replaceNode(int nodeId, int spareNodeId) {
+  void replaceNode(int nodeId, int spareNodeId) {
+    submitReplacement(nodeId, spareNodeId, false);
+  }
+
+  void replaceLostNode(int nodeId, int spareNodeId) {
+    getNode(nodeId).crashProcess();
+    submitReplacement(nodeId, spareNodeId, true);
+  }
+
+  private void submitReplacement(int nodeId, int spareNodeId, boolean isLost) {
     cluster
         .metadata
         .submit(
             new MetadataCommand.ChangeNodes(
                 List.of(new NodeInfo(spareNodeId, "", "node" + spareNodeId, 1, false)),
                 List.of(nodeId),
-                false))
+                isLost))
         .join();
   }
 

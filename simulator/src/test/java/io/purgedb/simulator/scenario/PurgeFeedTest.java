@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.purgedb.coordinator.admin.ClusterStatus;
+import io.purgedb.coordinator.admin.WaitingMove;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
@@ -95,27 +97,95 @@ class PurgeFeedTest {
 
   @SeededTest
   void backlogSurvivesTheMoveOfEveryCopy(long seed) {
-    fixture = new ErasureFixture(seed, 1, 3);
-    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
-    // A new copy reseeds from the registry only if the purge log has discarded records.
-    purgeNewDocuments(0, "consumed");
-    fixture.runForSeconds(2);
-    consumeFeed(0);
-    fixture.runForSeconds(10);
+    startClusterWithConsumedPurges(seed);
     List<String> ids = purgeNewDocuments(0, "moved");
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       readAndCommit(nodeId);
-      fixture.moveCopies(nodeId, nodeId + 3);
-      fixture.runForSeconds(10);
+      fixture.replaceNode(nodeId, nodeId + 3);
+      fixture.runForSeconds(30);
     }
+
+    consumeFeed(3);
+
+    assertThat(deliveredIds).containsAll(ids);
+    assertMovesFinish();
+  }
+
+  @SeededTest
+  void consumerThatAlwaysHasABacklogFollowsTheMoveOfEveryCopy(long seed) {
+    startClusterWithSpareNodes(seed);
+    List<String> ids = new ArrayList<>();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      consumeFeed(nodeId);
+      ids.addAll(purgeNewDocuments(nodeId, "moved" + nodeId + "-"));
+      readAndCommit(nodeId);
+      fixture.replaceNode(nodeId, nodeId + 3);
+      assertMovesFinish();
+    }
+
+    consumeFeed(3);
+
+    assertThat(deliveredIds).containsAll(ids);
+  }
+
+  @SeededTest
+  void secondMoveWaitsForTheBacklogAfterARestartOfTheNewCopy(long seed) {
+    List<String> ids = startWaitingMove(seed);
+    fixture.getNode(3).crashProcess();
+    fixture.restartNode(3);
+    fixture.runForSeconds(10);
+    // The cursor still has a sequence of node 0.
+    readAndCommit(1);
+    fixture.runForSeconds(30);
+
+    assertThat(Scenario.getPurgeLog(fixture.getNode(3)).findCheckpoint(CHECKPOINT).sequence())
+        .isZero();
+    assertThat(listWaitingMoves()).hasSize(1);
+    consumeFeed(1);
+    assertThat(deliveredIds).containsAll(ids);
+    assertMovesFinish();
+  }
+
+  @SeededTest
+  void expiryOfTheConsumerEndsTheWaitOfAMove(long seed) {
+    startWaitingMove(seed);
+    fixture.expireCheckpoints(1, CHECKPOINT);
+    assertMovesFinish();
+  }
+
+  @SeededTest
+  void removalOfTheConsumerEndsTheWaitOfAMove(long seed) {
+    startWaitingMove(seed);
+    fixture.callFeed(1, feed -> feed.unregisterConsumer(fixture.getDatabase(), NAME));
+    assertMovesFinish();
+  }
+
+  @SeededTest
+  void lossOfANodeEndsTheWaitOfAMove(long seed) {
+    startWaitingMove(seed);
+    fixture.replaceLostNode(seed % 2 == 0 ? 1 : 2, 5);
+    assertMovesFinish();
+  }
+
+  @SeededTest
+  void noMoveWaitsInAShardWithoutPurges(long seed) {
+    startClusterWithSpareNodes(seed);
+    moveEveryCopy();
+
+    fixture.purgeDocuments(3, List.of("later"));
+    consumeFeed(3);
+
+    assertThat(deliveredIds).containsOnly("later");
+  }
+
+  @SeededTest
+  void noMoveWaitsForAConsumerThatHasCaughtUp(long seed) {
+    startClusterWithConsumedPurges(seed);
+    moveEveryCopy();
 
     Throwable failure = catchThrowable(() -> consumeFeed(3));
 
-    assertThat(
-            failure == null
-                ? deliveredIds.containsAll(ids)
-                : DatabaseException.hasStatus(failure, 410))
-        .isTrue();
+    assertThat(failure == null || DatabaseException.hasStatus(failure, 410)).isTrue();
     KnownBugs.expectFailure("P76", () -> assertThat(failure).isNull());
   }
 
@@ -318,6 +388,53 @@ class PurgeFeedTest {
     assertReadFails(410);
     cursor = firstCursor.substring(4);
     assertReadFails(400);
+  }
+
+  private void startClusterWithSpareNodes(long seed) {
+    fixture = new ErasureFixture(seed, 1, 3);
+    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+  }
+
+  /** A new copy reseeds from the registry only if the purge log has discarded records. */
+  private void startClusterWithConsumedPurges(long seed) {
+    startClusterWithSpareNodes(seed);
+    purgeNewDocuments(0, "consumed");
+    fixture.runForSeconds(2);
+    consumeFeed(0);
+    fixture.runForSeconds(10);
+  }
+
+  /** Replaces node 0 by node 3, starts to replace node 1 by node 4, and returns the unread ids. */
+  private List<String> startWaitingMove(long seed) {
+    startClusterWithConsumedPurges(seed);
+    List<String> ids = purgeNewDocuments(0, "moved");
+    fixture.moveCopies(0, 3);
+    fixture.replaceNode(1, 4);
+    fixture.runForSeconds(30);
+    assertThat(listWaitingMoves())
+        .containsExactly(
+            new WaitingMove(fixture.getDatabase().name(), 0, 1, 4, List.of(CHECKPOINT)));
+    return ids;
+  }
+
+  private void moveEveryCopy() {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      fixture.replaceNode(nodeId, nodeId + 3);
+      assertMovesFinish();
+    }
+  }
+
+  private void assertMovesFinish() {
+    fixture.runForSeconds(60);
+    assertThat(fixture.cluster.findDivergence()).isNull();
+    assertThat(listWaitingMoves()).isEmpty();
+  }
+
+  private List<WaitingMove> listWaitingMoves() {
+    return fixture
+        .scheduler
+        .await(fixture.getNode(3).callAdmin(admin -> admin.collectReport(ClusterStatus::create)))
+        .waitingMoves();
   }
 
   private void assertLossOfTheOnlyIdIsGone(long seed, boolean isDiskEmpty) {

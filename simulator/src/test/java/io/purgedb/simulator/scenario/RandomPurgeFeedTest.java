@@ -13,7 +13,9 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -62,7 +64,7 @@ class RandomPurgeFeedTest {
       readBatch();
     }
     faults.stop();
-    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    waitForConvergence();
 
     for (int readCount = 0; !deliveredIds.containsAll(savedIds) && readCount < 500; readCount++) {
       scheduler.runFor(Duration.ofMillis(20));
@@ -70,6 +72,36 @@ class RandomPurgeFeedTest {
     }
 
     assertThat(deliveredIds).containsAll(savedIds);
+  }
+
+  /** Reads the feed only while a move waits for a consumer. */
+  private void waitForConvergence() {
+    for (int readCount = 0; ; readCount++) {
+      scheduler.runUntil(() -> cluster.findDivergence() == null || hasWaitingMove());
+      if (cluster.findDivergence() == null) {
+        return;
+      }
+      assertThat(readCount).as("reads while a move waits").isLessThan(500);
+      unregisterFormerConsumers();
+      readBatch();
+      scheduler.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  /** A removal may have failed during the faults. */
+  private void unregisterFormerConsumers() {
+    List<String> names = new ArrayList<>();
+    callFeed(feed -> feed.listConsumers(cluster.getDatabase()).thenAccept(names::addAll));
+    names.remove(consumerName);
+    for (String name : names) {
+      callFeed(feed -> feed.unregisterConsumer(cluster.getDatabase(), name).thenAccept(_ -> {}));
+    }
+  }
+
+  private boolean hasWaitingMove() {
+    return cluster.nodes.stream()
+        .flatMap(node -> node.getWorkers().stream())
+        .anyMatch(worker -> !worker.getReplication().getMoveDriver().listConsumerWaits().isEmpty());
   }
 
   /** The documents do not exist, so a copy that learns a purge by its key has no id for it. */

@@ -1,0 +1,116 @@
+package io.purgedb.coordinator.feed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.Move;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.sync.MoveDriver;
+import io.purgedb.runtime.Futures;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.WorkerRouting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the backlog of each consumer readable on two copies. The target of a move learns earlier
+ * purges without their ids, and accepts a cursor only after the consumer has read a peer to its
+ * head. Until then the shard's next move must not cut over.
+ */
+public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
+  record Request(long databaseId, int shardIndex, List<Registration> registrations) {}
+
+  /** One element for each registration of the request. */
+  record Response(List<Progress> consumers) {}
+
+  /**
+   * The checkpoint of one consumer on one copy.
+   *
+   * @param hasAllIds the checkpoint is live, and follows the copy's last reseed and loss of records
+   * @param hasLocalSequence the checkpoint is a sequence that this copy issued
+   * @param hasBacklog the log has records after the checkpoint
+   */
+  record Progress(boolean hasAllIds, boolean hasLocalSequence, boolean hasBacklog) {
+    static final Progress NO_CHECKPOINT = new Progress(false, false, false);
+  }
+
+  private static final Method<Request, Response> READ_PROGRESS =
+      AdminJson.createMethod(109, Request.class, Response.class)
+          .withRouting(
+              WorkerRouting.toOwner(
+                  request -> new ShardId(request.databaseId, request.shardIndex)));
+
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final WorkerParts parts;
+
+  /** Registers the method. Call it on the worker's loop. */
+  public ConsumerMoveGuard(WorkerParts parts) {
+    this.parts = parts;
+    parts.rpc().register(READ_PROGRESS, request -> completedFuture(readProgress(request)));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listAwaitedConsumers(ShardId shard, Move move) {
+    DatabaseInfo database =
+        parts.metadata().getCurrent().findDatabase(shard.databaseId()).orElse(null);
+    if (database == null || database.generations().get(shard.index()) == 0) {
+      return completedFuture(List.of());
+    }
+    List<Registration> registrations = Registration.listAll(database);
+    if (registrations.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    Request request = new Request(shard.databaseId(), shard.index(), registrations);
+    return Futures.collectAll(
+            database.placement().get(shard.index()).stream()
+                .map(nodeId -> parts.rpc().call(nodeId, READ_PROGRESS, request, TIMEOUT_NANOS))
+                .toList())
+        .thenApply(
+            responses ->
+                IntStream.range(0, registrations.size())
+                    .filter(index -> isAwaited(responses, index, move.copyIndex()))
+                    .mapToObj(index -> registrations.get(index).formatCheckpointName())
+                    .toList());
+  }
+
+  /** {@code responses} are ordered by copy index. */
+  private static boolean isAwaited(List<Response> responses, int consumerIndex, int sourceIndex) {
+    List<Progress> copies = new ArrayList<>();
+    responses.forEach(response -> copies.add(response.consumers.get(consumerIndex)));
+    boolean hasCaughtUp = copies.stream().anyMatch(copy -> copy.hasAllIds && !copy.hasBacklog);
+    Progress source = copies.remove(sourceIndex);
+    // The checkpoint on the source pins records, so its expiry ends the wait.
+    return !hasCaughtUp
+        && source.hasAllIds
+        && !copies.stream().allMatch(copy -> copy.hasAllIds && copy.hasLocalSequence);
+  }
+
+  private Response readProgress(Request request) {
+    ShardStore copy = parts.store().findShard(new ShardId(request.databaseId, request.shardIndex));
+    return new Response(
+        request.registrations.stream()
+            .map(each -> copy == null ? Progress.NO_CHECKPOINT : describeCheckpoint(copy, each))
+            .toList());
+  }
+
+  private Progress describeCheckpoint(ShardStore copy, Registration registration) {
+    PurgeCheckpoint checkpoint = ConsumerCheckpoints.findCheckpoint(copy, registration);
+    if (checkpoint == null || checkpoint.isExpired()) {
+      return Progress.NO_CHECKPOINT;
+    }
+    long sequence = checkpoint.sequence();
+    return new Progress(
+        sequence >= ConsumerCheckpoints.computeMinSequence(copy, registration)
+            && sequence >= parts.replication().getReseededPurgeSequence(copy.getShard()),
+        parts.replication().clampSequence(copy.getShard(), sequence) != 0,
+        copy.getPurgeLog().getRecordCount(sequence) > 0);
+  }
+}
