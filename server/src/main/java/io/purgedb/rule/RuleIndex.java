@@ -105,6 +105,14 @@ public final class RuleIndex {
     return Objects.requireNonNull(slots.get(ordinal).hashed).source;
   }
 
+  /**
+   * Returns whether the hashed selector of the rule {@code ordinal} reads the member {@code name}.
+   */
+  boolean readsMember(int ordinal, String name) {
+    Selector selector = Objects.requireNonNull(slots.get(ordinal).hashed).getSelector();
+    return selector.getMemberNames().contains(hasher.hashName(name));
+  }
+
   /** Adds the id of {@code rule} and its selector, if that is hashed. Returns its ordinal. */
   int addRule(Rule rule) {
     if (!ordinalsById.containsKey(rule.id())) {

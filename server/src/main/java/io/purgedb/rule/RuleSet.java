@@ -1,5 +1,6 @@
 package io.purgedb.rule;
 
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Exemption;
@@ -42,6 +43,9 @@ public final class RuleSet {
   private static final Kind[] KINDS = Kind.values();
   private static final byte ABSENT = 0;
   private static final String CONFLICTS_MEMBER = "_conflicts";
+
+  /** An empty tombstone violates a decided rule only if its selector reads one of these. */
+  private static final List<String> TOMBSTONE_MEMBERS = List.of("_id", "_rev", "_deleted");
 
   private final RuleIndex index;
   private final Map<RuleId, RuleIndex.PlainEntry> plainEntries = new LinkedHashMap<>(0);
@@ -274,8 +278,26 @@ public final class RuleSet {
               exemptions,
               failureHandler));
     }
+    if (isEmptyTombstone(revision.content())) {
+      // An undecided order must still find, and purge, the tombstones that exist.
+      ruleIds.removeIf(id -> isDecided(id) && !readsTombstoneMember(id));
+    }
     Collections.sort(ruleIds);
     return ruleIds;
+  }
+
+  private static boolean isEmptyTombstone(Content content) {
+    return content.isDeleted() && content.getSizeBytes() == Content.TOMBSTONE.getSizeBytes();
+  }
+
+  private boolean readsTombstoneMember(RuleId id) {
+    RuleIndex.PlainEntry plain = plainEntries.get(id);
+    return TOMBSTONE_MEMBERS.stream()
+        .anyMatch(
+            name ->
+                plain != null
+                    ? plain.selector().getMemberNames().contains(name)
+                    : index.readsMember(index.findOrdinal(id), name));
   }
 
   private List<RuleId> findPlainMatches(

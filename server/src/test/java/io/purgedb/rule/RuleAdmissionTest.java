@@ -10,15 +10,20 @@ import static io.purgedb.rule.Rules.ID;
 import static io.purgedb.rule.Rules.MATCH;
 import static io.purgedb.rule.Rules.OTHER;
 import static io.purgedb.rule.Rules.RULE_ID;
+import static io.purgedb.rule.Rules.admitWrite;
 import static io.purgedb.rule.Rules.createBranch;
 import static io.purgedb.rule.Rules.createRuleSet;
 import static io.purgedb.rule.Rules.createUpdate;
+import static io.purgedb.rule.Rules.encodeJson;
 import static io.purgedb.rule.Rules.getWinnerPath;
+import static io.purgedb.rule.Rules.hashSelector;
 import static io.purgedb.rule.Rules.updateWinner;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.model.Content;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
 import io.purgedb.model.Exemption;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.RulePhase;
@@ -28,6 +33,8 @@ import io.purgedb.rule.RuleAdmission.Refusal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleAdmissionTest {
   private static final Document PARENT = updateWinner(ABSENT, OTHER);
@@ -54,6 +61,37 @@ class RuleAdmissionTest {
     assertThat(new RuleAdmission(createRuleSet(BLOCKED)).findRefusal(match, purge))
         .isInstanceOf(Blocked.class);
     assertThat(findRefusal(BLOCKED, PARENT, createUpdate(PARENT, OTHER, 1000))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void selectorOfAnAbsentMemberForbidsNoOrdinaryDeletion(boolean isHashed) {
+    String absence = "{'patient':{'$exists':false}}";
+
+    assertThat(findDeletionRefusal(isHashed, absence, ENFORCED, "{}")).isNull();
+    assertThat(findDeletionRefusal(isHashed, absence, BLOCKED, "{}")).isInstanceOf(Blocked.class);
+    assertThat(findDeletionRefusal(isHashed, absence, ENFORCED, "{'note':1}"))
+        .isInstanceOf(Forbidden.class);
+    assertThat(findDeletionRefusal(isHashed, "{'_id':'record'}", ENFORCED, "{}"))
+        .isInstanceOf(Forbidden.class);
+  }
+
+  /** Also checks that a merge keeps the tombstone exactly if it is admitted. */
+  private static Refusal findDeletionRefusal(
+      boolean isHashed, String json, RulePhase phase, String body) {
+    RuleSelector selector =
+        isHashed ? hashSelector(json) : new RuleSelector.Plain(encodeJson(json));
+    RuleSet rules = new RuleSet(HASH_KEY, List.of(new Rule(RULE_ID, phase, selector)));
+    Content content = new Content(true, encodeJson(body), new byte[0]);
+    Mutation deletion =
+        admitWrite(PARENT, new Edit.Update(ID, PARENT.getWinner().revision(), content), 1000);
+    Document deleted = deletion.applyTo(PARENT);
+    Refusal refusal = new RuleAdmission(rules).findRefusal(PARENT, deletion);
+    assertThat(
+            rules.mergeDocuments(PARENT, deleted).document().computeDigest()
+                == deleted.computeDigest())
+        .isEqualTo(refusal == null);
+    return refusal;
   }
 
   @Test

@@ -120,7 +120,7 @@ class RuleSetTest {
       rules.add(
           new Rule(
               new RuleId(0, rules.size()),
-              ENFORCED,
+              BLOCKED,
               isHashed ? hashSelector(selector) : new RuleSelector.Plain(encodeJson(selector))));
     }
     RuleSet allRules = new RuleSet(HASH_KEY, rules);
