@@ -70,7 +70,7 @@ class AdministrationTest extends ThreeNodeTestBase {
     assertThat(runCommand(1, "safe-to-stop", "1")).contains("no quorum");
     assertThat(runCommand(0, "checkpoints", "list")).contains("Unreachable nodes: [2]");
     assertThat(runCommand(0, "node", "list")).contains("No change is in progress");
-    assertThat(runCommand(0, "accept-loss", "--confirm")).contains("0 copies");
+    assertThat(runCommand(0, "accept-loss", "--confirm", "--confirm-stopped")).contains("0 copies");
   }
 
   @Test

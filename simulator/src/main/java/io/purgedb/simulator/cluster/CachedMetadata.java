@@ -5,6 +5,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,7 @@ public final class CachedMetadata implements MetadataService {
   private final MetadataService group;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private final Set<Integer> declaredNodeIds = new TreeSet<>();
+  private Duration fenceDelay = Duration.ZERO;
   private ClusterMetadata current;
   private boolean isConnected = true;
   private boolean refusesCommands;
@@ -75,6 +77,17 @@ public final class CachedMetadata implements MetadataService {
   @Override
   public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
     return readLatest();
+  }
+
+  /** Sets how long lost nodes keep their leases, which the simulated cluster does not model. */
+  public void setFenceDelay(Duration delay) {
+    fenceDelay = delay;
+  }
+
+  @Override
+  public CompletableFuture<Duration> computeFenceDelay(
+      DatabaseInfo database, Set<Integer> lostIds) {
+    return CompletableFuture.completedFuture(fenceDelay);
   }
 
   @Override

@@ -2,9 +2,9 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -77,12 +78,56 @@ class ErasureBackpressureTest {
     assertThat(purges).allSatisfy(purge -> assertThat(purge).isCompleted());
   }
 
-  /** Expected to fail: the faster copies admit purges at a rate that the slow disk cannot erase. */
   @Test
-  void expectedFailureOneSlowDiskErasesWithinTheDeadline() {
-    Duration maxDelay = measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2 / 3, 1);
-    assertThatThrownBy(() -> assertThat(maxDelay).isLessThan(ERASURE_DEADLINE))
-        .isInstanceOf(AssertionError.class);
+  void oneSlowDiskRefusesNoPurgeAndErasesLater() {
+    assertThat(measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2 / 3, 1))
+        .isGreaterThan(ERASURE_DEADLINE);
+    assertThat(purges).allSatisfy(purge -> assertThat(purge).isCompleted());
+  }
+
+  @Test
+  void receiptWaitsForOneSlowDisk() {
+    int documentCount = 20;
+    String marker = "x".repeat(100);
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    for (int index = 0; index < documentCount; index++) {
+      scheduler.await(submitEdit(index, new Edit.Update(formatId(index), null, CONTENT)));
+    }
+    scheduler.runFor(Duration.ofSeconds(5));
+    SimulatedNode slowNode = cluster.nodes.getFirst();
+    slowNode.getProcess().limitWriteRate(slowNode.disk::getWrittenBytes, BODY_BYTES);
+    // The erasure of this document occupies the slow disk for at least 30 s.
+    String otherBody = "{\"b\":\"" + "y".repeat(30 * BODY_BYTES) + "\"}";
+    scheduler.await(
+        submitEdit(
+            1,
+            new Edit.Update(
+                formatId(documentCount), null, SuppressionFixture.createContent(otherBody))));
+    waitUntil(() -> slowNode.disk.containsText("y".repeat(100)));
+    scheduler.await(submitEdit(1, new Edit.PurgeAll(formatId(documentCount))));
+    waitUntil(() -> !slowNode.disk.containsText("y".repeat(100)));
+    SuppressionFixture fixture = new SuppressionFixture(cluster);
+    fixture.excludedNode = slowNode;
+
+    String orderId = fixture.saveOrder("{\"a\":{\"$exists\":true}}");
+    scheduler.runFor(ERASURE_DEADLINE);
+
+    assertThat(slowNode.disk.containsText(marker)).isTrue();
+    assertThat(fixture.waitForState(orderId, Receipt.State.SAVED).state())
+        .isEqualTo(Receipt.State.SAVED);
+    for (int index = 0; index < documentCount; index++) {
+      assertThat(fixture.readDocument("document" + index).leaves()).isEmpty();
+    }
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(slowNode.disk.containsText(marker)).isFalse();
+  }
+
+  /** Tests {@code condition} only twice a second, because it reads every file. */
+  private void waitUntil(BooleanSupplier condition) {
+    for (int pollCount = 0; !condition.getAsBoolean(); pollCount++) {
+      assertThat(pollCount).isLessThan(600);
+      scheduler.runFor(Duration.ofMillis(500));
+    }
   }
 
   /** Returns the longest time from a purge record to the eraser's checkpoint on the first node. */

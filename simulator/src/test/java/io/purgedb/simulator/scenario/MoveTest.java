@@ -454,7 +454,6 @@ class MoveTest {
     scenario.assertConvergesTo();
   }
 
-  /** Expected to fail: the two nodes cannot tell their removal from a partition. */
   private KnownRevision stopSourceAndEraseSecondAfterCutOver(long seed) {
     createScenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
@@ -622,7 +621,14 @@ class MoveTest {
     SimulatedCluster cluster = scenario.simulation.cluster;
     scenario.scheduler.runUntil(
         () -> cluster.getCopies().stream().anyMatch(copy -> copy.status().hasUnacceptedLoss()));
+    scenario.second.metadata.setFenceDelay(Duration.ofMinutes(1));
+    assertThatThrownBy(
+            () ->
+                scenario.scheduler.await(
+                    scenario.second.callAdmin(admin -> admin.acceptLoss(null, false))))
+        .hasMessageContaining("--confirm-stopped");
     assertThat(scenario.tryRead(scenario.second)).isFalse();
-    scenario.scheduler.await(scenario.second.callAdmin(admin -> admin.acceptLoss(null, false)));
+    scenario.scheduler.await(
+        scenario.second.callAdmin(admin -> admin.acceptLoss(null, false, true)));
   }
 }

@@ -219,6 +219,24 @@ class OrderEvidenceTest {
     finishStalledOrder(orderId, id);
   }
 
+  @Test
+  void stalledLeavesOnlyOrderRetainsItsSelectorUntilItIsErased() {
+    startCluster(1, 4, 1);
+    String id = "qzvalue";
+    fixture.pushRevision(id, createContent("{}"));
+    String orderId =
+        submitOrder(
+            blockScansOfNodeWithoutCopy(),
+            new ErasureService.SelectorScope(parseSelector(SELECTOR), 1, true, Duration.ZERO));
+    submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id)));
+    runForSeconds(60);
+
+    assertThat(countPurged(List.of(id))).isOne();
+    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.RUNNING);
+    assertThat(holders).anyMatch(node -> node.disk.containsText(id));
+    finishStalledOrder(orderId, id);
+  }
+
   private void assertNoFileContains(String id) {
     assertThat(holders).noneMatch(node -> node.disk.containsText(id));
   }
