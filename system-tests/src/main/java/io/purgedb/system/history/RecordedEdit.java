@@ -2,7 +2,6 @@ package io.purgedb.system.history;
 
 import io.purgedb.system.history.RecordedExchange.Outcome;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,6 @@ public record RecordedEdit(
     @Nullable RecordedRevision revision,
     @Nullable String subject,
     @Nullable String forbiddenReason) {
-  private static final Pattern ORDER_ID = Pattern.compile("\\b[0-9a-f]{28}\\b");
 
   public boolean isReplicated() {
     return exchange.kind() == RecordedExchange.Kind.CONFLICT
@@ -35,7 +33,7 @@ public record RecordedEdit(
     if (forbiddenReason == null) {
       return null;
     }
-    Matcher matcher = ORDER_ID.matcher(forbiddenReason);
+    Matcher matcher = RecordedOrder.ID_PATTERN.matcher(forbiddenReason);
     return matcher.find() ? matcher.group() : null;
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -16,6 +17,8 @@ import tools.jackson.databind.JsonNode;
  * Methods named {@code may...} answer true when the history cannot exclude the possibility.
  */
 public final class RecordedOrder {
+  public static final Pattern ID_PATTERN = Pattern.compile("[0-9a-f]{28}");
+
   private final RecordedExchange submission;
   private final @Nullable String id;
   private final List<RecordedExchange> receipts;

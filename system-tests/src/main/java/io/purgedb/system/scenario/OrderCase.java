@@ -6,11 +6,13 @@ import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
+import io.purgedb.system.history.RecordedOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import tools.jackson.databind.JsonNode;
 
 /** A database of its own, and one selector order that matches half of its documents. */
@@ -34,13 +36,41 @@ final class OrderCase {
     }
   }
 
-  /** Deletes the database, and creates it again with the ids of the matches as other patients. */
   void recreateDatabase(TestNode node) {
     deleteDatabase(node);
     assertThat(node.sendUntilDefinite("PUT", "/" + database.getName() + "?q=4", Map.of()).status())
         .isIn(201, 412);
     revisionBySparedId.clear();
-    revisionByMatchId.keySet().forEach(id -> saveSparedDocument(node, id));
+  }
+
+  /**
+   * Saves the ids of the matches as other patients. An order stands through a deletion, so one that
+   * refuses an id is released.
+   */
+  void reuseMatchIds(TestNode node) {
+    for (String id : revisionByMatchId.keySet()) {
+      // No document has this parent, so the probe stores nothing.
+      Reply probe =
+          node.sendUntilDefinite(
+              "PUT", database.getPath(id), Map.of("_rev", "1-" + "0".repeat(32)));
+      if (probe.status() == 403) {
+        Matcher orderId =
+            RecordedOrder.ID_PATTERN.matcher(probe.body().required("reason").stringValue());
+        assertThat(orderId.find()).as("an order id in %s", probe).isTrue();
+        releaseOrder(node, orderId.group());
+      }
+      saveSparedDocument(node, id);
+    }
+  }
+
+  /** The status is 409 until a running order has noticed the deletion. */
+  private void releaseOrder(TestNode node, String orderId) {
+    String path = database.getPath("_erasures/" + orderId + "/release");
+    Polling.waitUntil(
+            "the release of " + orderId,
+            () -> node.sendUntilDefinite("POST", path, Map.of()),
+            reply -> reply.status() != 409)
+        .expectStatus(200);
   }
 
   void deleteDatabase(TestNode node) {

@@ -183,6 +183,7 @@ final class OverlapInjector {
             () -> orderCase.submitOrder(node), Thread::startVirtualThread);
     sleepUpTo(Duration.ofMillis(200));
     orderCase.recreateDatabase(peer);
+    orderCase.reuseMatchIds(peer);
     Reply order = submission.join();
     // 404 means that the order arrived between the deletion and the creation.
     finishOrder(orderCase, node, order.status() == 404 ? orderCase.submitOrder(node) : order, true);
