@@ -22,13 +22,13 @@ final class ResponseChecks {
 
   static void checkFormats(RecordedHistory history, Consumer<String> violations) {
     for (RecordedExchange exchange : history.getExchanges()) {
-      if (!FAILURE_STATUSES.contains(exchange.status()) && !isWellFormed(exchange)) {
+      if (!FAILURE_STATUSES.contains(exchange.status()) && !isWellFormed(history, exchange)) {
         violations.accept(exchange + " has the response " + exchange.response());
       }
     }
   }
 
-  private static boolean isWellFormed(RecordedExchange exchange) {
+  private static boolean isWellFormed(RecordedHistory history, RecordedExchange exchange) {
     JsonNode body = exchange.response();
     if (!exchange.kind().permitsStatus(exchange.status())) {
       return isUnfinishedDatabaseDeletion(exchange);
@@ -43,7 +43,15 @@ final class ResponseChecks {
     }
     return switch (exchange.kind()) {
       case BULK_GET -> listIds(body.path("results")).equals(exchange.ids());
-      case ALL_DOCS, FIND_INDEXED, FIND_RANGE -> {
+      case FIND_INDEXED -> {
+        List<String> ids = listIds(body.path("docs"));
+        // Without a sort, the documents that changed during the request may be listed last.
+        List<String> unchangedIds =
+            ids.stream().filter(id -> !history.getDocument(id).mayChangeDuring(exchange)).toList();
+        yield exchange.ids().stream().filter(ids::contains).count() == ids.size()
+            && unchangedIds.equals(exchange.ids().stream().filter(unchangedIds::contains).toList());
+      }
+      case ALL_DOCS, FIND_RANGE -> {
         List<String> ids = listIds(body.path(body.has("rows") ? "rows" : "docs"));
         yield ids.equals(exchange.ids().stream().filter(ids::contains).toList());
       }

@@ -198,6 +198,16 @@ public final class RecordedDocument {
     return purges.stream().filter(purge -> purge.mayAffect(other) && mayCover(purge, revision));
   }
 
+  /** A request with an unknown outcome may take effect at any later time. */
+  public boolean mayChangeDuring(RecordedExchange other) {
+    return Stream.concat(
+            streamEditsAndReplays()
+                .filter(edit -> edit.mayAffect(other))
+                .map(RecordedEdit::exchange),
+            purges.stream().filter(purge -> purge.mayAffect(other)).map(Purge::exchange))
+        .anyMatch(change -> change.getOutcome() == Outcome.UNKNOWN || !change.precedes(other));
+  }
+
   public boolean mayBeTarget(RecordedOrder order) {
     return purges.stream().anyMatch(purge -> order.equals(purge.order()));
   }

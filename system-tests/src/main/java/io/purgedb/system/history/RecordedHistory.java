@@ -337,7 +337,7 @@ public final class RecordedHistory {
         new DocumentObservation(exchange, Scope.SOME_LEAVES, winner, findWriteId(body)));
   }
 
-  private RecordedDocument getDocument(String id) {
+  public RecordedDocument getDocument(String id) {
     return documentById.computeIfAbsent(id, RecordedDocument::new);
   }
 

@@ -183,6 +183,13 @@ final class HistoryBuilder {
             revisions.length));
   }
 
+  /** Adds a {@code _find} that lists the second document before the first. */
+  HistoryBuilder addReversedFind() {
+    Object rows = List.of(Map.of("_id", "second", "_rev", "1-s"), Map.of("_id", ID, "_rev", "1-a"));
+    return addExchange(
+        Kind.FIND_INDEXED, List.of(ID, "second"), "", null, 200, Map.of("docs", rows));
+  }
+
   /** Adds a page that ends at the head. It starts with a row of the design document. */
   HistoryBuilder addChanges(String since, String lastToken, String... revisions) {
     return addChanges(Kind.CHANGES, since, lastToken, revisions);
@@ -419,6 +426,11 @@ final class HistoryBuilder {
 
   private HistoryBuilder addExchange(
       Kind kind, String path, Object request, int status, Object response) {
+    return addExchange(kind, List.of(ID), path, request, status, response);
+  }
+
+  private HistoryBuilder addExchange(
+      Kind kind, List<String> ids, String path, Object request, int status, Object response) {
     JsonMapper mapper = JsonMapper.shared();
     exchanges.add(
         new RecordedExchange(
@@ -428,7 +440,7 @@ final class HistoryBuilder {
             nowMicros,
             nowMicros + 10,
             "node",
-            List.of(ID),
+            ids,
             "",
             path,
             mapper.valueToTree(request),

@@ -10,6 +10,12 @@ final class StateCases {
   static final List<Case> CASES =
       List.of(
           new Case(
+              Promise.RESPONSES_FOLLOW_API,
+              "order of _find",
+              HistoryBuilder::addMatchInSecondDocument,
+              history -> history.addPut("w2", "1-a", 503, null).addReversedFind(),
+              HistoryBuilder::addReversedFind),
+          new Case(
               Promise.SAVED_WRITE_IS_REFLECTED,
               "conflict after a purge on one copy",
               history ->
