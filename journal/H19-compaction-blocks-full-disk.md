@@ -12,8 +12,7 @@ also starts whenever the ready space runs low: a large log with less than 5% of 
 **Failed attempt.** With the former margin of 1.5 segments, a pass over 140 segments of live records stopped halfway: the padding of its commits used up the
 ready space. Purges now leave two segments, and such a pass uses larger commits.
 
-**Remains.** A log of very many segments without any obsolete bytes or padding can still use up that margin; purges then get 503 until space is freed.
-That is reasoned. N77 and N79 describe two further causes of a blocked log.
+**Related.** A log of many live records could still use up that margin; see [F1](F1-compaction-exhausts-ready-space.md). N77 and N79 describe two further causes of a blocked log.
 
 **Cost.** Each worker keeps the size of its largest record allocated, until a restart after that record is gone. Reasoned, not measured.
 

@@ -12,6 +12,16 @@
 
 A blocked round makes a second request (reasoned, not measured).
 
+**Recomputable files.** While that space is missing and no compaction runs, the store deletes its snapshot. That suffices if the snapshot is as large as the missing space, and at least two segments.
+Index files are not deleted for this purpose: a start on data of 0.3.0 already rebuilds them, and a deleted index would use the same space again. Reasoned, not measured.
+
 **Still open.** The large purge itself waits, because the remaining leaves must be durable elsewhere before their record is overwritten. During a reseed, the later pages of the registry wait too. Receipts wait for both.
 
-**Tests.** `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`, whose last assertion is expected to fail, and `FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterPurges`.
+**Why it needs space.** Let a record of S bytes hold a purged leaf and a retained one of R bytes, and let the ready, free and reclaimable space total less than R. One checksum covers both leaves,
+so zeros over the purged leaf invalidate the record. The retained leaf must therefore be in another durable record first, and none fits. If no peer has that leaf, every
+sequence of appends and erasures either loses it or keeps the purged one. This holds for the present record format only. Two designs would avoid it, and neither is built: a small record that
+names a zeroed range and the new checksum; or, if two peers have saved the leaf, a copy that drops the document and recovers.
+
+**Upgrade step.** Before the upgrade of a node that is below `storage.disk_reserve`, free space until it accepts writes, and keep twice the largest document free for each worker.
+
+**Tests.** `FullDiskStoreTest.deletesTheSnapshotWhenAPurgeLacksSpaceForTheLargestRecord`, `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`, whose last assertion is expected to fail, and `FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterPurges`.

@@ -10,6 +10,10 @@
 
 **Cost** (reasoned, not measured). In that state, orders and read repairs use ready space that purges could have used.
 
-**Still open.** Once the ready space is used, orders and purges wait for free space. Compaction frees only the start of the log, and cannot copy a record in parts. No fix was attempted.
+**Still open.** Once the ready space is used, orders and purges wait for free space. Compaction frees only the start of the log, and cannot copy a record in parts.
+The deletion of the snapshot and the upgrade step of N121 apply here too.
+
+This case is not proven to lack a fix, because obsolete bytes follow the large record. Compaction could retire segments in the middle of the log, or move that record by renaming its segment files,
+since a payload's checksum does not depend on its position. Both change the manifest, replay and the eraser's chains, and neither was attempted.
 
 **Tests.** `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, whose last assertion is expected to fail, and `smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord`.

@@ -6,6 +6,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.log.CompactionReserve;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogScanner;
@@ -40,12 +41,18 @@ public final class Compactor {
 
   private static final int MAX_STEP_RECORD_COUNT = 256;
 
+  /** On a full disk, larger steps bound the number of commits, whose padding uses ready space. */
+  private static final int FULL_DISK_STEP_BYTES = 16 * STEP_BYTES;
+
+  private static final int FULL_DISK_STEP_RECORD_COUNT = 16 * MAX_STEP_RECORD_COUNT;
+
   /** At the highest pressure. At the lowest, a commit holds the copies of only one step. */
   private static final int MAX_UNSYNCED_STEP_COUNT = 16;
 
   /** The share of the configured scan rate at the lowest pressure. */
   private static final double MIN_RATE_SHARE = 1.0 / 32;
 
+  private static final int MIN_RECORD_BYTES = 28;
   private static final int WINDOW_BYTES = 256 << 10;
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
 
@@ -81,6 +88,7 @@ public final class Compactor {
   private final Owner store;
   private final Log log;
   private final LogSegmentFiles files;
+  private final CompactionReserve reserve;
   private final StoreConfig config;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();
@@ -109,6 +117,7 @@ public final class Compactor {
     this.store = store;
     this.log = log;
     this.files = log.getFiles();
+    this.reserve = log.getCompactionReserve();
     this.config = config;
     this.wipedPosition = files.getStartPosition();
   }
@@ -154,14 +163,24 @@ public final class Compactor {
   public boolean needsRemainingSpace() {
     // If no round can run, only further purges can free space.
     long copyBytes = isRunning ? files.getMaxRecordBytes() : 0;
-    return files.isExhausted(SpaceTier.PURGES, log.getEndPosition() + copyBytes);
+    return files.isExhausted(
+        SpaceTier.PURGES, log.getEndPosition() + copyBytes + reserve.getWithheldBytes());
+  }
+
+  /** Returns whether a purge lacks the space to rewrite the largest record, and no round runs. */
+  public boolean needsFreeSpace() {
+    return !isRunning
+        && files.isExhausted(SpaceTier.PURGES, log.getEndPosition() + files.getRewriteBytes());
   }
 
   /** Returns whether a full disk is about to refuse the lowest {@link SpaceTier}. */
   private boolean isReadySpaceLow() {
     return files.isExhausted(
         SpaceTier.PRIORITY_RECORDS,
-        log.getEndPosition() + files.getRewriteBytes() + config.minSegmentBytes() / 8);
+        log.getEndPosition()
+            + files.getRewriteBytes()
+            + reserve.getWithheldBytes()
+            + config.minSegmentBytes() / 8);
   }
 
   /** Runs after each commit, because a maintenance period of writes may exceed the margin. */
@@ -182,12 +201,20 @@ public final class Compactor {
     }
     long startPosition = files.getStartPosition();
     long liveBytes = stateRecords.getFullCopySizeBytes();
+    long recordCount = 0;
     int maxRecordBytes = 0;
     for (ShardState shard : state.shards.values()) {
       liveBytes += shard.getStatistics().liveBytes();
+      recordCount += shard.getRecordCount();
       maxRecordBytes = Math.max(maxRecordBytes, shard.getMaxRecordBytes());
     }
     files.setMaxRecordBytes(maxRecordBytes);
+    // The count includes the free ordinals that cold keys have left.
+    recordCount = Math.min(recordCount, liveBytes / MIN_RECORD_BYTES);
+    reserve.updateSize(
+        liveBytes,
+        recordCount,
+        liveBytes / FULL_DISK_STEP_BYTES + recordCount / FULL_DISK_STEP_RECORD_COUNT);
     long sizeBytes = log.getEndPosition() - startPosition;
     long diskBytes =
         sizeBytes - 2L * config.minSegmentBytes() + files.estimateReadyBytes(log.getEndPosition());
@@ -222,6 +249,7 @@ public final class Compactor {
       return;
     }
     if (isOutOfSpace && position == files.getStartPosition()) {
+      reserve.setCompactionBlocked(true);
       // The next maintenance period starts another round.
       isRunning = false;
       return;
@@ -231,12 +259,7 @@ public final class Compactor {
       return;
     }
     long stepStartNanos = loop.getNanos();
-    long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
-    long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
-    CompletableFuture<Long> step =
-        cachedEndPosition > position || isOutOfSpace
-            ? CompletableFuture.completedFuture(cachedEndPosition)
-            : moveUncachedRecords(position, stepEndPosition);
+    CompletableFuture<Long> step = moveRecords(position, roundEndPosition);
     log.haltOnFailure(
         step.thenCompose(
             nextPosition ->
@@ -249,6 +272,22 @@ public final class Compactor {
                                 stepStartNanos
                                     + computeStepNanos(nextPosition - position)
                                     - loop.getNanos()))));
+  }
+
+  /** Moves the records of one step, and returns the position at which the next step starts. */
+  private CompletableFuture<Long> moveRecords(long position, long roundEndPosition) {
+    if (files.isDiskFull()) {
+      // A cached scan would end the step at the first cache miss.
+      return moveUncachedRecords(
+          position,
+          Math.min(roundEndPosition, position + FULL_DISK_STEP_BYTES),
+          FULL_DISK_STEP_RECORD_COUNT);
+    }
+    long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
+    long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
+    return cachedEndPosition > position || isOutOfSpace
+        ? CompletableFuture.completedFuture(cachedEndPosition)
+        : moveUncachedRecords(position, stepEndPosition, MAX_STEP_RECORD_COUNT);
   }
 
   /** At the highest pressure, compaction competes with the writers, which slows them. */
@@ -305,10 +344,11 @@ public final class Compactor {
     }
   }
 
-  private CompletableFuture<Long> moveUncachedRecords(long fromPosition, long toPosition) {
+  private CompletableFuture<Long> moveUncachedRecords(
+      long fromPosition, long toPosition, int maxCount) {
     long limitPosition = log.getSyncedPosition();
     return files
-        .call(view -> readRecords(view, fromPosition, toPosition, limitPosition))
+        .call(view -> readRecords(view, fromPosition, toPosition, limitPosition, maxCount))
         .thenApply(
             records -> {
               for (LogRecord record : records) {
@@ -322,7 +362,8 @@ public final class Compactor {
   }
 
   private static List<LogRecord> readRecords(
-      SegmentView view, long fromPosition, long toPosition, long limitPosition) throws IOException {
+      SegmentView view, long fromPosition, long toPosition, long limitPosition, int maxCount)
+      throws IOException {
     LogScanner scanner =
         new LogScanner(
             view,
@@ -330,7 +371,7 @@ public final class Compactor {
             (int) Math.min(WINDOW_BYTES, toPosition - fromPosition + STEP_OVERREAD_BYTES));
     List<LogRecord> records = new ArrayList<>();
     for (long position = fromPosition;
-        position < toPosition && records.size() < MAX_STEP_RECORD_COUNT;
+        position < toPosition && records.size() < maxCount;
         position = records.getLast().endPosition()) {
       records.add(scanner.readRecord(position));
     }
@@ -437,8 +478,7 @@ public final class Compactor {
   private CompletableFuture<Void> awaitEarlierSteps() {
     stepEndPositions.enqueue(log.getEndPosition());
     long requiredPosition = LogRecord.NO_POSITION;
-    // The padding of each commit uses ready space, which a segment of live records does not return.
-    double maxStepCount = (isReadySpaceLow() ? 1 : pressure) * MAX_UNSYNCED_STEP_COUNT;
+    double maxStepCount = files.isDiskFull() ? 0 : pressure * MAX_UNSYNCED_STEP_COUNT;
     while (stepEndPositions.size() > maxStepCount + (isRewriting() ? 1 : 0)) {
       requiredPosition = stepEndPositions.dequeueLong();
     }
@@ -455,6 +495,7 @@ public final class Compactor {
   }
 
   private void finishRound(long newStartPosition) {
+    reserve.setCompactionBlocked(isOutOfSpace);
     files.setCompactedPosition(newStartPosition);
     if (stateRecords.getFullCopyPosition() < newStartPosition) {
       stateRecords.appendAll();

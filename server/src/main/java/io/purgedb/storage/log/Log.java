@@ -47,6 +47,7 @@ public final class Log {
   private final CommitPacer pacer;
   private final CommitWriter commitWriter;
   private final LogSpace space;
+  private final CompactionReserve compactionReserve;
   private ByteBuf metadataBuffer = createBuffer();
   private ByteBuf payloadBuffer = createBuffer();
   private Batch openBatch = new Batch();
@@ -77,6 +78,7 @@ public final class Log {
     pacer = new CommitPacer(loop, config.commitIntervalNanos());
     cachedReader = new CachedLogReader(files);
     commitWriter = new CommitWriter(loop, files);
+    compactionReserve = new CompactionReserve(this, files, LogSegmentFiles.getBlockBytes(config));
     space = new LogSpace(loop, this, files);
     try {
       files.finishRecovery(endPosition);
@@ -112,6 +114,10 @@ public final class Log {
 
   public LogSpace getSpace() {
     return space;
+  }
+
+  public CompactionReserve getCompactionReserve() {
+    return compactionReserve;
   }
 
   public long getEndPosition() {

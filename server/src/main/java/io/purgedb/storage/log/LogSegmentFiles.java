@@ -77,6 +77,7 @@ public final class LogSegmentFiles {
   private long allocatedPosition;
   private long largestCapacityBytes;
   private long maxRecordBytes;
+  private long compactionReserveBytes;
   private long requestedPosition;
   private long compactedPosition;
   private boolean isAllocating;
@@ -200,7 +201,8 @@ public final class LogSegmentFiles {
    * endPosition}, not counting their minimum size.
    */
   public long estimateReadyBytes(long endPosition) {
-    return (RESERVE_SEGMENT_COUNT + 1) * (computeCapacity(endPosition) - config.minSegmentBytes());
+    return (RESERVE_SEGMENT_COUNT + 1) * (computeCapacity(endPosition) - config.minSegmentBytes())
+        + compactionReserveBytes;
   }
 
   public boolean hasFreeSpace() {
@@ -336,6 +338,19 @@ public final class LogSegmentFiles {
     return 2 * maxRecordBytes;
   }
 
+  /** Keeps {@code sizeBytes} more allocated; see {@link CompactionReserve}. */
+  void setCompactionReserveBytes(long sizeBytes) {
+    compactionReserveBytes = sizeBytes;
+  }
+
+  long getCompactionReserveBytes() {
+    return compactionReserveBytes;
+  }
+
+  long getLargestCapacityBytes() {
+    return largestCapacityBytes;
+  }
+
   /** Makes allocation proceed at least as for a log that ends at {@code endPosition}. */
   void requestAllocation(long endPosition) {
     requestedPosition = Math.max(requestedPosition, endPosition);
@@ -344,6 +359,10 @@ public final class LogSegmentFiles {
   /** Records that compaction has copied the live records before {@code position}. */
   public void setCompactedPosition(long position) {
     compactedPosition = position;
+  }
+
+  long getCompactedPosition() {
+    return Math.max(startPosition, compactedPosition);
   }
 
   /** Returns the size of the compacted range that is not ready space yet, at most one segment. */
@@ -386,7 +405,7 @@ public final class LogSegmentFiles {
   /** Returns the ready bytes beyond those that a log that ends at {@code endPosition} needs. */
   private long computeSurplusBytes(long endPosition) {
     return allocatedPosition
-        - Math.max(endPosition + getRewriteBytes(), requestedPosition)
+        - Math.max(endPosition + getRewriteBytes() + compactionReserveBytes, requestedPosition)
         - RESERVE_SEGMENT_COUNT * Math.max(computeCapacity(endPosition), largestCapacityBytes);
   }
 

@@ -43,9 +43,15 @@ public final class LogSpace {
             && (tier == SpaceTier.PURGES || (!hadCopySpace && files.isDiskFull()));
     // Each tier includes a segment for a round of compaction, so its copies must not count twice.
     long reclaimableBytes = files.hasFreeSpace() ? 0 : files.getReclaimableBytes();
+    long withheldBytes =
+        tier == SpaceTier.PURGES || (sizeBytes <= MAX_SMALL_RECORD_BYTES && files.isDiskFull())
+            ? log.getCompactionReserve().getWithheldBytes()
+            : files.getCompactionReserveBytes();
     return files.hasReadySpace(
         tier,
-        computeEndPosition(sizeBytes, isExempt ? 0 : files.getMaxRecordBytes()) - reclaimableBytes);
+        computeEndPosition(sizeBytes, isExempt ? 0 : files.getMaxRecordBytes())
+            + withheldBytes
+            - reclaimableBytes);
   }
 
   /** Adds {@code deltaBytes} to the size of the admitted records that are not yet appended. */
@@ -61,7 +67,10 @@ public final class LogSpace {
     if (files.isClosed()) {
       return CompletableFuture.failedFuture(LogSegmentFiles.createClosedFailure());
     }
-    long endPosition = computeEndPosition(sizeBytes, files.getMaxRecordBytes()) + waitingBytes;
+    long endPosition =
+        computeEndPosition(sizeBytes, files.getMaxRecordBytes())
+            + files.getCompactionReserveBytes()
+            + waitingBytes;
     CompletableFuture<Void> future = new CompletableFuture<>();
     waiters.add(new Waiter(sizeBytes, endPosition, loop.getWorkClass(), future));
     waitingBytes += sizeBytes;

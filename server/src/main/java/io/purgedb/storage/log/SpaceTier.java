@@ -10,7 +10,7 @@ public enum SpaceTier {
 
   /**
    * Leaves one segment for a round of compaction, which copies before it frees, and one for the
-   * padding of the commits of a whole pass.
+   * commits during a whole pass. {@link CompactionReserve} adds what a long pass needs beyond that.
    */
   PURGES(2),
 

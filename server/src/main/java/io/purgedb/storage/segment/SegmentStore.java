@@ -543,6 +543,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     }
     log.haltOnFailure(log.refreshFreeSpace());
     eraser.startPeriod();
+    if (compactor.needsFreeSpace()) {
+      snapshotter.releaseSpace();
+    }
     compactor.startRound();
     snapshotter.startIfDue();
     registries.startJob();

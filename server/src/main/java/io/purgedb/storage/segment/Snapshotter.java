@@ -88,6 +88,13 @@ final class Snapshotter {
     return lastOperation;
   }
 
+  /** Deletes the snapshot, if there is one, so that a segment can use its space. */
+  void releaseSpace() {
+    if (lastOperation.isDone() && savedPosition != LogRecord.NO_POSITION) {
+      lastOperation = log.haltOnFailure(deleteSavedFile());
+    }
+  }
+
   private boolean isObsolete() {
     return savedPosition != LogRecord.NO_POSITION && savedPosition < files.getStartPosition();
   }

@@ -77,6 +77,14 @@ public final class ShardState {
     return sizeBytes;
   }
 
+  /** Returns an upper bound of the number of live records. */
+  public long getRecordCount() {
+    return keys.getOrdinalCount()
+        + archives.getRecordCount()
+        + pages.getRecordCount()
+        + purges.getRecordCount();
+  }
+
   /** Returns an upper bound of the size of a live record. */
   public int getMaxRecordBytes() {
     return Math.max(

@@ -17,8 +17,13 @@ public final class ArchiveTable {
   private static final Entry[] NO_ENTRIES = {};
 
   private @Nullable Entry[][] chunks = {};
+  private long recordCount;
   private long sizeBytes;
   private int maxRecordBytes;
+
+  public long getRecordCount() {
+    return recordCount;
+  }
 
   public long getSizeBytes() {
     return sizeBytes;
@@ -53,6 +58,7 @@ public final class ArchiveTable {
   public void setEntry(int ordinal, long archiveId, long position, int recordSizeBytes) {
     removeEntries(ordinal, id -> id == archiveId);
     setFirst(ordinal, new Entry(archiveId, position, recordSizeBytes, findFirst(ordinal)));
+    recordCount++;
     sizeBytes += recordSizeBytes;
     maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
   }
@@ -73,6 +79,7 @@ public final class ArchiveTable {
     Entry first = null;
     for (Entry entry : getEntries(ordinal)) {
       if (isRemoved.test(entry.archiveId)) {
+        recordCount--;
         sizeBytes -= entry.sizeBytes;
       } else {
         first = new Entry(entry.archiveId, entry.position, entry.sizeBytes, first);

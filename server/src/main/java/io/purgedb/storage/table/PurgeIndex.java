@@ -28,8 +28,13 @@ public final class PurgeIndex {
   }
 
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
+  private long recordCount;
   private long sizeBytes;
   private int maxRecordBytes;
+
+  public long getRecordCount() {
+    return recordCount;
+  }
 
   public long getSizeBytes() {
     return sizeBytes;
@@ -49,7 +54,9 @@ public final class PurgeIndex {
   public void setEntry(long sequence, long position, int recordSizeBytes) {
     Chunk chunk = chunks.computeIfAbsent(sequence >> CHUNK_BITS, _ -> new Chunk());
     int slot = (int) sequence & CHUNK_MASK;
-    chunk.recordCount += Long.signum(position) - Long.signum(chunk.positions[slot]);
+    int addedCount = Long.signum(position) - Long.signum(chunk.positions[slot]);
+    chunk.recordCount += addedCount;
+    recordCount += addedCount;
     chunk.sizeBytes += recordSizeBytes - chunk.sizes[slot];
     sizeBytes += recordSizeBytes - chunk.sizes[slot];
     chunk.positions[slot] = position;

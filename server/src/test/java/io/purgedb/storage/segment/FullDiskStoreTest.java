@@ -7,12 +7,15 @@ import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FullDiskStoreTest {
+  private static final long SEED = Long.getLong("storage.firstSeed", 1);
   private static final int SEGMENT_BYTES = 16 << 10;
   private static final String LARGE_TEXT = "x".repeat(6 * SEGMENT_BYTES);
 
-  private final StoreFixture fixture = StoreFixture.createWithShard(1, SEGMENT_BYTES);
+  private final StoreFixture fixture = StoreFixture.createWithShard(SEED, SEGMENT_BYTES);
   private final SimulatedFileSystem disk = fixture.fileSystem;
 
   @Test
@@ -118,27 +121,69 @@ class FullDiskStoreTest {
     purgeDocuments(7999, 8000);
   }
 
-  /** The links and the padding of the copies use the reserve before the pass reaches free space. */
-  @Test
-  void expectedFailureReclaimsReadySpaceBehindManySmallLiveRecords() {
-    for (int index = 0; index < 30_000; index++) {
-      fixture.write("id" + index, "x".repeat(200));
-      if (index % 64 == 0) {
-        fixture.sync();
-      }
-    }
-    fixture.sync();
+  /** The links and the padding of the copies exceed the three ready segments. */
+  @ParameterizedTest
+  @CsvSource({"30000, 200, 64", "100000, 1, 1024"})
+  void reclaimsReadySpaceBehindManySmallLiveRecords(
+      int documentCount, int textLength, int batchSize) {
+    writeSmallDocuments(documentCount, textLength, batchSize);
     fillDisk();
 
-    KnownBugs.expectFailure(
-        "F1",
-        () -> {
-          for (int index = 0; index < 400; index++) {
-            waitUntilAdmitted();
-            fixture.store.setAttribute("cursor", new byte[1000]);
-            fixture.sync();
-          }
-        });
+    // The later passes start after the first one has used the space for the links.
+    writeObsoleteRecords(1200);
+
+    purgeDocuments(0, 100);
+  }
+
+  @Test
+  void reclaimsReadySpaceAfterRestartsDuringThePass() {
+    writeSmallDocuments(30_000, 200, 64);
+    fillDisk();
+
+    for (int restartCount = 0; restartCount < 8; restartCount++) {
+      for (int count = 0; count < 400 && !fixture.store.isOverloaded(); count++) {
+        writeObsoleteRecords(1);
+      }
+      fixture.scheduler.runFor(StoreFixture.MAINTENANCE_PERIOD);
+      fixture.restart();
+      fixture.scheduler.runUntil(fixture.store::isDiskFull);
+    }
+
+    writeObsoleteRecords(400);
+    purgeDocuments(0, 100);
+    assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(29_900);
+  }
+
+  @Test
+  void admitsSmallOrderRecordsAndStopsCompactionAfterAPassHasUsedItsReserve() {
+    writeSmallDocuments(100_000, 1, 1024);
+    fillDisk();
+
+    fixture.scheduler.await(fixture.store.compact());
+    fixture.runMaintenance();
+
+    assertThat(fixture.store.hasReadySpace(1000)).isTrue();
+    assertThat(fixture.store.isCompacting()).isFalse();
+  }
+
+  @Test
+  void deletesTheSnapshotWhenAPurgeLacksSpaceForTheLargestRecord() {
+    writeSmallDocuments(4000, 1, 64);
+    fixture.scheduler.await(fixture.store.close());
+    fixture.restart();
+    fixture.runMaintenance();
+    disk.setCapacityBytes(disk.getUsedBytes() + 5L * SEGMENT_BYTES);
+    fixture.write("large", LARGE_TEXT);
+    fixture.sync();
+    fixture.scheduler.runUntil(fixture.store::isDiskFull);
+    assertThat(fixture.store.hasReadySpaceForPurge(LARGE_TEXT.length())).isFalse();
+
+    fixture.restart();
+    fixture.runMaintenance();
+
+    assertThat(fixture.store.hasReadySpaceForPurge(LARGE_TEXT.length())).isTrue();
+    fixture.restart();
+    assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(4001);
   }
 
   @Test
@@ -163,6 +208,28 @@ class FullDiskStoreTest {
     }
     fixture.sync();
     fixture.runMaintenance();
+  }
+
+  private void writeSmallDocuments(int count, int textLength, int batchSize) {
+    for (int index = 0; index < count; index++) {
+      // As in CopyWriter, a write waits for the allocation of its ready space.
+      while (!fixture.store.hasReadySpace(textLength)) {
+        fixture.scheduler.await(fixture.store.awaitAllocation(textLength));
+      }
+      fixture.write("id" + index, "x".repeat(textLength));
+      if (index % batchSize == 0) {
+        fixture.sync();
+      }
+    }
+    fixture.sync();
+  }
+
+  private void writeObsoleteRecords(int count) {
+    for (int index = 0; index < count; index++) {
+      waitUntilAdmitted();
+      fixture.store.setAttribute("cursor", new byte[1000]);
+      fixture.sync();
+    }
   }
 
   private void fillDisk() {
