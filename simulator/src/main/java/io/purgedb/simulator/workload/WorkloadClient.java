@@ -2,6 +2,7 @@ package io.purgedb.simulator.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Sends requests to a node's coordinator and records the responses. A future yields whether the
@@ -43,13 +45,18 @@ public final class WorkloadClient {
   }
 
   public CompletableFuture<EditRequest> sendEdit(SimulatedNode node, Edit edit) {
+    return sendEdit(node, edit, SimulatedNode::getClientDocuments);
+  }
+
+  public CompletableFuture<EditRequest> sendEdit(
+      SimulatedNode node, Edit edit, Function<SimulatedNode, DocumentService> getService) {
     EditRequest request = history.startEdit(edit);
     boolean isPurge = edit instanceof Edit.Purge || edit instanceof Edit.PurgeAll;
     cluster.trace(node, request);
     return requests
         .sendRequest(
             node,
-            () -> node.getClientDocuments().edit(cluster.getDatabase(), edit),
+            () -> getService.apply(node).edit(cluster.getDatabase(), edit),
             result -> {
               cluster.trace(node, "#" + request.startTime, result);
               cluster.coverage.record(isPurge ? Event.SAVED_PURGE : Event.SAVED_WRITE);

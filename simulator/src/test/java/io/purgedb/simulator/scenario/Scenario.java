@@ -101,8 +101,9 @@ final class Scenario implements HistoryListener {
         revisions[0].request.edit.id(), Stream.of(revisions).map(known -> known.revision).toList());
   }
 
+  /** Bypasses the pipeline, whose own quorum read would fail before a scripted proposal is sent. */
   EditRequest sendEdit(SimulatedNode node, Edit edit) {
-    return scheduler.await(client.sendEdit(node, edit));
+    return scheduler.await(client.sendEdit(node, edit, SimulatedNode::getDocuments));
   }
 
   /** Returns the revision that a write stored, or null for a purge. */
