@@ -72,8 +72,11 @@ class RuleAdmissionTest {
     assertThat(findDeletionRefusal(isHashed, absence, BLOCKED, "{}")).isInstanceOf(Blocked.class);
     assertThat(findDeletionRefusal(isHashed, absence, ENFORCED, "{'note':1}"))
         .isInstanceOf(Forbidden.class);
-    assertThat(findDeletionRefusal(isHashed, "{'_id':'record'}", ENFORCED, "{}"))
-        .isInstanceOf(Forbidden.class);
+    for (String selector :
+        List.of("{'_id':'record'}", "{'_rev':{'$exists':true}}", "{'_deleted':true}")) {
+      assertThat(findDeletionRefusal(isHashed, selector, ENFORCED, "{}"))
+          .isInstanceOf(Forbidden.class);
+    }
   }
 
   /** Also checks that a merge keeps the tombstone exactly if it is admitted. */

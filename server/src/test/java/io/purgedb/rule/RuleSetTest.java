@@ -36,7 +36,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RuleSetTest {
   private static final List<String> SELECTORS =
@@ -113,14 +113,14 @@ class RuleSetTest {
           .toList();
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void violationsAreTheMatchesOfTheOriginalSelectors(boolean isHashed) {
+  @CsvSource({"false,BLOCKED", "true,BLOCKED", "false,ENFORCED", "true,ENFORCED"})
+  void violationsAreTheMatchesOfTheOriginalSelectors(boolean isHashed, RulePhase phase) {
     List<Rule> rules = new ArrayList<>();
     for (String selector : SELECTORS) {
       rules.add(
           new Rule(
               new RuleId(0, rules.size()),
-              BLOCKED,
+              phase,
               isHashed ? hashSelector(selector) : new RuleSelector.Plain(encodeJson(selector))));
     }
     RuleSet allRules = new RuleSet(HASH_KEY, rules);
@@ -132,9 +132,15 @@ class RuleSetTest {
         Document document =
             admitWrite(ABSENT, new Edit.Update(ID, null, content), 1).applyTo(ABSENT);
         Leaf leaf = document.getWinner();
+        boolean isEmptyTombstone = isDeleted && body.equals("{}");
         List<RuleId> expectedIds =
             rules.stream()
                 .map(Rule::id)
+                .filter(
+                    id ->
+                        phase == BLOCKED
+                            || !isEmptyTombstone
+                            || SELECTORS.get((int) id.low()).matches(".*'_(id|rev|deleted)'.*"))
                 .filter(
                     id ->
                         Selector.parseExact(encodeJson(SELECTORS.get((int) id.low())))

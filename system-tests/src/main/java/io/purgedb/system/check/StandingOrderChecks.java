@@ -108,10 +108,8 @@ final class StandingOrderChecks {
       RecordedHistory history, RecordedDocument document, RecordedEdit edit) {
     String orderId = edit.parseRefusingOrderId();
     if (orderId == null) {
-      RecordedRevision parent = edit.parent();
       return edit.isReplicated()
-          ? document.getPurges().stream().anyMatch(purge -> purge.mayAffect(edit.exchange()))
-          : parent != null && document.mayBePurged(parent, edit.exchange());
+          && document.getPurges().stream().anyMatch(purge -> purge.mayAffect(edit.exchange()));
     }
     List<RecordedOrder> named = history.listOrdersWithId(orderId);
     return (named.isEmpty() ? history.listOrdersWithId(null) : named)

@@ -136,8 +136,8 @@ final class StandingOrderCases {
               FORBIDDEN_WRITE_HAS_CAUSE,
               "reason without the id",
               ID_ORDER,
-              history -> history.addForbiddenPut("w2", "1-a", "The revision was purged."),
-              history -> history.addForbiddenPut("w2", null, "The document was erased.")),
+              history -> history.addForbiddenPut("w2", "1-a", ORDER_REASON),
+              history -> history.addForbiddenPut("w2", "1-a", "The revision was purged.")),
           new Case(
               FORBIDDEN_WRITE_HAS_CAUSE,
               "failed order",
