@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.WaitingMove;
+import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
@@ -187,6 +188,27 @@ class PurgeFeedTest {
 
     assertThat(failure == null || DatabaseException.hasStatus(failure, 410)).isTrue();
     KnownBugs.expectFailure("P76", () -> assertThat(failure).isNull());
+  }
+
+  @SeededTest
+  void feedContinuesPastAnOrderForIdsThatWereAlreadyPurged(long seed) {
+    startCluster(seed, 1);
+    List<String> ids = purgeNewDocuments(0, "repeated");
+    fixture.runForSeconds(2);
+    consumeFeed(0);
+    assertThat(deliveredIds).containsAll(ids);
+    deliveredIds.clear();
+
+    fixture.callErasures(
+        0,
+        service ->
+            service.submitOrder(
+                fixture.getDatabase(), new ErasureService.IdScope(ids), "case 1", "admin"));
+    fixture.runForSeconds(2);
+    List<String> laterIds = purgeNewDocuments(0, "later");
+
+    consumeFeed(0);
+    assertThat(deliveredIds).containsAll(laterIds).doesNotContainAnyElementsOf(ids);
   }
 
   @SeededTest

@@ -9,6 +9,7 @@ import io.purgedb.system.history.RecordedHistory;
 import io.purgedb.system.history.RecordedOrder;
 import io.purgedb.system.history.RecordedRevision;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -167,6 +169,37 @@ final class ErasureChecks {
     }
   }
 
+  /**
+   * Returns the exchange from whose start the feed must deliver the id, or null. An order has no id
+   * for a document without a leaf, so the delivery of the purge that removed the last saved
+   * revision suffices.
+   */
+  private static @Nullable RecordedExchange findDeliveryStart(
+      RecordedDocument document, Purge purge, RecordedExchange registration) {
+    if (purge.order() == null) {
+      return purge.exchange();
+    }
+    return document.getFirstSaves().entrySet().stream()
+        .filter(save -> save.getValue().endMicros() < purge.exchange().startMicros())
+        .filter(save -> !document.mayBePurged(save.getKey(), registration))
+        .flatMap(
+            save ->
+                hasOtherPurge(document, purge)
+                    ? document.getEdits().stream()
+                        .filter(edit -> save.getKey().equals(edit.revision()))
+                        .map(RecordedEdit::exchange)
+                        .min(Comparator.comparingLong(RecordedExchange::startMicros))
+                        .stream()
+                    : Stream.of(purge.exchange()))
+        .max(Comparator.comparingLong(RecordedExchange::startMicros))
+        .orElse(null);
+  }
+
+  private static boolean hasOtherPurge(RecordedDocument document, Purge purge) {
+    return document.getPurges().stream()
+        .anyMatch(other -> !other.equals(purge) && other.mayAffect(purge.exchange()));
+  }
+
   private static void checkRegistration(
       RecordedHistory history,
       RecordedExchange registration,
@@ -193,14 +226,17 @@ final class ErasureChecks {
             || (purge.removed().isEmpty() && !purge.isWildcard())) {
           continue;
         }
+        RecordedExchange start = findDeliveryStart(document, purge, registration);
+        if (start == null) {
+          continue;
+        }
         headBatches.stream()
             .filter(purge::isSavedBefore)
             .findFirst()
             .filter(
                 head ->
                     deliveries.stream()
-                        .noneMatch(
-                            batch -> !batch.precedes(purge.exchange()) && !head.precedes(batch)))
+                        .noneMatch(batch -> !batch.precedes(start) && !head.precedes(batch)))
             .ifPresent(
                 head ->
                     violations.accept(

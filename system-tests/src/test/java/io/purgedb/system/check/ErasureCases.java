@@ -23,6 +23,23 @@ final class ErasureCases {
               history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
           new Case(
               PURGE_FEED_SKIPS_NOTHING,
+              "order for a document without a leaf",
+              history -> history.addFeedRegistration(),
+              history ->
+                  history
+                      .addPurge("*", 201)
+                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
+                      .addErasureOrder()
+                      .addReceipt("erased")
+                      .addFeedBatch(/* hasId= */ false, /* hasMore= */ false),
+              history ->
+                  history
+                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
+                      .addErasureOrder()
+                      .addReceipt("erased")
+                      .addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
+          new Case(
+              PURGE_FEED_SKIPS_NOTHING,
               "second purge of an id",
               history ->
                   history
