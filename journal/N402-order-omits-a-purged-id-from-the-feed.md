@@ -10,6 +10,7 @@
 
 **Decision.** The receipt's promise takes precedence, and the feed's contract excludes an id that had no revision to remove. This narrows the contract, and is no fix.
 If another purge may have removed the last saved revision, the history check requires of an order only a delivery after that revision. The check of `_purge` is unchanged.
+The first version of that exemption ignored which revision the other purge covered; an independent review by a model found it. Revisions that only a read confirmed, or that were saved during the order, are not checked.
 
 **Cost** (reasoned, not measured). Such a record has an id on no copy. A consumer then reads all three, and gets 410 if one has meanwhile rebooted or moved. A record that says that it removed nothing would avoid that.
 

@@ -184,7 +184,9 @@ final class ErasureChecks {
         .filter(save -> !document.mayBePurged(save.getKey(), registration))
         .flatMap(
             save ->
-                hasOtherPurge(document, purge)
+                document
+                        .streamPossiblePurges(save.getKey(), purge.exchange())
+                        .anyMatch(other -> !other.equals(purge))
                     ? document.getEdits().stream()
                         .filter(edit -> save.getKey().equals(edit.revision()))
                         .map(RecordedEdit::exchange)
@@ -193,11 +195,6 @@ final class ErasureChecks {
                     : Stream.of(purge.exchange()))
         .max(Comparator.comparingLong(RecordedExchange::startMicros))
         .orElse(null);
-  }
-
-  private static boolean hasOtherPurge(RecordedDocument document, Purge purge) {
-    return document.getPurges().stream()
-        .anyMatch(other -> !other.equals(purge) && other.mayAffect(purge.exchange()));
   }
 
   private static void checkRegistration(

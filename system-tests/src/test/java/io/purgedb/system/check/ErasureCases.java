@@ -40,6 +40,19 @@ final class ErasureCases {
                       .addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
           new Case(
               PURGE_FEED_SKIPS_NOTHING,
+              "order for a re-created document",
+              history ->
+                  history
+                      .addFeedRegistration()
+                      .addPurge("*", 201)
+                      .addPut("w2", null, 201, "2-c")
+                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
+                      .addErasureOrder()
+                      .addReceipt("erased"),
+              history -> history.addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
+              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
+          new Case(
+              PURGE_FEED_SKIPS_NOTHING,
               "second purge of an id",
               history ->
                   history
