@@ -14,10 +14,18 @@ an unsaved leaf, or makes it pending, its copy lacks the saved parent. If that i
 **Why the reset is safe** (reasoned). A leaf is dropped without a cover only if Prepare did not see it, or saw its descendant. The two preparing copies
 have then exchanged their states, so neither holds a stemmed ancestor, and the refetch restores their stem version. A copy that holds the parent, or a descendant of it, does not reset.
 
-**What remains (N400).** An unsaved match whose parent no copy stores can spread to all three copies while it is pending. All three then reset.
-If an old disk later brings an ancestor beyond `revs_limit`, that returns as a conflict. No saved write is lost.
-`PendingLeafTest.oldDiskReturnsNoStemmedAncestorAfterEveryCopyDroppedAMatch` shows it on all 8 seeds. A copy could skip the reset once it has refetched the key from
-both peers. But after an overflow of its refetches, it does not record when that is, and a wrong skip would lose a saved write.
+**N400.** An unsaved match whose parent no copy stores could spread to all three copies while it was pending. All three then reset,
+and an old disk returned an ancestor beyond `revs_limit` as a conflict. `PendingLeafTest.oldDiskReturnsNoStemmedAncestorAfterEveryCopyDroppedAMatch` failed on all 8 seeds.
+
+| Option | Result |
+|---|---|
+| Skip the reset after a refetch from both peers | After an overflow of its refetches, a copy does not know when that is. A wrong skip loses a saved write |
+| Skip it if any ancestor of the dropped leaf is a leaf | Does not cover a new branch, and a delayed message can still supersede that ancestor |
+| Replicate a second stem version with each pending leaf, merged by maximum | Two pending siblings can each rely on the state that has only the other, although both states lack the parent |
+| **Each copy records its own stem version in a leaf that is pending on arrival, and a drop returns to that** | Chosen |
+
+Such a leaf has superseded nothing on that copy, so the earlier assertion still holds. A leaf that was ordinary first records 0. A drop lowers the records of the other
+pending leaves, which may have relied on the dropped one. The record differs between copies, so it is stored but not part of the digest.
 
 **Mutations.** The model's `proposer_skips_comparison` has no failing script here either: the proposer's second test of the rules already refuses each such case
 that could be constructed. `id_order_skips_comparison` cannot occur at a proposer, which locks the key, so its script removes the peers' comparison.

@@ -149,7 +149,7 @@ public final class DocumentCodec {
       writeList(buffer.writeByte(EXEMPTIONS_TAG), leaf.exemptions(), Exemption::writeExemption);
     }
     if (leaf.isPending()) {
-      buffer.writeByte(PENDING_TAG);
+      writeVarLong(buffer.writeByte(PENDING_TAG), leaf.fallbackStemVersion());
     }
     writeContent(buffer, leaf.content(), hasOwnLineage ? OWN_LINEAGE_FLAG : 0);
   }
@@ -163,13 +163,13 @@ public final class DocumentCodec {
     Lineage lineage = Lineage.LEGACY;
     long contentStamp = 0;
     List<Exemption> exemptions = List.of();
-    boolean isPending = false;
+    long fallbackStemVersion = Leaf.NOT_PENDING;
     while ((buffer.getUnsignedByte(buffer.readerIndex()) & ~OWN_LINEAGE_FLAG) >= MIN_FIELD_TAG) {
       int tag = buffer.readByte();
       switch (tag) {
         case CONTENT_STAMP_TAG -> contentStamp = buffer.readLong();
         case EXEMPTIONS_TAG -> exemptions = readList(buffer, Exemption::readExemption);
-        case PENDING_TAG -> isPending = true;
+        case PENDING_TAG -> fallbackStemVersion = readVarLong(buffer);
         default -> lineage = LineageCodec.readField(buffer, tag, lineage);
       }
     }
@@ -186,7 +186,7 @@ public final class DocumentCodec {
         contentStamp,
         lineage,
         exemptions,
-        isPending);
+        fallbackStemVersion);
   }
 
   /** Writes the revision count and, unless it is 0, the id, version and optional hashes. */

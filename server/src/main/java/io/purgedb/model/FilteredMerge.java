@@ -59,20 +59,28 @@ public record FilteredMerge(Document document, boolean hasDroppedLeaf, boolean n
     for (Leaf leaf : state.leaves()) {
       Action action = filter.classifyLeaf(state.id(), leaf);
       if (action == Action.KEEP || covers.covers(state.id(), leaf)) {
-        retained.add(leaf.isPending() ? leaf.withPending(false) : leaf);
+        retained.add(leaf.isPending() ? leaf.withFallbackStemVersion(Leaf.NOT_PENDING) : leaf);
       } else {
         needsRefetch |= !leaf.isPending();
-        (action == Action.DROP ? dropped : retained).add(leaf.withPending(true));
+        // An ordinary leaf may have superseded a saved leaf of any version.
+        (action == Action.DROP ? dropped : retained)
+            .add(leaf.isPending() ? leaf : leaf.withFallbackStemVersion(0));
       }
     }
     if (!needsRefetch && !state.hasPendingLeaf()) {
       return new FilteredMerge(state, false, false);
     }
+    long fallback =
+        dropped.stream().mapToLong(Leaf::fallbackStemVersion).min().orElse(Long.MAX_VALUE);
     // A stem version asserts that the state has every current leaf at or below it.
     long stemVersion =
         dropped.stream().anyMatch(leaf -> mayLackAncestor(retained, leaf))
-            ? 0
+            ? Math.min(state.stemVersion(), fallback)
             : state.stemVersion();
+    // The fallback of another pending leaf may depend on a dropped one.
+    retained.replaceAll(
+        leaf ->
+            leaf.fallbackStemVersion() > fallback ? leaf.withFallbackStemVersion(fallback) : leaf);
     Document filtered =
         retained.isEmpty() && state.covers().isEmpty()
             ? Document.createAbsent(state.key())
@@ -104,7 +112,7 @@ public record FilteredMerge(Document document, boolean hasDroppedLeaf, boolean n
         if (filter.classifyLeaf(id, leaf) == Action.KEEP) {
           pendingRevisions.remove(revision);
         } else {
-          leaves.add(leaf.withPending(true));
+          leaves.add(leaf.withFallbackStemVersion(getFallbackStemVersion(first, revision)));
         }
       }
     }
@@ -114,6 +122,14 @@ public record FilteredMerge(Document document, boolean hasDroppedLeaf, boolean n
     leaves.addAll(merged.leaves());
     return Document.create(
         merged.key(), id, leaves, merged.covers(), merged.version(), merged.stemVersion());
+  }
+
+  /** A revision that is pending on arrival supersedes nothing, so the own stem version holds. */
+  private static long getFallbackStemVersion(Document own, Revision revision) {
+    Leaf stored = own.findLeaf(revision);
+    return stored == null
+        ? own.stemVersion()
+        : stored.isPending() ? stored.fallbackStemVersion() : 0;
   }
 
   /** Merges the instances of {@code revision}. The result has no leaf if one state stemmed it. */
@@ -158,7 +174,7 @@ public record FilteredMerge(Document document, boolean hasDroppedLeaf, boolean n
         new ArrayList<>(
             state.leaves().stream()
                 .filter(isSelected)
-                .map(leaf -> leaf.withPending(false))
+                .map(leaf -> leaf.withFallbackStemVersion(Leaf.NOT_PENDING))
                 .toList()));
   }
 }

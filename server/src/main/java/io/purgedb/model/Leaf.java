@@ -13,7 +13,8 @@ import java.util.List;
  * @param contentStamp identifies the proposal of a replicated revision, whose id does not determine
  *     its content; otherwise 0. Of two instances, a merge keeps the content with the higher stamp
  * @param exemptions sorted and distinct
- * @param isPending whether the leaf violates a {@link RulePhase#BLOCKED} rule of its copy
+ * @param fallbackStemVersion {@link #NOT_PENDING}, or the stem version that remains valid if this
+ *     pending leaf is dropped. It differs between copies, so the digest excludes it
  */
 public record Leaf(
     Revision revision,
@@ -25,7 +26,9 @@ public record Leaf(
     long contentStamp,
     Lineage lineage,
     List<Exemption> exemptions,
-    boolean isPending) {
+    long fallbackStemVersion) {
+  static final long NOT_PENDING = -1;
+
   /** Creates a leaf that precedes every selector order. */
   public Leaf(
       Revision revision,
@@ -44,7 +47,12 @@ public record Leaf(
         0,
         Lineage.LEGACY,
         List.of(),
-        false);
+        NOT_PENDING);
+  }
+
+  /** Returns whether the leaf violates a {@link RulePhase#BLOCKED} rule of its copy. */
+  public boolean isPending() {
+    return fallbackStemVersion != NOT_PENDING;
   }
 
   public boolean isDeleted() {
@@ -130,7 +138,7 @@ public record Leaf(
     for (Exemption exemption : exemptions) {
       result = Hashing.mix(exemption.ruleId().mixInto(result), exemption.generation());
     }
-    if (isPending) {
+    if (isPending()) {
       result = Hashing.mix(result, 1);
     }
     return fences().mixInto(Hashing.mix(Hashing.mix(result, archive.id()), archive.version()));
@@ -147,7 +155,7 @@ public record Leaf(
         contentStamp,
         lineage,
         exemptions,
-        isPending);
+        fallbackStemVersion);
   }
 
   public Leaf withFences(FenceHistory newFences) {
@@ -169,7 +177,7 @@ public record Leaf(
         contentStamp,
         newLineage,
         exemptions,
-        isPending);
+        fallbackStemVersion);
   }
 
   public Leaf withExemptions(List<Exemption> newExemptions) {
@@ -183,10 +191,10 @@ public record Leaf(
         contentStamp,
         lineage,
         newExemptions,
-        isPending);
+        fallbackStemVersion);
   }
 
-  public Leaf withPending(boolean newIsPending) {
+  Leaf withFallbackStemVersion(long newStemVersion) {
     return new Leaf(
         revision,
         epoch,
@@ -197,7 +205,7 @@ public record Leaf(
         contentStamp,
         lineage,
         exemptions,
-        newIsPending);
+        newStemVersion);
   }
 
   Leaf withVersion(long newVersion) {
@@ -211,7 +219,7 @@ public record Leaf(
         contentStamp,
         lineage,
         exemptions,
-        isPending);
+        fallbackStemVersion);
   }
 
   Leaf withContentOf(Leaf other) {
@@ -229,7 +237,7 @@ public record Leaf(
         newStamp,
         lineage,
         exemptions,
-        isPending);
+        fallbackStemVersion);
   }
 
   /** Returns (epoch, generation) as one number that orders lexicographically. */

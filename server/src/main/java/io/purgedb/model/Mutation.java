@@ -158,7 +158,7 @@ public sealed interface Mutation {
               contentStamp,
               lineage,
               exemptions,
-              false);
+              Leaf.NOT_PENDING);
       if (junction == null) {
         leaves.replaceAll(leaf -> AncestryBound.markUnseenFork(leaf, added));
       }

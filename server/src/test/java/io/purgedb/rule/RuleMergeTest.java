@@ -107,6 +107,19 @@ class RuleMergeTest {
   }
 
   @Test
+  void leafThatWasPendingOnArrivalLeavesOnlyTheOwnStemVersion() {
+    Mutation.AddLeaf conflict = createBranch(CHILD, List.of(), 1, OTHER);
+    Document saved = stemHistory(conflict.applyTo(CHILD));
+    Document unsaved = createBranch(saved, conflict.path(), 2, MATCH).applyTo(saved);
+
+    Document current = mergeStates(ENFORCED, mergeStates(BLOCKED, saved, unsaved), ABSENT);
+    Document lagging = mergeStates(ENFORCED, mergeStates(BLOCKED, PARENT, unsaved), ABSENT);
+
+    assertThat(listRevisions(current.merge(PARENT))).isEqualTo(listRevisions(saved));
+    assertThat(listRevisions(lagging.merge(saved))).isEqualTo(listRevisions(saved));
+  }
+
+  @Test
   void cancelledRuleReturnsNoStemmedAncestorOfAPendingLeaf() {
     Document current = updateWinner(stemHistory(PARENT), MATCH);
 

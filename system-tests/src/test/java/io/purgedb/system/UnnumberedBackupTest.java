@@ -140,7 +140,7 @@ class UnnumberedBackupTest extends BackupTestBase {
         0,
         legacy,
         List.of(),
-        false);
+        leaf.fallbackStemVersion());
   }
 
   private static Content createContent(String body) {

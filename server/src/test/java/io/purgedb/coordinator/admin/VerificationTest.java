@@ -305,7 +305,7 @@ class VerificationTest {
             leaf.contentStamp(),
             leaf.lineage(),
             leaf.exemptions(),
-            leaf.isPending());
+            leaf.fallbackStemVersion());
     return new Document(
         document.key(),
         document.id(),

@@ -22,7 +22,6 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleTarget;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.storage.PurgeLog;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -169,13 +168,15 @@ class PendingLeafTest extends CopyRuleTestBase {
   @SeededTest
   void oldDiskReturnsNoStemmedAncestorAfterEveryCopyDroppedAMatch(long seed) {
     startCluster(seed);
-    Revision leaf = saveEdit(createUpdate(null, OTHER));
+    Revision parent = saveEdit(createUpdate(null, OTHER));
     runForMillis(2000);
     SimulatedFileSystem.Snapshot oldDisk = second.disk.createSnapshot();
-    for (int count = 0; count < 14; count++) {
-      leaf = saveEdit(createUpdate(leaf, OTHER));
+    for (int count = 0; count < 13; count++) {
+      parent = saveEdit(createUpdate(parent, OTHER));
     }
-    storeOnThirdOnly(createBranch(MATCH, new Revision(leaf.generation() + 1, 1, 1), leaf));
+    Revision leaf = saveEdit(createUpdate(parent, OTHER));
+    Revision base = seed % 2 == 0 ? leaf : parent;
+    storeOnThirdOnly(createBranch(MATCH, new Revision(base.generation() + 1, 1, 1), base));
     storeRule(createRule(BLOCKED), first, second);
     healNetwork();
     applyRule(createRule(ENFORCED));
@@ -185,9 +186,9 @@ class PendingLeafTest extends CopyRuleTestBase {
     startNode(second);
     healNetwork();
 
-    List<Leaf> leaves = scheduler.await(startRead(first)).leaves();
-    assertThat(leaves).map(Leaf::revision).contains(leaf);
-    KnownBugs.expectFailure("N400", () -> assertThat(leaves).hasSize(1));
+    assertThat(scheduler.await(startRead(first)).leaves())
+        .map(Leaf::revision)
+        .containsExactly(leaf);
   }
 
   @SeededTest
