@@ -3,13 +3,13 @@ package io.purgedb.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.RestoreMerge.Outcome;
-import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stemmed ancestors that have become leaves again, through a device or a restore. */
@@ -33,18 +33,79 @@ final class AncestryBoundTest extends RevisionTreeFixture {
     assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
   }
 
+  /** One state of format 4 results from both histories, and only one of them permits the push. */
   @Test
-  void expectedFailureAncestorThatReturnedBeforeTheUpgradeAdmitsNoOther() {
-    Revision returned = appendRevisions(resetDocument(0), 3);
-    Revision ancestor = appendRevisions(returned, 5);
-    Revision leaf = appendRevisions(ancestor, 60);
-    pushRevision(returned);
-    state = Documents.toLegacyLeaves(state);
+  void earlierFormatsStoreTheSameStateForAConflictAndAReturnedAncestor() {
+    assertThat(encodePurgedLegacyState(false)).isEqualTo(encodePurgedLegacyState(true));
+  }
+
+  private byte[] encodePurgedLegacyState(boolean isAncestor) {
+    Revision root = resetDocument(0);
+    Revision remaining = createChild(root);
+    Revision sibling = createChild(root);
+    Revision base = isAncestor ? remaining : sibling;
+    pushRevision(base);
+    Revision leaf = appendRevisions(base, 60);
+    pushRevision(remaining);
     purgeRevisions(List.of(leaf));
+    convertToFormat4();
+    return Documents.encodeDocument(state);
+  }
 
-    Verdict verdict = evaluatePush(ancestor);
+  private void convertToFormat4() {
+    state = Documents.toLegacyLeaves(state);
+    state =
+        new Document(
+            state.key(),
+            ID,
+            state.leaves(),
+            LegacyCovers.upgradeCovers(Covers.createExact(state.covers().exactCovers())),
+            state.version(),
+            state.stemVersion());
+  }
 
-    KnownBugs.expectFailure("G1", () -> assertThat(verdict).isInstanceOf(Verdict.Refused.class));
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void purgeOfAnUnverifiedLeafExcludesEveryOtherAncestor(
+      boolean isPurgedBeforeUpgrade, boolean isUpdatedFirst) {
+    Revision returned = appendRevisions(resetDocument(0), 3);
+    Revision returnedAfterUpgrade = appendRevisions(returned, 2);
+    Revision leaf = appendRevisions(returnedAfterUpgrade, 60);
+    pushRevision(returned);
+    if (isPurgedBeforeUpgrade) {
+      purgeRevisions(List.of(leaf));
+    }
+    convertToFormat4();
+    pushRevision(returnedAfterUpgrade);
+
+    assertThat(LegacyForks.listUnverifiedLeaves(state))
+        .extracting(Leaf::revision)
+        .containsExactly(returnedAfterUpgrade);
+    Revision updated = appendRevisions(returnedAfterUpgrade, isUpdatedFirst ? 1 : 0);
+    purgeRevisions(List.of(returnedAfterUpgrade));
+    if (!isPurgedBeforeUpgrade) {
+      leaf = appendRevisions(leaf, 1);
+      purgeRevisions(List.of(leaf));
+    }
+
+    assertThat(listPath(leaf))
+        .noneMatch(ancestor -> evaluatePush(ancestor) instanceof Verdict.Admitted);
+    assertThat(listLeaves(state)).isEqualTo(isUpdatedFirst ? List.of(updated) : List.of());
+    if (isUpdatedFirst) {
+      appendRevisions(updated, 2);
+    }
+  }
+
+  @Test
+  void leafThatCannotBeAStemmedAncestorIsNotListedAsUnverified() {
+    Revision root = resetDocument(0);
+    Revision base = appendRevisions(root, 60);
+    appendRevisions(base, 5);
+    appendRevisions(base, 1);
+    convertToFormat4();
+    appendRevisions(root, 1);
+
+    assertThat(LegacyForks.listUnverifiedLeaves(state)).isEmpty();
   }
 
   @Test
