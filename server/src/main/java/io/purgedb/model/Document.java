@@ -99,6 +99,19 @@ public record Document(
     return null;
   }
 
+  /** Returns the {@link Leaf#contentStamp} of the leaf {@code revision}, or 0 if it is no leaf. */
+  public long getContentStamp(Revision revision) {
+    Leaf leaf = findLeaf(revision);
+    return leaf == null ? 0 : leaf.contentStamp();
+  }
+
+  public Document withContentStamp(Revision revision, long stamp) {
+    List<Leaf> newLeaves = new ArrayList<>(leaves);
+    newLeaves.replaceAll(
+        leaf -> leaf.revision().equals(revision) ? leaf.withContent(leaf.content(), stamp) : leaf);
+    return withLeaves(newLeaves);
+  }
+
   /** Returns {@link #findLeaf} as a function that takes constant time. */
   Function<Revision, @Nullable Leaf> createLeafLookup() {
     return leaves.size() <= 1
@@ -304,7 +317,8 @@ public record Document(
   /**
    * Returns whether merging {@code other} into this state counts as storing it. It does not if this
    * state would give one of its leaves a later version than the other holder has, because that
-   * holder could then lose the leaf to a concurrent {@code stemVersion}. Needs full history.
+   * holder could then lose the leaf to a concurrent {@code stemVersion}. Nor does it if this state
+   * keeps its own content of a leaf. Needs full history.
    */
   public boolean canAcknowledge(Document other) {
     Function<Revision, @Nullable Leaf> findStored = createLeafLookup();
@@ -314,7 +328,8 @@ public record Document(
       boolean isSuperseded =
           stored == null
               && (covers.covers(other.id, leaf) || findDescendant(leaf.revision()) != null);
-      if (storedVersion > leaf.version() && !isSuperseded) {
+      if ((storedVersion > leaf.version() && !isSuperseded)
+          || (stored != null && stored.contentStamp() > leaf.contentStamp())) {
         return false;
       }
     }

@@ -10,6 +10,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.chunk.ChunkMaintenance;
 import io.purgedb.replication.chunk.ChunkReplica;
+import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.replication.copy.CopyStatus;
@@ -22,8 +23,8 @@ import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.RetryPolicy;
 import io.purgedb.replication.copy.RollbackWitnesses;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.StampNegotiation;
 import io.purgedb.replication.copy.WitnessFile;
-import io.purgedb.replication.quorum.ContentStamps;
 import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.EditAdmission;
 import io.purgedb.replication.quorum.EditGate;
@@ -115,7 +116,10 @@ public final class Replication implements ChangeCursors {
     context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config, this::isShardDropped));
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
     reader = new DocumentReader(context, copies);
-    writer = new CopyWriter(store, context);
+    ContentStamps stamps = new ContentStamps(loop, store);
+    StampNegotiation stampNegotiation = new StampNegotiation(rpc, stamps);
+    writer = new CopyWriter(store, context, stampNegotiation);
+    stampNegotiation.registerMethods(copies, writer);
     chunkClient = new ChunkClient(context);
     editGate = new EditGate(loop);
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
@@ -134,7 +138,7 @@ public final class Replication implements ChangeCursors {
     syncProbe = new SyncProbe(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
     ProposalLocks locks = new ProposalLocks(loop);
-    ContentStamps stamps = new ContentStamps(loop, store);
+
     admissionServices = new EditAdmission.Services(context, writer, locks, stamps);
     new QuorumReplica(copies, writer, locks, stamps, editGate).registerMethods(rpc);
     new SyncSource(copies, writer, syncDelay, antiEntropy).registerMethods(rpc);

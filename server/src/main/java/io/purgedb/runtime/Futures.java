@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Combinators for futures that complete on one event loop. */
 public final class Futures {
@@ -24,6 +27,25 @@ public final class Futures {
               futures.forEach(future -> values.add(future.resultNow()));
               return values;
             });
+  }
+
+  /**
+   * Completes with true as soon as {@code requiredCount} values satisfy {@code predicate}, and
+   * otherwise with false once all of {@code futures} have completed. A failure is no match.
+   */
+  public static <T> CompletableFuture<Boolean> awaitMatches(
+      List<CompletableFuture<T>> futures, Predicate<T> predicate, int requiredCount) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    AtomicInteger missingCount = new AtomicInteger(requiredCount);
+    Consumer<T> countMatch =
+        value -> {
+          if (predicate.test(value) && missingCount.decrementAndGet() == 0) {
+            result.complete(true);
+          }
+        };
+    awaitAll(futures.stream().map(future -> future.thenAccept(countMatch)).toList())
+        .whenComplete((_, _) -> result.complete(false));
+    return result;
   }
 
   /** Returns the concatenated values of {@code futures} in order, or a failure. */

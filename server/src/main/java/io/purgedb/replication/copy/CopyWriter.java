@@ -40,11 +40,13 @@ public final class CopyWriter {
   private final LongSupplier clock;
   private final ChunkFetcher chunkFetcher;
   private final DiskReserve reserve;
+  private final StampNegotiation stampNegotiation;
 
   /** A direct-mapped cache of recently replaced states, which anti-entropy need not fetch. */
   private final long[] formerDigests = new long[FORMER_DIGEST_COUNT];
 
-  public CopyWriter(Store store, QuorumContext context) {
+  public CopyWriter(Store store, QuorumContext context, StampNegotiation stampNegotiation) {
+    this.stampNegotiation = stampNegotiation;
     this.store = store;
     localNodeId = context.rpc().getLocalNodeId();
     clock = context.loop()::getNanos;
@@ -296,6 +298,12 @@ public final class CopyWriter {
         () -> copy.syncedStates.remove(key));
   }
 
+  /** Replaces {@code current} by {@code next}, which differs only in the stamp of a leaf. */
+  void putRaisedStamp(ShardCopy copy, Document current, Document next) {
+    copy.syncedStates.remove(current.key());
+    put(copy, current, next, next.id(), false, () -> {});
+  }
+
   /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
   private void put(
       ShardCopy copy,
@@ -330,7 +338,7 @@ public final class CopyWriter {
           .thenApply(_ -> Document.createAbsent(incoming.key()));
     }
     boolean isKnownId = id.length > 0 && !Arrays.equals(id, DROPPED_LEAF_ID);
-    return merge(copy, incoming, isKnownId ? id : incoming.id(), policy, true);
+    return merge(copy, incoming, isKnownId ? id : incoming.id(), policy, true, List.of());
   }
 
   /**
@@ -373,7 +381,12 @@ public final class CopyWriter {
 
   /** A chunk that every copy has lost must not stop anti-entropy, so it is then not required. */
   private CompletableFuture<Document> merge(
-      ShardCopy copy, Document incoming, byte[] id, MergePolicy policy, boolean requiresChunks) {
+      ShardCopy copy,
+      Document incoming,
+      byte[] id,
+      MergePolicy policy,
+      boolean requiresChunks,
+      List<Long> chosenStamps) {
     return copy.store
         .load(incoming.key(), true)
         .thenCompose(
@@ -393,19 +406,37 @@ public final class CopyWriter {
                     missingIds.addAll(copy.chunks.findMissingIds(previous, leaf.content()));
                   }
                 }
-                if (requiresChunks && !missingIds.isEmpty()) {
-                  // A purge does not wait for the chunks of another leaf.
-                  return previous.covers().merge(incoming.covers()).equals(previous.covers())
-                      ? chunkFetcher
-                          .fetchChunks(copy, previous, missingIds, policy)
-                          .thenCompose(isComplete -> merge(copy, incoming, id, policy, isComplete))
-                      : merge(copy, incoming.toRegistryEntry(), id)
-                          .thenCompose(_ -> merge(copy, incoming, id, policy));
+                Leaf refusedLeaf =
+                    policy.isRestore()
+                        ? null
+                        : stampNegotiation.findRefusedLeaf(copy, previous, merged, chosenStamps);
+                boolean needsChunks = requiresChunks && !missingIds.isEmpty();
+                // A purge does not wait for the stamp or the chunks of another leaf.
+                if ((refusedLeaf != null || needsChunks)
+                    && !previous.covers().merge(incoming.covers()).equals(previous.covers())) {
+                  return merge(copy, incoming.toRegistryEntry(), id)
+                      .thenCompose(_ -> merge(copy, incoming, id, policy));
+                }
+                if (needsChunks) {
+                  return chunkFetcher
+                      .fetchChunks(copy, previous, missingIds, policy)
+                      .thenCompose(
+                          isComplete ->
+                              merge(copy, incoming, id, policy, isComplete, chosenStamps));
+                }
+                if (refusedLeaf != null) {
+                  return stampNegotiation.mergeAfterNegotiation(
+                      copy,
+                      incoming,
+                      refusedLeaf,
+                      chosenStamps,
+                      (document, stamps) ->
+                          merge(copy, document, id, policy, requiresChunks, stamps));
                 }
                 CompletableFuture<Void> allocation = allocateMissingSpace(previous, merged);
                 if (allocation != null) {
                   return allocation.thenCompose(
-                      _ -> merge(copy, incoming, id, policy, requiresChunks));
+                      _ -> merge(copy, incoming, id, policy, requiresChunks, chosenStamps));
                 }
                 putMerged(copy, previous, result, id);
               }

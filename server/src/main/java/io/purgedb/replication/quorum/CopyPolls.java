@@ -13,12 +13,12 @@ import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
+import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The questions that an edit asks every copy of its shard. A copy that fails confirms nothing. */
 record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
@@ -63,26 +63,14 @@ record CopyPolls(QuorumContext context, ReplicaSet replicaSet) {
 
   private <Q, R> CompletableFuture<Boolean> pollCopies(
       Method<Q, R> method, Q request, Predicate<R> isConfirmation, int requiredCount) {
-    CompletableFuture<Boolean> isConfirmed = new CompletableFuture<>();
-    AtomicInteger missingCount = new AtomicInteger(requiredCount);
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
-      if (replicaSet.isUsable(copyIndex)) {
-        calls.add(
-            context
-                .rpc()
-                .call(
-                    replicaSet.getNodeId(copyIndex), method, request, QuorumProtocol.TIMEOUT_NANOS)
-                .thenAccept(
-                    response -> {
-                      if (isConfirmation.test(response) && missingCount.decrementAndGet() == 0) {
-                        isConfirmed.complete(true);
-                      }
-                    }));
-      }
-    }
-    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .whenComplete((_, _) -> isConfirmed.complete(false));
-    return isConfirmed;
+    return Futures.awaitMatches(
+        IntStream.range(0, replicaSet.getCopyCount())
+            .filter(replicaSet::isUsable)
+            .map(replicaSet::getNodeId)
+            .mapToObj(
+                nodeId -> context.rpc().call(nodeId, method, request, QuorumProtocol.TIMEOUT_NANOS))
+            .toList(),
+        isConfirmation,
+        requiredCount);
   }
 }

@@ -9,12 +9,12 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditAssumptions;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
-import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
 import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
+import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
@@ -87,9 +87,6 @@ public final class EditAdmission {
   private final long startNanos;
   private final CompletableFuture<EditProtocol.Response> response = new CompletableFuture<>();
   private boolean mayBeStored;
-
-  /** Whether the edit repeats a replicated leaf that a copy may hold with other content. */
-  private boolean needsStampRaise;
 
   private @Nullable Reservation reservation;
   private @Nullable CachedVerdict cachedVerdict;
@@ -369,40 +366,11 @@ public final class EditAdmission {
     } else if (!isAssumptionValid(document)) {
       requestResend(document);
     } else if (verdict instanceof Verdict.Unchanged(EditResult result)) {
-      confirmUnchanged(document, result);
+      succeed(result);
     } else {
       mergeAndRetry(
           document, proposalFailure != null ? proposalFailure : Refusals.createMismatch());
     }
-  }
-
-  /**
-   * A failed proposal of other content may have a higher stamp, so a quorum must first exceed it.
-   */
-  private void confirmUnchanged(Document document, EditResult result) {
-    if (findRepeatedLeaf(document) == null) {
-      succeed(result);
-      return;
-    }
-    context.handleOutcome(
-        new CopyPolls(context, replicaSet).isSyncedOnEveryCopy(document),
-        isUnanimous -> {
-          if (isUnanimous) {
-            succeed(result);
-          } else {
-            needsStampRaise = true;
-            mergeAndRetry(document, Refusals.createMismatch());
-          }
-        },
-        this::fail);
-  }
-
-  private @Nullable Leaf findRepeatedLeaf(Document document) {
-    Leaf leaf =
-        request.edit() instanceof Edit.Replicate replicate
-            ? document.findLeaf(replicate.path().getFirst())
-            : null;
-    return leaf != null && leaf.contentStamp() != 0 ? leaf : null;
   }
 
   /** A write to the target of a standing order is forbidden, whichever revision it names. */
@@ -467,19 +435,15 @@ public final class EditAdmission {
         cachedVerdict != null && cachedVerdict.documentDigest() == document.computeDigest()
             ? cachedVerdict.verdict()
             : EditRules.evaluate(document, request.edit(), copy.revsLimit);
-    Leaf leaf = needsStampRaise ? findRepeatedLeaf(document) : null;
-    if (leaf != null && verdict instanceof Verdict.Unchanged(EditResult result)) {
-      long stamp = Math.max(leaf.contentStamp() + 1, createContentStamp());
-      return new Verdict.Admitted(
-          new Mutation.RaiseStamp(document.id(), leaf.revision(), stamp), result);
-    }
     return verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
         ? new Verdict.Admitted(write.withContentStamp(createContentStamp()), result)
         : verdict;
   }
 
   private long createContentStamp() {
-    return request.edit() instanceof Edit.Replicate ? services.stamps().createStamp() : 0;
+    return request.edit() instanceof Edit.Replicate
+        ? services.stamps().createStamp(request.key())
+        : 0;
   }
 
   private boolean isAssumptionValid(Document document) {

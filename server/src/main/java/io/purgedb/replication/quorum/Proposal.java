@@ -4,6 +4,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
+import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
@@ -44,6 +45,7 @@ final class Proposal implements HedgeTimer.Operation {
   private final long testedStateDigest;
   private final long requestId;
   private final Mutation mutation;
+  private final long stamp;
   private final Document nextState;
   private final Vote localVote;
   private final List<Vote> acknowledgements = new ArrayList<>(2);
@@ -87,6 +89,7 @@ final class Proposal implements HedgeTimer.Operation {
     this.testedStateDigest = copy.rules.getRuleSet().getStateDigest();
     this.requestId = requestId;
     this.mutation = mutation;
+    this.stamp = ContentStamps.getStamp(mutation);
     this.nextState = nextState;
     this.localVote = copy.getVote();
   }
@@ -95,8 +98,11 @@ final class Proposal implements HedgeTimer.Operation {
   void start(Consumer<Outcome> outcomeConsumer) {
     onOutcome = outcomeConsumer;
     releaseSpace = services.writer().reserveSpace(nextState);
+    if (stamp != 0) {
+      services.stamps().startProposal(key, stamp);
+    }
     if (localVote.isSoleCopy()) {
-      applyLocally();
+      applyLocally(localVote);
       return;
     }
     for (PeerLink link : copy.links) {
@@ -107,10 +113,10 @@ final class Proposal implements HedgeTimer.Operation {
         cause = Refusals.createUnresponsive(link.nodeId);
       }
     }
-    services.stamps().reserveStamp(mutation);
+
     ProposeRequest request =
         new ProposeRequest(
-            copy.getShard(), key, previousDigest, testedRuleDigest, requestId, mutation);
+            copy.getShard(), key, previousDigest, testedRuleDigest, requestId, localVote, mutation);
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
         sendTo(link, request);
@@ -178,7 +184,7 @@ final class Proposal implements HedgeTimer.Operation {
             acknowledge(response.vote());
           } else {
             hasMismatch = true;
-            services.stamps().recordPeerRefusal(response.maxRefusedStamp());
+            services.stamps().recordPeerPromise(response.promisedStamp());
             if (!response.isStale()) {
               stalePeers.add(link);
               repairStalePeers();
@@ -201,17 +207,18 @@ final class Proposal implements HedgeTimer.Operation {
     if (localVote.formsQuorumWith(response.vote())) {
       matchingCopies |= 1 << response.vote().copyIndex();
       if (isLocked) {
-        applyLocally();
+        applyLocally(response.vote());
       }
     }
   }
 
-  private void applyLocally() {
+  private void applyLocally(Vote peerVote) {
     unlock();
     if (!copy.isServing()
         || copy.getIncarnation().number() != localVote.getIncarnation()
+        || !services.stamps().acceptsStamp(copy, key, stamp, peerVote)
         || !isStillPermitted()) {
-      services.stamps().recordFailedProposal(mutation);
+      services.stamps().retainPromise(stamp);
       return;
     }
     Document next = getNextState();
@@ -221,7 +228,7 @@ final class Proposal implements HedgeTimer.Operation {
       services.writer().putEdit(copy, previous, next, mutation.id());
     } else if (currentDigest != next.computeDigest() || copy.rules.getRuleSet().hasBlockedRule()) {
       // While a rule is BLOCKED, a revision that arrived by a repair is no acknowledgement.
-      services.stamps().recordFailedProposal(mutation);
+      services.stamps().retainPromise(stamp);
       return;
     }
     mayBeStored = true;
@@ -283,7 +290,7 @@ final class Proposal implements HedgeTimer.Operation {
     }
     mayBeStored |= pendingCopies != 0;
     if (mayBeStored) {
-      services.stamps().recordFailedProposal(mutation);
+      services.stamps().retainPromise(stamp);
     }
     finish(new Failed(cause != null ? cause : Refusals.createMismatch(), mayBeStored));
   }
@@ -302,6 +309,9 @@ final class Proposal implements HedgeTimer.Operation {
     if (isLocked) {
       isLocked = false;
       releaseSpace.run();
+      if (stamp != 0) {
+        services.stamps().finishProposal(key, stamp);
+      }
       services.locks().unlock(key);
     }
   }

@@ -15,6 +15,7 @@ import io.purgedb.model.EditCodec;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -75,6 +76,7 @@ public final class QuorumProtocol {
       long expectedDigest,
       long ruleDigest,
       long requestId,
+      Vote proposerVote,
       Mutation mutation) {}
 
   /** Asks whether a copy applied the write with the {@link AppliedRequests#computeTag tag}. */
@@ -112,9 +114,9 @@ public final class QuorumProtocol {
   /**
    * An interim response means "applied", and a final one with {@code isStored} "synced".
    *
-   * @param maxRefusedStamp see {@link ContentStamps}; only a refusal transmits it
+   * @param promisedStamp see {@link ContentStamps}; only a refusal transmits it
    */
-  record StoreResponse(Vote vote, boolean isStale, boolean isStored, long maxRefusedStamp) {}
+  record StoreResponse(Vote vote, boolean isStale, boolean isStored, long promisedStamp) {}
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
@@ -124,7 +126,7 @@ public final class QuorumProtocol {
             Vote.write(buffer, response.vote());
             buffer.writeBoolean(response.isStale()).writeBoolean(response.isStored());
             if (!response.isStored()) {
-              buffer.writeLong(response.maxRefusedStamp());
+              buffer.writeLong(response.promisedStamp());
             }
           },
           buffer -> {
@@ -182,7 +184,7 @@ public final class QuorumProtocol {
                     writeKey(buffer, request.key());
                     Encoding.writeVarLong(
                         buffer.writeLong(request.expectedDigest()), request.ruleDigest());
-                    buffer.writeLong(request.requestId());
+                    Vote.write(buffer.writeLong(request.requestId()), request.proposerVote());
                     EditCodec.writeMutation(buffer, request.mutation());
                   },
                   buffer ->
@@ -192,6 +194,7 @@ public final class QuorumProtocol {
                           buffer.readLong(),
                           Encoding.readVarLong(buffer),
                           buffer.readLong(),
+                          Vote.read(buffer),
                           EditCodec.readMutation(buffer))),
               STORE_RESPONSE)
           .withRouting(WorkerRouting.toOwner(ProposeRequest::shard));

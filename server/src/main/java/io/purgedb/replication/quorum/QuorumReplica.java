@@ -5,6 +5,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.UnresolvedPurges;
+import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
@@ -136,10 +137,16 @@ public final class QuorumReplica {
               // A copy with its own proposal in flight refuses, so that only one of the two wins.
               if (!copy.isServing()
                   || locks.isLocked(request.key())
-                  || stamps.refusesMutation(mutation)
+                  || !stamps.acceptsStamp(
+                      copy, request.key(), ContentStamps.getStamp(mutation), request.proposerVote())
                   || document.computeDigest() != request.expectedDigest()
                   || !copy.rules.permitsProposal(document, mutation, request.ruleDigest())) {
-                return CompletableFuture.completedFuture(createResponse(copy, false));
+                return CompletableFuture.completedFuture(
+                    new StoreResponse(
+                        copy.getVote(),
+                        copy.isStale(),
+                        false,
+                        stamps.getPromisedStamp(request.key())));
               }
               if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
                 return serveProposeRequest(request, true, sendInterim);
@@ -151,7 +158,7 @@ public final class QuorumReplica {
                 return preparation.thenCompose(
                     _ -> serveProposeRequest(request, needsFullHistory, sendInterim));
               }
-              stamps.reserveStamp(mutation);
+              stamps.reserveStamp(ContentStamps.getStamp(mutation));
               writer.putEdit(copy, document, next, mutation.id());
               if (mutation instanceof Mutation.AddLeaf write) {
                 appliedRequests.addTag(
@@ -258,7 +265,7 @@ public final class QuorumReplica {
   }
 
   private StoreResponse createResponse(ShardCopy copy, boolean isStored) {
-    return new StoreResponse(copy.getVote(), copy.isStale(), isStored, stamps.getMaxRefusedStamp());
+    return new StoreResponse(copy.getVote(), copy.isStale(), isStored, 0);
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(

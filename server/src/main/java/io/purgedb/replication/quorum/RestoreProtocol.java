@@ -9,6 +9,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
@@ -227,7 +228,9 @@ public final class RestoreProtocol {
             stored -> {
               RestoreInput.Result result = input.mergeInto(stored, copy.rules.getRuleSet());
               return mode.storesResult(result.unresolved())
-                  ? writer.merge(copy, result.state(), input.state().id()).thenApply(_ -> result)
+                  ? writer
+                      .merge(copy, result.state(), input.state().id(), MergePolicy.RESTORE)
+                      .thenApply(_ -> result)
                   : completedFuture(result);
             });
   }

@@ -16,13 +16,18 @@ import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Known issues of writes and purges, and the same histories without their triggers. */
 class OpenEditBugTest {
@@ -97,18 +102,61 @@ class OpenEditBugTest {
   }
 
   @Test
-  void expectedFailureBodyThatWasReadWinsAfterBothAttemptsFailed() {
+  void bodyThatWasReadWinsAfterBothAttemptsFailed() {
     SimulatedCluster cluster = failAttemptsWithBothBodies();
-    SimulatedNode node = cluster.nodes.get(1);
-    Document document =
-        cluster.scheduler.await(
-            node.call(
-                () -> node.getDocuments().read(cluster.getDatabase(), ID.getBytes(UTF_8), true)));
-    assertThat(document.getWinner().content().body()).asString(UTF_8).isEqualTo(SAVED_BODY);
+    assertThat(cluster.scheduler.await(readBody(cluster, cluster.nodes.get(1))))
+        .isEqualTo(SAVED_BODY);
 
-    String body = readConvergedBody(cluster);
+    assertThat(readConvergedBody(cluster)).isEqualTo(SAVED_BODY);
+  }
 
-    KnownBugs.expectFailure("W7", () -> assertThat(body).isEqualTo(SAVED_BODY));
+  /**
+   * Each step changes the faults, writes a new body for the one revision, and reads on every node.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void allReadsReturnOneBodyUnderRandomFaults(int seed) {
+    SimulatedCluster cluster = startCluster();
+    Random random = new Random(seed);
+    Set<String> bodies = new HashSet<>();
+    cluster
+        .nodes
+        .get(random.nextInt(3))
+        .getProcess()
+        .jumpWallClock(Duration.ofSeconds(random.nextInt(60)));
+    for (int step = 0; step < 16; step++) {
+      cluster.network.heal();
+      for (SimulatedNode source : cluster.nodes) {
+        for (SimulatedNode target : cluster.nodes) {
+          if (source.id != target.id && random.nextInt(5) < 3) {
+            cluster.network.blockOneWay(source.id, target.id);
+          }
+        }
+      }
+      SimulatedNode node = cluster.nodes.get(random.nextInt(3));
+      startEdit(cluster, node, createReplicatedEdit("{\"attempt\":" + step + "}"));
+      cluster.nodes.forEach(reader -> readBody(cluster, reader).thenAccept(bodies::add));
+      cluster.scheduler.runFor(Duration.ofMillis(1L << random.nextInt(10)));
+    }
+    cluster.network.heal();
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(sendEdit(cluster, cluster.nodes.getFirst(), createReplicatedEdit(SAVED_BODY)))
+        .isCompleted();
+    bodies.add(readConvergedBody(cluster));
+
+    assertThat(bodies).filteredOn(body -> !body.isEmpty()).hasSize(1);
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("purgedb.stamp.seeds", 40));
+  }
+
+  /** Returns an empty string if the document is absent. */
+  private static CompletableFuture<String> readBody(SimulatedCluster cluster, SimulatedNode node) {
+    return node.call(
+            () -> node.getDocuments().read(cluster.getDatabase(), ID.getBytes(UTF_8), true))
+        .thenApply(Document::getWinner)
+        .thenApply(leaf -> leaf == null ? "" : new String(leaf.content().body(), UTF_8));
   }
 
   /** Leaves {@code SAVED_BODY} on the second copy, and the other body on the isolated third. */

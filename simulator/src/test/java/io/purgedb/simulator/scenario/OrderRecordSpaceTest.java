@@ -37,7 +37,7 @@ class OrderRecordSpaceTest {
                     });
     SimulatedNode node = new Scenario(1).first;
     CopyWriter writer =
-        new CopyWriter(store, node.getWorkers().getFirst().getReplication().getContext());
+        new CopyWriter(store, node.getWorkers().getFirst().getReplication().getContext(), null);
     Document absent = Document.createAbsent(new DocumentKey(1, 1));
     Edit edit = new Edit.Update(HiddenIds.createId("order"), null, content);
     Mutation mutation = ((Verdict.Admitted) EditRules.evaluate(absent, edit, 1)).mutation();
