@@ -22,9 +22,18 @@ A proposal does not wait for that record's sync, or one stalled disk would fail 
 
 A restart during such a stall still lost the bound. It is now also in a marker, which needs no disk. A reboot clears that, but then each copy recovers from both peers, and so fetches the failed attempt.
 
-**What remains.** If both attempts fail, on different copies, a repetition of the earlier one finds its revision and answers 201 after a repair. The later body then wins. The same holds if a proposal
-is delayed past the recovery of its rebooted or replaced proposer. Two copies with different bodies cannot tell which was saved.
-Closing that needs a synced round that raises the stamp of a leaf which a repetition finds. That was not built. A raise by the failed proposer alone (examined, not run) only moves the loss to a repetition that the other two copies answer.
+**Repairs ignored the refusal.** If both attempts failed, on different copies, a read repaired the earlier one onto the proposer of the later one and returned it. The later body then won.
+A merge now obeys the same promise as a proposal (`StampNegotiation`): before a copy stores a stamp below its promise, the peer that holds it raises it above that promise.
+That is a Paxos round of two copies. If both peers hold the stamp, its content is chosen and nothing is raised, so a catch-up writes nothing on the peers.
+
+| Other option | Why not |
+|---|---|
+| A raise by a repeated write (built, now removed) | It protected the 201, but no read |
+| A raise by every read of a stamped leaf | After a restart every stamp is below the promise, so each first read would be a write |
+| A raise by the failed proposer alone | It only moves the wrong answer to a read that the other two copies answer |
+
+Reading the protocol as Paxos showed two more gaps, which are closed without a test of their own: a copy with a higher stamp acknowledged a repair whose content it did not keep,
+and a proposal could arrive after its proposer had lost its promise with its disk. A proposal now names its proposer's incarnation.
 
 Copies that diverged under an earlier release have no stamps; `verify` reports them, and the next update replaces both bodies.
 
@@ -33,4 +42,4 @@ Copies that diverged under an earlier release have no stamps; `verify` reports t
 **Test.** `AttachmentTest.copiesConvergeOnTheSavedContentOfAReplicatedRevision`.
 
 `OpenEditBugTest.savedBodyWinsWithClockSkew`, `savedBodyWinsOverALaterAttemptThatOverlapsIt` and `savedBodyWinsIfAClockDecreasesDuringARestart`, also `…ThatLosesTheStamp`.
-`savedBodyWinsIfARepairSavesItAfterBothAttemptsFailed` is expected to fail.
+`bodyThatWasReadWinsAfterBothAttemptsFailed` failed before the negotiation. `allReadsReturnOneBodyUnderRandomFaults` passed 600 seeds.

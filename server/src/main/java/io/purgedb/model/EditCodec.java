@@ -25,7 +25,6 @@ public final class EditCodec {
   private static final int PURGE_ALL = 4;
   private static final int ADD_LEAF = 0;
   private static final int ADD_COVERS = 1;
-  private static final int RAISE_STAMP = 2;
 
   private EditCodec() {}
 
@@ -79,10 +78,6 @@ public final class EditCodec {
         writeVarLong(buffer, addLeaf.contentStamp());
         Encoding.writeList(buffer, addLeaf.exemptions(), Exemption::writeExemption);
       }
-      case Mutation.RaiseStamp raise -> {
-        writeRevision(buffer.writeByte(RAISE_STAMP), raise.revision());
-        buffer.writeLong(raise.contentStamp());
-      }
       case Mutation.AddCovers addCovers ->
           writeCovers(buffer.writeByte(ADD_COVERS), addCovers.covers());
     }
@@ -101,7 +96,6 @@ public final class EditCodec {
               readVarInt(buffer),
               readVarLong(buffer),
               Encoding.readList(buffer, Exemption::readExemption));
-      case RAISE_STAMP -> new Mutation.RaiseStamp(id, readRevision(buffer), buffer.readLong());
       case ADD_COVERS -> new Mutation.AddCovers(id, readCovers(buffer));
       default -> throw new IllegalArgumentException("unknown mutation tag " + tag);
     };

@@ -15,27 +15,6 @@ public sealed interface Mutation {
 
   Document applyTo(Document document);
 
-  /** Gives the leaf {@code revision} a higher {@link Leaf#contentStamp}. */
-  record RaiseStamp(byte[] id, Revision revision, long contentStamp) implements Mutation {
-    @Override
-    public boolean needsFullHistory(Document document) {
-      return false;
-    }
-
-    @Override
-    public Document applyTo(Document document) {
-      long version = document.version() + 1;
-      List<Leaf> leaves = new ArrayList<>(document.leaves());
-      leaves.replaceAll(
-          leaf ->
-              leaf.revision().equals(revision)
-                  ? leaf.withContent(leaf.content(), contentStamp).withVersion(version)
-                  : leaf);
-      return Document.create(
-          document.key(), id, leaves, document.covers(), version, document.stemVersion());
-    }
-  }
-
   /** Adds covers and removes the leaves that they cover. */
   record AddCovers(byte[] id, Covers covers) implements Mutation {
     @Override
