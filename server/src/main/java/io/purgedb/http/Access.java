@@ -6,10 +6,12 @@ public enum Access {
   PUBLIC,
   /** No credentials, but those that the request has are checked. */
   OPTIONAL_CREDENTIALS,
-  /** Any authenticated user. A route of a database also needs membership. */
+  /** Any authenticated user. */
   USER,
-  /** A member of the route's database. */
+  /** A caller with the permission to read or write that {@link RoutePermissions} derives. */
   MEMBER,
+  /** An administrator of the route's database, or an eraser of the partition in its path. */
+  ERASER,
   /** An administrator of the route's database. */
   DATABASE_ADMIN,
   /** A user with the role {@code _metrics}, which grants nothing else. */

@@ -7,9 +7,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.http.auth.Caller;
+import io.purgedb.http.auth.Permission;
 import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Partition;
 import io.purgedb.pipeline.DesignDocumentRights;
 import io.purgedb.users.Account;
 import io.purgedb.users.UserDocuments;
@@ -46,36 +48,58 @@ final class AccessRules {
     if (access.admitsEveryCaller()) {
       return false;
     }
-    SecurityObject security = database == null ? null : getSecurityObject(database);
-    boolean isMember = security != null && security.isMember(caller);
-    if (caller.account() == null && !(isMember && access == Access.MEMBER)) {
-      throw createUnauthorized("Authentication required.");
+    if (database != null && access != Access.SERVER_ADMIN) {
+      return checkDatabaseAccess(caller, route, request, database);
     }
-    Account account = caller.account();
-    if (access == Access.METRICS
-        && account != null
-        && account.roles().contains(Account.METRICS_ROLE)) {
-      return false;
-    }
-    if (access == Access.SERVER_ADMIN || (security == null && access != Access.USER)) {
+    Account account = requireAccount(caller);
+    if (access != Access.USER
+        && !(access == Access.METRICS && account.roles().contains(Account.METRICS_ROLE))) {
       throw createUnauthorized("You are not a server admin.");
     }
-    if (database == null || security == null) {
-      return false;
-    }
-    if (!isMember || database.name().equals(UserDocuments.DATABASE_NAME)) {
-      throw DatabaseException.createForbidden("You are not allowed to access this db.");
-    }
-    if (security.isAdmin(caller)) {
+    return false;
+  }
+
+  private boolean checkDatabaseAccess(
+      Caller caller, Route route, Request request, DatabaseInfo database) {
+    SecurityObject security = getSecurityObject(database);
+    boolean isUserDatabase = database.name().equals(UserDocuments.DATABASE_NAME);
+    if (!isUserDatabase && security.isAdmin(caller)) {
       return true;
     }
+    Partition partition =
+        database.isPartitioned()
+            ? RoutePermissions.findPartition(route, request.getSegments())
+            : null;
+    Permission permission = RoutePermissions.getPermission(route);
+    if (!isUserDatabase
+        && (route.access() == Access.MEMBER || route.access() == Access.ERASER)
+        && security.hasPermission(caller, permission, partition)) {
+      refuseDesignChange(request);
+      return false;
+    }
+    requireAccount(caller);
+    if (isUserDatabase || !security.hasPermission(caller, Permission.READ, partition)) {
+      throw DatabaseException.createForbidden(
+          "You are not allowed to access this " + (partition == null ? "db." : "partition."));
+    }
+    refuseDesignChange(request);
+    throw route.access() == Access.MEMBER
+        ? DatabaseException.createForbidden("You have read-only access.")
+        : createUnauthorized("You are not a db or server admin.");
+  }
+
+  private static Account requireAccount(Caller caller) {
+    Account account = caller.account();
+    if (account == null) {
+      throw createUnauthorized("Authentication required.");
+    }
+    return account;
+  }
+
+  private static void refuseDesignChange(Request request) {
     if (changesDesignDocument(request)) {
       throw DesignDocumentRights.createDesignError();
     }
-    if (access == Access.DATABASE_ADMIN) {
-      throw createUnauthorized("You are not a db or server admin.");
-    }
-    return false;
   }
 
   /** Covers both {@code _design/name} and {@code _design%2Fname}, and their attachments. */

@@ -6,12 +6,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public record Partition(String name) {
   /** Throws status 400 for an invalid name. */
   public Partition {
-    if (name.isEmpty() || name.startsWith("_") || name.contains(":")) {
+    if (!isValidName(name)) {
       throw new DatabaseException(
           400,
           "illegal_partition",
           "A partition must not be empty, start with an underscore or contain a colon.");
     }
+  }
+
+  public static boolean isValidName(String name) {
+    return !name.isEmpty() && !name.startsWith("_") && !name.contains(":");
   }
 
   /** Returns the length of the partition name that starts {@code id}, or 0 if there is none. */

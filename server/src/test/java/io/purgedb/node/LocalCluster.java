@@ -235,7 +235,7 @@ final class LocalCluster implements AutoCloseable {
     assertThat(haltCauses).isEmpty();
   }
 
-  private void waitUntilAvailable(int nodeId, String path) throws Exception {
+  void waitUntilAvailable(int nodeId, String path) throws Exception {
     while (sendGet(nodeId, ADMIN, path).getStatus() == 503) {
       Thread.sleep(20);
     }

@@ -18,7 +18,6 @@ import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.users.UserDocuments;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
@@ -58,8 +57,7 @@ public final class SecurityRoutes {
     if (!object.isObject()) {
       throw DatabaseException.createBadRequest("Request body must be a JSON object");
     }
-    checkMemberNames(object, List.of("admins", "members"));
-    object.forEach(group -> checkMemberNames(group, List.of("names", "roles")));
+    SecurityObject.checkMembers(object, database);
     String json = new String(Json.serialize(object), UTF_8);
     // Serialization can extend a number beyond the parser's limit, so the stored text is validated.
     SecurityObject _ = SecurityObject.parse(Json.parse(json.getBytes(UTF_8)));
@@ -69,15 +67,5 @@ public final class SecurityRoutes {
     return metadata
         .submit(object.isEmpty() ? new Conditional(Conditional.ANY_VERSION, change) : change)
         .thenApply(_ -> Response.createOk(200));
-  }
-
-  /** Not part of {@link SecurityObject#parse}, because a stored object may have other members. */
-  private static void checkMemberNames(JsonNode object, List<String> knownNames) {
-    for (String name : object.propertyNames()) {
-      if (!knownNames.contains(name)) {
-        throw DatabaseException.createBadRequest(
-            "`" + name + "` would have no effect: expected only " + knownNames + ".");
-      }
-    }
   }
 }
