@@ -86,6 +86,10 @@ public final class NodeFiles {
         .anyMatch(path -> path.toString().endsWith(".registry"));
   }
 
+  List<Path> listDataFiles() {
+    return listTree(directory.resolve("data")).stream().filter(Files::isRegularFile).toList();
+  }
+
   /** Returns the total size of the files in the data directory. */
   public long measureDataBytes() {
     return listTree(directory.resolve("data")).stream()

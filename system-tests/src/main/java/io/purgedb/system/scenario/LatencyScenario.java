@@ -23,13 +23,13 @@ abstract class LatencyScenario extends ClusterScenario {
   double maxReadP99Millis = 50;
 
   @Option(names = "--documents", description = "Documents of 1.5 KB.")
-  private int documentCount = 1_000_000;
+  int documentCount = 1_000_000;
 
   @Option(names = "--shards", description = "The q of the database.")
   private int shardCount = 128;
 
   @Option(names = "--rate", description = "Requests per second; 0 is --load-percent of --capacity.")
-  private int requestRate;
+  int requestRate;
 
   @Option(
       names = "--capacity",
@@ -135,7 +135,7 @@ abstract class LatencyScenario extends ClusterScenario {
     }
   }
 
-  private BenchRun startBench(TestCluster cluster, String name, String... options) {
+  final BenchRun startBench(TestCluster cluster, String name, String... options) {
     List<String> arguments =
         new ArrayList<>(List.of("--documents=" + documentCount, "--shards=" + shardCount));
     arguments.addAll(List.of(options));

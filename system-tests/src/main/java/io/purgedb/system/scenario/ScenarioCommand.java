@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
       LongSplitScenario.class,
       IndexCrashesScenario.class,
       HealScenario.class,
+      ColdScenario.class,
       FailoverScenario.class,
       SlowNodeScenario.class,
       OverloadScenario.class,
