@@ -64,7 +64,11 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     KeySpace keySpace =
-        new KeySpace(options.partition, options.meanBodyBytes, options.isDatabasePartitioned);
+        new KeySpace(
+            options.dataSet,
+            options.partition,
+            options.meanBodyBytes,
+            options.isDatabasePartitioned);
     DocumentGenerator generator = new DocumentGenerator(keySpace);
     Driver driver;
     try {

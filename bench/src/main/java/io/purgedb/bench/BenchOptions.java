@@ -1,5 +1,6 @@
 package io.purgedb.bench;
 
+import io.purgedb.bench.data.DataSet;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.workload.KeyDistribution;
@@ -39,6 +40,12 @@ final class BenchOptions {
       paramLabel = "NAME",
       description = "Created if absent. Default: ${DEFAULT-VALUE}.")
   String database = "bench";
+
+  @Option(
+      names = "--workload",
+      paramLabel = "clinical|plain",
+      description = "Plain has no codes, dates, unspaced scripts or phrases. Default: clinical.")
+  DataSet dataSet = DataSet.CLINICAL;
 
   @Option(
       names = "--shards",

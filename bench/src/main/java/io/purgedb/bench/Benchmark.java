@@ -5,16 +5,19 @@ import io.purgedb.bench.BenchOptions.Verification;
 import io.purgedb.bench.check.ExpectedState;
 import io.purgedb.bench.check.ReadOperations;
 import io.purgedb.bench.check.WriteOperations;
+import io.purgedb.bench.data.DataSet;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.driver.Driver;
 import io.purgedb.bench.engine.Engine;
 import io.purgedb.bench.engine.Measurements;
+import io.purgedb.bench.report.ControlMeter;
 import io.purgedb.bench.report.CpuMeter;
 import io.purgedb.bench.report.Report;
 import io.purgedb.bench.report.RunRecorder;
 import io.purgedb.bench.report.RunResult;
 import io.purgedb.bench.workload.MainWorkload;
+import io.purgedb.bench.workload.PhraseQueries;
 import io.purgedb.bench.workload.SlotSweep;
 import io.purgedb.bench.workload.Sweeps;
 import java.io.IOException;
@@ -34,6 +37,7 @@ final class Benchmark {
   private final ExpectedState state = new ExpectedState();
   private final ReadOperations reads;
   private final WriteOperations writes;
+  private final @Nullable PhraseQueries phrases;
   private final Sweeps sweeps;
   private final Measurements allPhases;
   private Report.@Nullable LoadResult loadResult;
@@ -51,6 +55,10 @@ final class Benchmark {
     this.output = output;
     this.reads = new ReadOperations(state, keySpace, generator);
     this.writes = new WriteOperations(state, reads);
+    this.phrases =
+        options.dataSet == DataSet.CLINICAL
+            ? new PhraseQueries(state, reads, generator, driver.findsUnspacedWords())
+            : null;
     this.sweeps = new Sweeps(state, reads, writes);
     this.allPhases = new Measurements(driver.getEndpointNames().size());
   }
@@ -133,7 +141,7 @@ final class Benchmark {
   private void runWorkload(Engine engine) throws IOException, InterruptedException {
     if (state.getSlotCount() == 0) {
       throw new IOException(
-          "no documents with --partition %d and --body-size %d; run --phase load first"
+          "no documents of this --workload with --partition %d and --body-size %d; run --phase load first"
               .formatted(options.partition, options.meanBodyBytes));
     }
     state.collectEmptySlots();
@@ -154,13 +162,15 @@ final class Benchmark {
                 options.surgeRequestsPerSecond,
                 surgeStart,
                 surgeStart.plusSeconds(options.surgeDurationSeconds)));
+    ControlMeter control = new ControlMeter();
     RunRecorder recorder =
         new RunRecorder(
             driver.getEndpointNames(),
             new CpuMeter(options.pids, options.clusterDirectories),
+            control,
             options.withUrlHistograms);
-    MainWorkload workload = new MainWorkload(settings, state, reads, writes);
-    try {
+    MainWorkload workload = new MainWorkload(settings, state, reads, writes, phrases);
+    try (control) {
       engine.runPhase(
           workload,
           engine.getConnectionCount() / getConnectionsPerRequest(),

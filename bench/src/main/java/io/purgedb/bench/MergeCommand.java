@@ -144,7 +144,7 @@ final class MergeCommand implements Callable<Integer> {
     List<Second> parts = seconds.stream().flatMap(List::stream).toList();
     Total reads = sumOperations(parts, IS_READ);
     Total others = sumOperations(parts, IS_READ.negate());
-    Total queries = sumOperations(parts, OperationKind.QUERY.getLabel()::equals);
+    Total queries = sumOperations(parts, OperationKind::isSearchLabel);
     return "%-12s %7d %10d %10.2f %10.2f %12.2f %12d %11.2f %10.2f %10.2f %13.4f %14.4f"
         .formatted(
             name,

@@ -33,6 +33,7 @@ class BenchCommandTest {
       assertThat(report.at("/load/documents").asInt()).isEqualTo(200);
       assertThat(report.at("/verification_requests").asInt()).isGreaterThan(200);
       assertThat(report.at("/run/server_cpu_micros_per_request").asDouble()).isPositive();
+      assertThat(report.at("/run/control/echo_ms/max").asDouble()).isPositive();
     }
   }
 

@@ -4,18 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.purgedb.bench.check.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,7 +33,7 @@ final class FakeCouchDb implements AutoCloseable {
 
   private record Reply(int status, Object body) {}
 
-  private record Document(ObjectNode json, Set<String> words) {
+  private record Document(ObjectNode json, Tokens tokens) {
     String getId() {
       return json.get("_id").asString();
     }
@@ -72,7 +70,8 @@ final class FakeCouchDb implements AutoCloseable {
     try (exchange) {
       String path = exchange.getRequestURI().getPath().replaceFirst("^/bench/?", "");
       JsonNode body = JSON.readTree(exchange.getRequestBody().readAllBytes());
-      boolean mayFail = behavior == Behavior.FAILS_SOME_REQUESTS && path.matches("p0-.*|_[^d].*");
+      boolean mayFail =
+          behavior == Behavior.FAILS_SOME_REQUESTS && path.matches("[cp]0-.*|_[^d].*");
       int fault = mayFail ? random.nextInt(100) : -1;
       Reply reply = fault == 0 ? null : routeRequest(exchange, path, body);
       if (fault == 0 || fault == 1) {
@@ -134,8 +133,7 @@ final class FakeCouchDb implements AutoCloseable {
     ObjectNode json = JSON.createObjectNode().put("_id", id).put("_rev", revision);
     json.setAll((ObjectNode) body).put("_rev", revision);
     if (!isIgnored) {
-      Set<String> words = new HashSet<>(Arrays.asList(json.toString().split("[ \"]", -1)));
-      documents.put(id, new Document(json, words));
+      documents.put(id, new Document(json, new Tokens(json.toString())));
     }
     return Map.of("id", id, "rev", revision);
   }
@@ -160,11 +158,11 @@ final class FakeCouchDb implements AutoCloseable {
   }
 
   private Reply queryDocuments(Map<String, String> query) {
-    List<String> terms = List.of(query.get("q").split(" AND ", -1));
+    List<String> terms = List.of(query.get("q").replace("\"", "").split(" AND ", -1));
     List<Map<String, String>> hits =
         documents.values().stream()
             .filter(_ -> behavior != Behavior.OMITS_HITS)
-            .filter(document -> document.words().containsAll(terms))
+            .filter(document -> terms.stream().allMatch(document.tokens()::containsPhrase))
             .map(document -> Map.of("id", document.getId(), "rev", document.getRevision()))
             .toList();
     int count = Math.min(hits.size(), Integer.parseInt(query.get("limit")));

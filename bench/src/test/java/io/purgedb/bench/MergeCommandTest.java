@@ -55,7 +55,7 @@ class MergeCommandTest {
   private String writeReport(String name, Second... seconds) {
     RunResult run =
         new RunResult(
-            seconds.length, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of(), List.of(seconds));
+            seconds.length, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of(), List.of(seconds), null);
     Path file = directory.resolve(name);
     new Report(null, run, 0, 0, List.of(), null).writeJson(file);
     return file.toString();
@@ -75,6 +75,7 @@ class MergeCommandTest {
         0,
         0,
         Map.of("read", new RunResult.Sample(readCount, 0, buffer.array())),
-        List.of());
+        List.of(),
+        null);
   }
 }

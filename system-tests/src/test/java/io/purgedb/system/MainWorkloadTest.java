@@ -38,6 +38,7 @@ class MainWorkloadTest {
           new ArrayList<>(
               List.of(
                   "bench",
+                  "--workload=plain",
                   "--documents=" + DOCUMENT_COUNT,
                   "--duration=" + DURATION_SECONDS,
                   "--warmup=0",

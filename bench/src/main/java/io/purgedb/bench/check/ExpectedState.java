@@ -180,7 +180,7 @@ public final class ExpectedState {
   }
 
   /** Returns the minimum generation for a request that is about to be sent. */
-  int getMinGeneration(DocumentId id) {
+  public int getMinGeneration(DocumentId id) {
     return getMinGeneration(id, Integer.MAX_VALUE);
   }
 
@@ -228,6 +228,17 @@ public final class ExpectedState {
         state.clearFlags(WRITE_SENT);
       }
       return null;
+    }
+  }
+
+  /** Returns whether {@code generation} is confirmed, and no later write or purge was sent. */
+  boolean isUnchanged(DocumentId id, int generation) {
+    synchronized (table.getLock(id.slot())) {
+      Slot state = table.getSlot(id.slot());
+      return generation > 0
+          && state.getIncarnation() == id.incarnation()
+          && state.getGeneration() == generation
+          && !state.hasAnyFlag(WRITE_SENT | PURGE_SENT);
     }
   }
 

@@ -75,33 +75,58 @@ public final class ReadOperations {
         });
   }
 
-  /** Queries the conjunction of {@code words}; every hit must be current and contain them. */
-  public Operation createWordQuery(List<String> words) {
+  /** Queries the conjunction of {@code terms}; every hit must be current and contain them. */
+  public Operation createQuery(OperationKind kind, List<String> terms) {
+    int slot = ThreadLocalRandom.current().nextInt(Math.max(1, state.getSlotCount()));
     int sentMillis = state.getNowMillis();
     return new Operation(
-        OperationKind.QUERY,
-        new DriverRequest.Query(
-            words,
-            QUERY_LIMIT,
-            ThreadLocalRandom.current().nextInt(Math.max(1, state.getSlotCount()))),
+        kind,
+        new DriverRequest.Query(terms, QUERY_LIMIT, slot),
+        (response, context) -> {
+          if (response instanceof DriverResponse.Hits hits) {
+            checkHits(context, terms, hits, sentMillis);
+          }
+        });
+  }
+
+  /**
+   * Queries a term of revision {@code generation} of {@code id}. While that revision is current, an
+   * answer with fewer hits than the limit must include it.
+   */
+  public Operation createPhraseQuery(String term, DocumentId id, int generation) {
+    int sentMillis = state.getNowMillis();
+    return new Operation(
+        OperationKind.PHRASE,
+        new DriverRequest.Query(List.of(term), QUERY_LIMIT, id.slot()),
         (response, context) -> {
           if (!(response instanceof DriverResponse.Hits hits)) {
             return;
           }
-          if (hits.returnedCount() != Math.min(hits.totalCount(), QUERY_LIMIT)
-              || hits.rows().stream().map(DocumentRevision::id).distinct().count()
-                  != hits.rows().size()) {
-            context.reportWrongAnswer("duplicate hits or wrong count for " + words + ": " + hits);
-          }
-          checkRows(context, hits.rows(), sentMillis);
-          for (DocumentRevision hit : hits.rows()) {
-            for (String word : words) {
-              if (!generator.containsWord(hit.id(), hit.revision().generation(), word)) {
-                report(context, hit.id(), "hit " + hit.revision() + " lacks the word " + word);
-              }
-            }
+          checkHits(context, List.of(term), hits, sentMillis);
+          if (hits.returnedCount() < QUERY_LIMIT
+              && hits.rows().stream().noneMatch(hit -> hit.id().equals(id))
+              && state.isUnchanged(id, generation)) {
+            report(context, id, "generation " + generation + " is not a hit of its term " + term);
           }
         });
+  }
+
+  private void checkHits(
+      Context context, List<String> terms, DriverResponse.Hits hits, int sentMillis) {
+    if (hits.returnedCount() != Math.min(hits.totalCount(), QUERY_LIMIT)
+        || hits.rows().stream().map(DocumentRevision::id).distinct().count()
+            != hits.rows().size()) {
+      context.reportWrongAnswer("duplicate hits or wrong count for " + terms + ": " + hits);
+    }
+    checkRows(context, hits.rows(), sentMillis);
+    for (DocumentRevision hit : hits.rows()) {
+      Tokens tokens = new Tokens(generator.formatBody(hit.id(), hit.revision().generation()));
+      for (String term : terms) {
+        if (!tokens.containsPhrase(term)) {
+          report(context, hit.id(), "hit " + hit.revision() + " lacks the term " + term);
+        }
+      }
+    }
   }
 
   /** Reads one page of the change feed and passes the next cursor to {@code cursorConsumer}. */

@@ -53,7 +53,7 @@ final class RequestEncoder {
                       ? "/_partition/" + keySpace.formatDatabasePartition(query.slot())
                       : "")
                   + QUERY_PATH
-                  + ("?q=" + escapeComponent(String.join(" AND ", query.terms())))
+                  + ("?q=" + escapeComponent(formatQuery(query.terms())))
                   + ("&limit=" + query.limit()));
       case DriverRequest.ReadChanges changes ->
           encodeGet(
@@ -68,6 +68,12 @@ final class RequestEncoder {
               ("/_all_docs?startkey=%22" + keySpace.formatLowerBound(range.startSlot()))
                   + ("%22&endkey=%22" + keySpace.formatLowerBound(range.endSlot()) + "%22"));
     };
+  }
+
+  private static String formatQuery(List<String> terms) {
+    return terms.stream()
+        .map(term -> term.chars().allMatch(Character::isLetterOrDigit) ? term : '"' + term + '"')
+        .collect(Collectors.joining(" AND "));
   }
 
   private ByteBuf encodeWrite(ByteBufAllocator allocator, List<DriverRequest.Edit> edits) {

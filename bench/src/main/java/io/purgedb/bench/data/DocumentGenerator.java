@@ -5,38 +5,50 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
+import java.time.LocalDate;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
- * Generates patient documents as compact JSON. The text is a slice of one pre-encoded corpus of
- * Zipfian words, so generating a body costs a memory copy. The length of the notes is log-normal
- * and the same in every revision of a document.
+ * Generates patient documents as compact JSON. Only the version and the notes differ between the
+ * revisions of a document. The length of the notes is log-normal.
  */
 public final class DocumentGenerator {
   public static final int MIN_MEAN_BODY_BYTES = 150;
   public static final int MAX_MEAN_BODY_BYTES = 1 << 20;
+  public static final int CODES_PER_DOCUMENT = 3;
 
-  private static final int CORPUS_BYTES = 48 << 20;
-  private static final int MAX_NOTES_BYTES = 4 << 20;
-  private static final int MAX_WORD_BYTES = 32;
   private static final int NAME_BYTES = 10;
-  private static final int FIXED_FIELD_BYTES = 112;
+  private static final int PLAIN_FIELD_BYTES = 112;
+  private static final int CLINICAL_FIELD_BYTES = 176;
   private static final int CLINIC_COUNT = 9_000;
   private static final double LENGTH_SIGMA = 0.8;
-  private static final byte[] CORPUS = generateCorpus();
+  private static final int NAME_COUNT = 20_000;
+  private static final int CODE_COUNT = 26_000;
+  private static final LocalDate FIRST_BIRTH_DATE = LocalDate.of(1930, 1, 1);
+  private static final int BIRTH_DATE_COUNT = 95 * 365;
+
+  // The inputs that derive the seed of each field from that of its document. Notes use the
+  // generation.
+  private static final int LANGUAGE_SALT = -1;
+  private static final int BIRTH_DATE_SALT = -2;
+  private static final int GIVEN_NAME_SALT = -3;
+  private static final int SURNAME_SALT = -10;
+  private static final int CODE_SALT = -20;
 
   private final KeySpace keySpace;
+  private final boolean isClinical;
   private final int[] notesLengths = new int[1 << 16];
 
   public DocumentGenerator(KeySpace keySpace) {
     this.keySpace = keySpace;
+    this.isClinical = keySpace.getDataSet() == DataSet.CLINICAL;
     SplittableRandom random = new SplittableRandom(1);
-    double meanLength = keySpace.getMeanBodyBytes() - FIXED_FIELD_BYTES;
+    double meanLength =
+        keySpace.getMeanBodyBytes() - (isClinical ? CLINICAL_FIELD_BYTES : PLAIN_FIELD_BYTES);
     for (int index = 0; index < notesLengths.length; index++) {
       double factor = Math.exp(LENGTH_SIGMA * (random.nextGaussian() - LENGTH_SIGMA / 2));
-      notesLengths[index] = Math.clamp((long) (meanLength * factor), 1, MAX_NOTES_BYTES);
+      notesLengths[index] = Math.clamp((long) (meanLength * factor), 1, Corpus.MAX_TEXT_BYTES);
     }
   }
 
@@ -47,9 +59,15 @@ public final class DocumentGenerator {
     output.writeByte('}');
   }
 
+  public String formatBody(DocumentId id, int generation) {
+    ByteBuf body = Unpooled.buffer();
+    writeBody(body, id, generation);
+    return body.toString(UTF_8);
+  }
+
   /** Appends what {@link #writeBody} appends, without the enclosing braces. */
   public void writeMembers(ByteBuf output, DocumentId id, int generation) {
-    long documentSeed = mixBits(mixBits(keySpace.getPartition(), id.slot()), id.incarnation());
+    long documentSeed = getSeed(id);
     ByteBufUtil.writeAscii(
         output,
         "\"type\":\"patient\",\"key\":\""
@@ -59,46 +77,85 @@ public final class DocumentGenerator {
             + ",\"version\":"
             + generation
             + ",\"name\":\"");
-    writeText(output, documentSeed, NAME_BYTES);
-    ByteBufUtil.writeAscii(output, "\",\"notes\":\"");
-    writeText(output, mixBits(documentSeed, generation), notesLengths[(int) (documentSeed >>> 48)]);
+    if (isClinical) {
+      ByteBufUtil.writeUtf8(output, getName(id, GIVEN_NAME_SALT) + " " + getSurname(id));
+      ByteBufUtil.writeAscii(output, "\",\"born\":\"" + getBirthDate(id) + "\",\"codes\":");
+      for (int index = 0; index < CODES_PER_DOCUMENT; index++) {
+        ByteBufUtil.writeAscii(output, (index == 0 ? "[\"" : ",\"") + getCode(id, index) + '"');
+      }
+      output.writeByte(']');
+    } else {
+      Corpus.getCorpus(Language.EUROPEAN).writeText(output, documentSeed, NAME_BYTES);
+      output.writeByte('"');
+    }
+    ByteBufUtil.writeAscii(output, ",\"notes\":\"");
+    Corpus.getCorpus(getLanguage(id))
+        .writeText(output, mixBits(documentSeed, generation), getNotesLength(documentSeed));
     output.writeByte('"');
   }
 
-  /** Returns whether a string value of the revision contains {@code word} as a whole word. */
-  public boolean containsWord(DocumentId id, int generation, String word) {
-    ByteBuf body = Unpooled.buffer();
-    writeBody(body, id, generation);
-    return body.toString(UTF_8).replace('"', ' ').contains(" " + word + " ");
+  /** Returns the language of the notes. Each but the European one has 5% of clinical documents. */
+  public Language getLanguage(DocumentId id) {
+    return switch (isClinical ? createRandom(id, LANGUAGE_SALT).nextInt(20) : -1) {
+      case 0 -> Language.CHINESE;
+      case 1 -> Language.JAPANESE;
+      case 2 -> Language.THAI;
+      case 3 -> Language.ARABIC;
+      default -> Language.EUROPEAN;
+    };
   }
 
-  /** Appends whole words that total at least {@code minLengthBytes}. */
-  private static void writeText(ByteBuf output, long seed, int minLengthBytes) {
-    int offset = Math.floorMod(seed, CORPUS_BYTES - minLengthBytes - 2 * MAX_WORD_BYTES);
-    int start = findSpace(offset) + 1;
-    output.writeBytes(CORPUS, start, findSpace(start + minLengthBytes) - start);
+  /** Returns the hyphenated surname of a clinical document. */
+  public String getSurname(DocumentId id) {
+    return getName(id, SURNAME_SALT) + "-" + getName(id, SURNAME_SALT + 1);
   }
 
-  private static int findSpace(int fromOffset) {
-    int offset = fromOffset;
-    while (CORPUS[offset] != ' ') {
-      offset++;
-    }
-    return offset;
+  public String getBirthDate(DocumentId id) {
+    int dayCount = createRandom(id, BIRTH_DATE_SALT).nextInt(BIRTH_DATE_COUNT);
+    return FIRST_BIRTH_DATE.plusDays(dayCount).toString();
+  }
+
+  /** Returns a Zipfian diagnosis code in the form of ICD-10, such as {@code E11.9}. */
+  public String getCode(DocumentId id, int index) {
+    // The multiplier is coprime to CODE_COUNT, and spreads the frequent codes over the categories.
+    int code =
+        Zipf.sampleRank(createRandom(id, CODE_SALT + index), CODE_COUNT) * 7_919 % CODE_COUNT;
+    return Character.toString('A' + code / 1000)
+        + (code / 100 % 10)
+        + (code / 10 % 10)
+        + "."
+        + (code % 10);
+  }
+
+  /** Returns up to {@code wordCount} consecutive words of the notes of a revision. */
+  public String sampleExcerpt(
+      RandomGenerator random, DocumentId id, int generation, int wordCount) {
+    long documentSeed = getSeed(id);
+    return Corpus.getCorpus(getLanguage(id))
+        .sampleExcerpt(
+            random, mixBits(documentSeed, generation), getNotesLength(documentSeed), wordCount);
+  }
+
+  /** Names are Zipfian among the words that are rarest in notes. */
+  private String getName(DocumentId id, int salt) {
+    int rank = Zipf.sampleRank(createRandom(id, salt), NAME_COUNT);
+    String word = Vocabulary.getWord(Vocabulary.WORD_COUNT - 1 - rank);
+    return Character.toUpperCase(word.charAt(0)) + word.substring(1);
+  }
+
+  private int getNotesLength(long documentSeed) {
+    return notesLengths[(int) (documentSeed >>> 48)];
+  }
+
+  private long getSeed(DocumentId id) {
+    return mixBits(mixBits(keySpace.getPartition(), id.slot()), id.incarnation());
+  }
+
+  private RandomGenerator createRandom(DocumentId id, int salt) {
+    return new SplittableRandom(mixBits(getSeed(id), salt));
   }
 
   private static long mixBits(long seed, int value) {
     return new SplittableRandom(seed * 0x1_0000_0001_B3L + value).nextLong();
-  }
-
-  private static byte[] generateCorpus() {
-    byte[][] words = new byte[Vocabulary.WORD_COUNT][];
-    Arrays.setAll(words, rank -> (Vocabulary.getWord(rank) + " ").getBytes(UTF_8));
-    SplittableRandom random = new SplittableRandom(0);
-    ByteArrayOutputStream corpus = new ByteArrayOutputStream(CORPUS_BYTES + MAX_WORD_BYTES);
-    while (corpus.size() < CORPUS_BYTES) {
-      corpus.writeBytes(words[Zipf.sampleRank(random, words.length)]);
-    }
-    return corpus.toByteArray();
   }
 }

@@ -3,10 +3,10 @@ package io.purgedb.bench.data;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ids that one generator process owns: {@code p<partition>-<body size>-<slot>-<incarnation>}.
- * The slot has nine digits, so id order is slot order. The body size is part of the id because the
- * expected body depends on it. In a partitioned database, a colon precedes the last three digits of
- * the slot.
+ * The ids that one generator process owns: {@code <data set><partition>-<body
+ * size>-<slot>-<incarnation>}. The slot has nine digits, so id order is slot order. The initial of
+ * the data set and the body size are part of the id because the expected body depends on them. In a
+ * partitioned database, a colon precedes the last three digits of the slot.
  */
 public final class KeySpace {
   /** The exclusive upper bound of slots. */
@@ -17,20 +17,23 @@ public final class KeySpace {
   private static final int LOWER_SLOT_COUNT = 1000;
   private static final String ZEROS = "0".repeat(SLOT_DIGIT_COUNT);
 
+  private final DataSet dataSet;
   private final int partition;
   private final int meanBodyBytes;
   private final String prefix;
   private final String separator;
 
-  public KeySpace(int partition, int meanBodyBytes) {
-    this(partition, meanBodyBytes, false);
-  }
-
-  public KeySpace(int partition, int meanBodyBytes, boolean isDatabasePartitioned) {
+  public KeySpace(
+      DataSet dataSet, int partition, int meanBodyBytes, boolean isDatabasePartitioned) {
+    this.dataSet = dataSet;
     this.separator = isDatabasePartitioned ? ":" : "";
     this.partition = partition;
     this.meanBodyBytes = meanBodyBytes;
-    this.prefix = "p" + partition + "-" + meanBodyBytes + "-";
+    this.prefix = (dataSet == DataSet.PLAIN ? "p" : "c") + partition + "-" + meanBodyBytes + "-";
+  }
+
+  public DataSet getDataSet() {
+    return dataSet;
   }
 
   public int getPartition() {
@@ -79,6 +82,6 @@ public final class KeySpace {
 
   /** Returns a word that occurs in every revision of {@code id} and in no other document. */
   public String formatUniqueTerm(DocumentId id) {
-    return "p" + partition + "x" + meanBodyBytes + "x" + id.slot() + "x" + id.incarnation();
+    return prefix.replace('-', 'x') + id.slot() + "x" + id.incarnation();
   }
 }

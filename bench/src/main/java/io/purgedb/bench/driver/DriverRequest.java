@@ -17,8 +17,8 @@ public sealed interface DriverRequest {
   record Purge(List<DocumentRevision> targets) implements DriverRequest {}
 
   /**
-   * Finds the documents that contain all {@code terms}. Answered by Hits. A partitioned database
-   * searches only the partition of {@code slot}.
+   * Finds the documents that contain all {@code terms}, each a word or a phrase. Answered by Hits.
+   * A partitioned database searches only the partition of {@code slot}.
    */
   record Query(List<String> terms, int limit, int slot) implements DriverRequest {}
 

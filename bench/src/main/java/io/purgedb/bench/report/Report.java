@@ -61,7 +61,7 @@ public record Report(
 
   private static void printRun(PrintWriter output, RunResult run) {
     output.printf(
-        "%n%-12s %12s %12s %9s %9s %9s %9s %9s %9s%n",
+        "%n%-13s %12s %12s %9s %9s %9s %9s %9s %9s%n",
         "operation",
         "requests",
         "documents",
@@ -76,7 +76,7 @@ public record Report(
             (name, operation) -> {
               RunResult.Latency latency = operation.latencyMs();
               output.printf(
-                  "%-12s %,12d %,12d %,9d %9.2f %9.2f %9.2f %9.2f %9.2f%n",
+                  "%-13s %,12d %,12d %,9d %9.2f %9.2f %9.2f %9.2f %9.2f%n",
                   name,
                   operation.requests(),
                   operation.documents(),
@@ -107,6 +107,12 @@ public record Report(
             ? "closed loop"
             : "open loop at %,d/s".formatted(run.targetRequestsPerSecond()));
     output.printf("Worst 1 s read p99:     %.2f ms%n", run.worstSecondReadP99Ms());
+    RunResult.Control control = run.control();
+    if (control != null) {
+      output.printf(
+          "Control:                echo p99 %.2f ms, max %.2f ms, steal time %.1f%%%n",
+          control.echoMs().p99(), control.echoMs().max(), control.stealPercent());
+    }
     Double serverMicros = run.serverCpuMicrosPerRequest();
     output.printf(
         "Server CPU:             %s%n",

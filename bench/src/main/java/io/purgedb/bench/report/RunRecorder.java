@@ -22,6 +22,8 @@ public final class RunRecorder {
   private final CpuMeter serverCpu;
   private final CpuMeter generatorCpu =
       new CpuMeter(List.of(ProcessHandle.current().pid()), List.of());
+  private final ControlMeter control;
+  private final ControlMeter.Interval totalControl = new ControlMeter.Interval();
   private final Measurements total;
   private final double[] worstReadP99MsByUrl;
   private final List<Second> timeline = new ArrayList<>();
@@ -29,7 +31,9 @@ public final class RunRecorder {
   private Duration generatorCpuTime = Duration.ZERO;
 
   /** CPU accounting starts now. */
-  public RunRecorder(List<String> urls, CpuMeter serverCpu, boolean withUrlHistograms) {
+  public RunRecorder(
+      List<String> urls, CpuMeter serverCpu, ControlMeter control, boolean withUrlHistograms) {
+    this.control = control;
     this.withUrlHistograms = withUrlHistograms;
     this.urls = urls;
     this.serverCpu = serverCpu;
@@ -43,6 +47,7 @@ public final class RunRecorder {
   public Second recordSecond(Measurements interval, boolean isMeasured) {
     Duration serverTime = serverCpu.sampleCpuTime();
     Duration generatorTime = generatorCpu.sampleCpuTime();
+    ControlMeter.Interval controlInterval = control.sampleInterval();
     Second second =
         new Second(
             Instant.now().toEpochMilli(),
@@ -57,8 +62,10 @@ public final class RunRecorder {
             createSamples(interval::mergeSeries),
             IntStream.range(0, withUrlHistograms ? urls.size() : 0)
                 .mapToObj(index -> createSamples(interval.getSeriesByKind(index)::get))
-                .toList());
+                .toList(),
+            controlInterval.createResult());
     if (isMeasured) {
+      totalControl.addInterval(controlInterval);
       timeline.add(second);
       total.add(interval);
       serverCpuTime = serverCpuTime.plus(serverTime);
@@ -108,7 +115,8 @@ public final class RunRecorder {
         getMicrosPerRequest(generatorCpuTime),
         operations,
         urlResults,
-        List.copyOf(timeline));
+        List.copyOf(timeline),
+        totalControl.createResult());
   }
 
   private static Map<String, RunResult.Sample> createSamples(

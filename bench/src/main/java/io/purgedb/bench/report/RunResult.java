@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param targetRequestsPerSecond 0 in a closed loop
  * @param serverCpuMicrosPerRequest null if no server process was found
+ * @param control null in a report that lacks it
  */
 public record RunResult(
     int seconds,
@@ -25,7 +26,11 @@ public record RunResult(
     double generatorCpuMicrosPerRequest,
     Map<String, OperationResult> operations,
     List<UrlResult> urls,
-    List<Second> timeline) {
+    List<Second> timeline,
+    @Nullable Control control) {
+
+  /** What {@link ControlMeter} measured on the generator's machine. */
+  public record Control(Latency echoMs, double stealPercent) {}
 
   public record OperationResult(long requests, long documents, long failures, Latency latencyMs) {}
 
@@ -51,7 +56,8 @@ public record RunResult(
       double writeP99Ms,
       double serverCores,
       Map<String, Sample> operations,
-      List<Map<String, Sample>> operationsByUrl) {}
+      List<Map<String, Sample>> operationsByUrl,
+      @Nullable Control control) {}
 
   /**
    * The requests of one operation. {@code histogram} is a compressed HdrHistogram of microseconds.

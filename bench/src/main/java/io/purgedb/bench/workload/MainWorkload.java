@@ -2,6 +2,7 @@ package io.purgedb.bench.workload;
 
 import io.purgedb.bench.check.ExpectedState;
 import io.purgedb.bench.check.Operation;
+import io.purgedb.bench.check.OperationKind;
 import io.purgedb.bench.check.ReadOperations;
 import io.purgedb.bench.check.WriteOperations;
 import io.purgedb.bench.data.DocumentId;
@@ -90,6 +91,7 @@ public final class MainWorkload implements OperationSource {
   private final ExpectedState state;
   private final ReadOperations reads;
   private final WriteOperations writes;
+  private final @Nullable PhraseQueries phrases;
   private final int initialSlotCount;
   private final long startNanos = System.nanoTime();
   private final long durationNanos;
@@ -98,9 +100,17 @@ public final class MainWorkload implements OperationSource {
   private volatile boolean isStopped;
   private volatile @Nullable String changesCursor;
 
-  /** The workload's duration starts now. {@code state} has at least one slot. */
+  /**
+   * The workload's duration starts now. {@code state} has at least one slot. Half of the searches
+   * come from {@code phrases}, unless it is null.
+   */
   public MainWorkload(
-      Settings settings, ExpectedState state, ReadOperations reads, WriteOperations writes) {
+      Settings settings,
+      ExpectedState state,
+      ReadOperations reads,
+      WriteOperations writes,
+      @Nullable PhraseQueries phrases) {
+    this.phrases = phrases;
     this.settings = settings;
     this.state = state;
     this.reads = reads;
@@ -250,11 +260,15 @@ public final class MainWorkload implements OperationSource {
   }
 
   private Operation createQuery(RandomGenerator random) {
+    if (phrases != null && random.nextBoolean()) {
+      return phrases.createQuery(random);
+    }
     if (random.nextBoolean()) {
       return reads.createUniqueQuery(sampleId(random));
     }
     String word = Vocabulary.getWord(random.nextInt(Vocabulary.WORD_COUNT));
-    return reads.createWordQuery(
+    return reads.createQuery(
+        OperationKind.QUERY,
         random.nextBoolean()
             ? List.of(word)
             : List.of(word, Vocabulary.getWord(Zipf.sampleRank(random, Vocabulary.WORD_COUNT))));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.purgedb.bench.data.DataSet;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.DocumentId;
 import io.purgedb.bench.data.KeySpace;
@@ -29,7 +30,7 @@ class OperationsTest implements Operation.Context {
       new DriverResponse.Written(List.of(new DriverResponse.Conflict()));
   private static final DriverResponse PURGED = new DriverResponse.Purged(FIRST_ROW, List.of());
 
-  private final KeySpace keySpace = new KeySpace(0, 1500);
+  private final KeySpace keySpace = new KeySpace(DataSet.CLINICAL, 0, 1500, false);
   private final DocumentGenerator generator = new DocumentGenerator(keySpace);
   private final ExpectedState state = new ExpectedState();
   private final ReadOperations reads = new ReadOperations(state, keySpace, generator);
@@ -122,8 +123,37 @@ class OperationsTest implements Operation.Context {
 
   @Test
   void rejectsHitThatLacksTheWord() {
-    complete(reads.createWordQuery(List.of("absent")), new DriverResponse.Hits(FIRST_ROW, 1, 1));
-    assertOneWrongAnswer("lacks the word");
+    complete(
+        reads.createQuery(OperationKind.QUERY, List.of("absent")),
+        new DriverResponse.Hits(FIRST_ROW, 1, 1));
+    assertOneWrongAnswer("lacks the term");
+  }
+
+  @Test
+  void rejectsHitWhoseWordsAreNotAdjacent() {
+    String date = generator.getBirthDate(ID);
+    complete(reads.createPhraseQuery(date, ID, 1), new DriverResponse.Hits(FIRST_ROW, 1, 1));
+    assertThat(wrongAnswers).isEmpty();
+
+    String twoValues = generator.getCode(ID, 0) + " " + generator.getCode(ID, 1);
+    complete(reads.createPhraseQuery(twoValues, ID, 1), new DriverResponse.Hits(FIRST_ROW, 1, 1));
+    assertOneWrongAnswer("lacks the term");
+  }
+
+  @Test
+  void rejectsOmittedSourceOfPhrase() {
+    complete(
+        reads.createPhraseQuery(generator.getSurname(ID), ID, 1),
+        new DriverResponse.Hits(List.of(), 0, 0));
+    assertOneWrongAnswer("is not a hit of its term");
+  }
+
+  @Test
+  void acceptsOmittedSourceOfPhraseDuringUpdate() {
+    Operation query = reads.createPhraseQuery(generator.getSurname(ID), ID, 1);
+    complete(startUpdate(), FAILED);
+    complete(query, new DriverResponse.Hits(List.of(), 0, 0));
+    assertThat(wrongAnswers).isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.purgedb.bench.check.ExpectedState;
 import io.purgedb.bench.check.ReadOperations;
 import io.purgedb.bench.check.WriteOperations;
+import io.purgedb.bench.data.DataSet;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.driver.DriverConnection;
@@ -26,7 +27,7 @@ class LoadWorkerTest {
   LoadWorkerTest() {
     ExpectedState state = new ExpectedState();
     state.claimCreate();
-    KeySpace keys = new KeySpace(0, 1_500);
+    KeySpace keys = new KeySpace(DataSet.PLAIN, 0, 1_500, false);
     ReadOperations reads = new ReadOperations(state, keys, new DocumentGenerator(keys));
     MainWorkload.Settings settings =
         new MainWorkload.Settings(
@@ -38,7 +39,7 @@ class LoadWorkerTest {
             new MainWorkload.Surge(0, Duration.ZERO, Duration.ZERO));
     worker.openConnections(List.of(RequestClass.values()), Duration.ofHours(1));
     worker.startPhase(
-        new MainWorkload(settings, state, reads, new WriteOperations(state, reads)), 1);
+        new MainWorkload(settings, state, reads, new WriteOperations(state, reads), null), 1);
     driver.listeners.reversed().forEach(DriverConnection.Listener::onReady);
   }
 

@@ -31,7 +31,9 @@ final class BenchRun {
     reportFile = directory.resolve(name + ".json");
     stopFile = directory.resolve(name + ".stop");
     List<String> arguments =
-        new ArrayList<>(List.of("bench", "--json=" + reportFile, "--stop-file=" + stopFile));
+        new ArrayList<>(
+            List.of(
+                "bench", "--workload=plain", "--json=" + reportFile, "--stop-file=" + stopFile));
     arguments.addAll(options);
     nodes.forEach(node -> arguments.add(node.getUrl()));
     process = Launcher.startCommand(logFile, arguments);
