@@ -11,13 +11,12 @@ in one, the remaining leaf is a sibling of the purged branch, and in the other i
 
 | Option | Result |
 |---|---|
-| Count every such leaf as unseen | Safe, but every device edit of a branch that outlived a longer one gets 403 from the upgrade on, also after a server edit. That is [N220](N220-old-purge-refuses-conflict.md) again |
 | Compare the leaf's version with the stem version | Unsound: merges and later edits raise a leaf's version, and one push can add many generations |
 | Use the samples of the long branch | They leave with that branch, and a document that had one leaf while it was stemmed has none |
-| **An upgrade step** | Chosen |
+| An upgrade step: a command lists these leaves, and the operator purges each by name | Built (commit `16d7ee07`), and it worked on real data of 0.4.0. An independent review rejected it: by default, and after each restore of an old backup, a purge was still undone |
+| **Count such a leaf as unseen if it lies below a stemmed history** | Chosen |
 
-`purgedb list-unverified-forks DATABASE` prints these leaves. The purge of one by name refuses every later branch from it. To keep its content, update it first, with a change
-that the document never had: the same parent and body would give the revision id of the next ancestor.
+**Cost.** It widens [N220](N220-old-purge-refuses-conflict.md). In a stemmed document, a device's edit of an old leaf gets 403 below the generation of a revision that was purged before the upgrade,
+or below the stored history of one that is purged later. `FormatFourStatesTest` has one such verdict that differs from that of 0.4.0.
 
-**Tests.** `AncestryBoundTest.purgeOfAnUnverifiedLeafExcludesEveryOtherAncestor`. On three real nodes with data of 0.4.0, all 75 ancestors got 403 after the step,
-whether the long branch was purged before or after the upgrade. A control document without the step returned to generation 60.
+**Tests.** `AncestryBoundTest.ancestorThatReturnedBeforeTheUpgradeAdmitsNoOther` and `returnedAncestorRevivesNoLeafOfALaggingCopy`.

@@ -39,4 +39,4 @@ Three nodes, 1,400 documents, `_revs_limit` 5, and random pushes, purges and thr
 `AncestryBoundTest` passes 150,000 random histories. Its first checker failed at seed 13,150, wrongly: a later backup held an ancestor that the purge had reported as a remaining leaf.
 20,000 random states that 0.4.0 encoded keep their digests, their unresolved leaves, and their verdicts on a child of each leaf.
 
-A leaf that an earlier release stored counts as seen, and needs [an upgrade step](G1-device-returns-stemmed-ancestor.md).
+A leaf that an earlier release stored [counts as unseen below a stemmed history](G1-device-returns-stemmed-ancestor.md).

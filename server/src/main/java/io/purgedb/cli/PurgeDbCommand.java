@@ -20,7 +20,6 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       HashPasswordCommand.class,
       UsersCommand.class,
-      UnverifiedForksCommand.class,
       EraseCommand.class,
       VerifyReceiptCommand.class,
       StatusCommand.class,

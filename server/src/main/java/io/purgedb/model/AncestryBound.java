@@ -112,7 +112,8 @@ final class AncestryBound {
   static ForkState computeBranchFork(
       Document document, Mutation.AddLeaf mutation, Leaf baseLeaf, Revision base) {
     return computeProof(document, baseLeaf, base)
-        .withUnseen(!isSeenLeaf(baseLeaf, base) && mayBeStemmedAncestor(document, mutation));
+        .withUnseen(
+            !isSeenLeaf(document, baseLeaf, base) && mayBeStemmedAncestor(document, mutation));
   }
 
   /** Returns the state of the leaf of {@code mutation}, whose path attaches to no tree. */
@@ -153,11 +154,27 @@ final class AncestryBound {
         && fork.gapCount() == listGapsAbove(document, fork.provenGeneration()).size()) {
       return fork;
     }
-    int gapCount = isSeenLeaf(leaf, base) ? listGapsAbove(document, base.generation()).size() : 0;
+    int gapCount =
+        isSeenLeaf(document, leaf, base) ? listGapsAbove(document, base.generation()).size() : 0;
     return fork.withProof(base.generation(), gapCount);
   }
 
-  private static boolean isSeenLeaf(Leaf leaf, Revision revision) {
-    return revision.equals(leaf.revision()) && !leaf.lineage().fork().isUnseen();
+  private static boolean isSeenLeaf(Document document, Leaf leaf, Revision revision) {
+    return revision.equals(leaf.revision()) && !hasUnseenFork(document, leaf);
+  }
+
+  /**
+   * Returns {@link ForkState#isUnseen}. Formats 1 to 4 did not record it, so it holds for each of
+   * their leaves that lies below a stemmed history.
+   */
+  static boolean hasUnseenFork(Document document, Leaf leaf) {
+    if (leaf.lineage().fork().isUnseen() || !leaf.fences().precedesUpgrade()) {
+      return leaf.lineage().fork().isUnseen();
+    }
+    int generation = leaf.revision().generation();
+    return !listGapsAbove(document, generation).isEmpty()
+        || document.leaves().stream()
+            .anyMatch(
+                other -> generation < other.getOldestGeneration() && isStemmed(document, other));
   }
 }

@@ -29,7 +29,7 @@ final class DocumentMerger {
     for (Leaf leaf : first.leaves()) {
       Leaf twin = findInSecond.apply(leaf.revision());
       if (twin == null) {
-        addUnlessStemmed(id, leaf, second, covers, candidates);
+        addUnlessStemmed(id, leaf, first, second, covers, candidates);
       } else {
         Leaf preferred = INSTANCE_ORDER.compare(leaf, twin) >= 0 ? leaf : twin;
         if (leaf.contentStamp() != twin.contentStamp()) {
@@ -52,7 +52,7 @@ final class DocumentMerger {
     }
     for (Leaf leaf : second.leaves()) {
       if (findInFirst.apply(leaf.revision()) == null) {
-        addUnlessStemmed(id, leaf, first, covers, candidates);
+        addUnlessStemmed(id, leaf, second, first, covers, candidates);
       }
     }
     candidates.removeIf(leaf -> covers.coversAsUnsaved(id, leaf));
@@ -125,10 +125,11 @@ final class DocumentMerger {
 
   /** Adds {@code leaf}, which {@code other} lacks as a leaf, unless {@code other} stemmed it. */
   private static void addUnlessStemmed(
-      byte[] id, Leaf leaf, Document other, Covers covers, List<Leaf> candidates) {
+      byte[] id, Leaf leaf, Document holder, Document other, Covers covers, List<Leaf> candidates) {
     if (leaf.version() > other.stemVersion()
         || covers.covers(id, leaf)
-        || other.leaves().stream().anyMatch(otherLeaf -> isReplacementOf(otherLeaf, leaf))) {
+        || other.leaves().stream()
+            .anyMatch(otherLeaf -> isReplacementOf(other, otherLeaf, holder, leaf))) {
       candidates.add(leaf.withVersion(Math.max(leaf.version(), other.version())));
     }
   }
@@ -137,10 +138,11 @@ final class DocumentMerger {
    * Returns whether {@code leaf} must remain because {@code otherLeaf} may leave. A leaf with an
    * unseen fork may have returned after its descendant was stemmed, so it revives none.
    */
-  private static boolean isReplacementOf(Leaf otherLeaf, Leaf leaf) {
+  private static boolean isReplacementOf(
+      Document other, Leaf otherLeaf, Document holder, Leaf leaf) {
     return isStrictAncestor(otherLeaf, leaf)
-        ? !otherLeaf.lineage().fork().isUnseen()
-        : leaf.lineage().fork().isUnseen() && isStrictAncestor(leaf, otherLeaf);
+        ? !AncestryBound.hasUnseenFork(other, otherLeaf)
+        : isStrictAncestor(leaf, otherLeaf) && AncestryBound.hasUnseenFork(holder, leaf);
   }
 
   /** {@code candidates} is in descending order of generation. */

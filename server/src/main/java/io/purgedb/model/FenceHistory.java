@@ -27,6 +27,11 @@ public record FenceHistory(int[] runs) {
     return runs.length == 0 ? 0 : runs[0];
   }
 
+  /** Returns whether format 4 or an earlier one stored the leaf itself. */
+  boolean precedesUpgrade() {
+    return getLatestNumber() != FINAL_NUMBER;
+  }
+
   /** Returns a lower bound of the number of the revision with {@code generation}. */
   public int getNumber(int generation) {
     int offset = findRunOffset(generation);

@@ -65,56 +65,50 @@ final class AncestryBoundTest extends RevisionTreeFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void purgeOfAnUnverifiedLeafExcludesEveryOtherAncestor(
-      boolean isPurgedBeforeUpgrade, boolean isUpdatedFirst) {
+  @CsvSource({"true,false", "false,false", "false,true"})
+  void ancestorThatReturnedBeforeTheUpgradeAdmitsNoOther(
+      boolean isPurgedBeforeUpgrade, boolean isExtendedAfterUpgrade) {
     Revision returned = appendRevisions(resetDocument(0), 3);
-    Revision returnedAfterUpgrade = appendRevisions(returned, 2);
-    Revision leaf = appendRevisions(returnedAfterUpgrade, 60);
+    Revision extension = appendRevisions(returned, 2);
+    Revision leaf = appendRevisions(extension, 60);
     pushRevision(returned);
     if (isPurgedBeforeUpgrade) {
       purgeRevisions(List.of(leaf));
     }
     convertToFormat4();
-    pushRevision(returnedAfterUpgrade);
-
-    assertThat(LegacyForks.listUnverifiedLeaves(state))
-        .extracting(Leaf::revision)
-        .containsExactly(returnedAfterUpgrade);
-    Revision updated = appendRevisions(returnedAfterUpgrade, isUpdatedFirst ? 1 : 0);
-    purgeRevisions(List.of(returnedAfterUpgrade));
+    if (isExtendedAfterUpgrade) {
+      pushRevision(extension);
+    }
     if (!isPurgedBeforeUpgrade) {
-      leaf = appendRevisions(leaf, 1);
       purgeRevisions(List.of(leaf));
     }
 
     assertThat(listPath(leaf))
         .noneMatch(ancestor -> evaluatePush(ancestor) instanceof Verdict.Admitted);
-    assertThat(listLeaves(state)).isEqualTo(isUpdatedFirst ? List.of(updated) : List.of());
-    if (isUpdatedFirst) {
-      appendRevisions(updated, 2);
-    }
   }
 
   @Test
-  void leafThatCannotBeAStemmedAncestorIsNotListedAsUnverified() {
-    Revision root = resetDocument(0);
-    Revision base = appendRevisions(root, 60);
-    appendRevisions(base, 5);
-    appendRevisions(base, 1);
+  void earlierConflictWithinTheRetainedHistoryStaysEditableAfterThePurgeOfItsSibling() {
+    Revision base = appendRevisions(resetDocument(0), 60);
+    Revision conflict = appendRevisions(base, 1);
+    Revision sibling = appendRevisions(base, 5);
     convertToFormat4();
-    appendRevisions(root, 1);
+    purgeRevisions(List.of(sibling));
 
-    assertThat(LegacyForks.listUnverifiedLeaves(state)).isEmpty();
+    assertThat(evaluatePush(createChild(conflict))).isInstanceOf(Verdict.Admitted.class);
   }
 
-  @Test
-  void returnedAncestorRevivesNoLeafOfALaggingCopy() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnedAncestorRevivesNoLeafOfALaggingCopy(boolean precedesUpgrade) {
     Revision returned = appendRevisions(resetDocument(0), 3);
     Revision ancestor = appendRevisions(returned, 5);
     Document laggingCopy = state;
     Revision leaf = appendRevisions(ancestor, 60);
     pushRevision(returned);
+    if (precedesUpgrade) {
+      convertToFormat4();
+    }
 
     purgeRevisions(List.of(leaf));
 
