@@ -1,6 +1,8 @@
 package io.purgedb.cli;
 
+import io.purgedb.runtime.Backoff;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -15,7 +17,7 @@ final class Retries {
   }
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
-  private static final long MAX_DELAY_MILLIS = 1000;
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
   private Retries() {}
 
@@ -34,7 +36,7 @@ final class Retries {
       Operation<T> operation, Predicate<IOException> isRetryable, LongSupplier clock)
       throws IOException, InterruptedException {
     Long firstFailureNanos = null;
-    for (long delayMillis = 20; ; delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
+    for (long sleptNanos = 0; ; sleptNanos += BACKOFF.computeDelayNanos(sleptNanos)) {
       try {
         return operation.call();
       } catch (IOException failure) {
@@ -45,7 +47,7 @@ final class Retries {
           throw failure;
         }
       }
-      Thread.sleep(delayMillis);
+      TimeUnit.NANOSECONDS.sleep(BACKOFF.computeDelayNanos(sleptNanos));
     }
   }
 }

@@ -4,19 +4,21 @@ import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.HedgePolicy;
+import io.purgedb.transport.HedgedCall;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the unfinished index changes of all nodes against a database's limits. An edit needs a
@@ -45,7 +47,7 @@ public final class IndexArbiter {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** The next voter is asked too if one has not answered after this time. */
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
   /** Ends the reservation of a node that failed during its edit. */
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -54,6 +56,7 @@ public final class IndexArbiter {
   private final Rpc rpc;
   private final MetadataService metadata;
   private final IndexReservations reservations;
+  private final PeerHealth health;
 
   /** Completing a future releases the reservation with that id. Used only on the loop. */
   private final Map<Long, CompletableFuture<Void>> releases = new HashMap<>();
@@ -64,6 +67,7 @@ public final class IndexArbiter {
     this.rpc = rpc;
     this.metadata = metadata;
     this.reservations = new IndexReservations(metadata);
+    this.health = new PeerHealth(loop, HedgePolicy.createFixed(HEDGE_DELAY));
     rpc.register(RESERVE, this::serveReservation);
     rpc.register(RELEASE, id -> CompletableFuture.completedFuture(releaseReservation(id)));
   }
@@ -73,7 +77,7 @@ public final class IndexArbiter {
    * 503 if no majority of the voters answers.
    */
   public CompletableFuture<Runnable> reserveIndexes(SetIndexes command) {
-    return CompletableFuture.supplyAsync(() -> new Attempt(command).startAttempt(), loop)
+    return CompletableFuture.supplyAsync(() -> reserveOnVoters(command), loop)
         .thenCompose(Function.identity());
   }
 
@@ -97,69 +101,38 @@ public final class IndexArbiter {
     return release != null && release.complete(null);
   }
 
-  /** The calls for one edit. Used only on the loop. */
-  private final class Attempt {
-    private final Request request;
-    private final List<Integer> voterIds;
-    private final Set<Integer> grantingIds = new HashSet<>();
-    private final CompletableFuture<Runnable> result = new CompletableFuture<>();
-    private int callCount;
-    private int responseCount;
-
-    Attempt(SetIndexes command) {
-      request = new Request(loop.getRandom().nextLong(), command);
-      voterIds =
-          metadata.getCurrent().getVoterIds().stream()
-              .sorted(Comparator.comparing(nodeId -> !rpc.isResponsive(nodeId)))
-              .toList();
-    }
-
-    CompletableFuture<Runnable> startAttempt() {
-      callVoter(0);
-      return result;
-    }
-
-    /** Does nothing unless {@code voterIndex} is that of the next voter. */
-    private void callVoter(int voterIndex) {
-      if (result.isDone() || voterIndex != callCount || voterIndex == voterIds.size()) {
-        return;
-      }
-      int nodeId = voterIds.get(callCount++);
-      loop.schedule(HEDGE_DELAY_NANOS, () -> callVoter(voterIndex + 1));
-      rpc.call(nodeId, RESERVE, request, TIMEOUT_NANOS)
-          .whenComplete(
-              (_, failure) -> {
-                handleResponse(nodeId, failure);
-                callVoter(voterIndex + 1);
-              });
-    }
-
-    private void handleResponse(int nodeId, @Nullable Throwable failure) {
-      responseCount++;
-      if (failure == null) {
-        grantingIds.add(nodeId);
-      }
-      if (Placement.isMajority(voterIds, grantingIds::contains)) {
-        result.complete(() -> loop.execute(this::releaseOnVoters));
-      } else if (failure != null && DatabaseException.hasStatus(failure, 413)) {
-        failAttempt(failure);
-      } else if (responseCount == voterIds.size()) {
-        failAttempt(
-            DatabaseException.createUnavailable(
-                "No majority of the metadata voters reserved the indexes. Nothing was stored."));
-      }
-    }
-
-    private void failAttempt(Throwable failure) {
-      if (result.completeExceptionally(failure)) {
-        releaseOnVoters();
-      }
-    }
-
-    private void releaseOnVoters() {
-      for (int nodeId : voterIds.subList(0, callCount)) {
-        rpc.call(nodeId, RELEASE, request.reservationId(), TIMEOUT_NANOS);
-      }
-    }
+  private CompletableFuture<Runnable> reserveOnVoters(SetIndexes command) {
+    Request request = new Request(loop.getRandom().nextLong(), command);
+    List<Integer> voterIds =
+        metadata.getCurrent().getVoterIds().stream()
+            .sorted(Comparator.comparing(nodeId -> !rpc.isResponsive(nodeId)))
+            .toList();
+    List<Integer> calledIds = new ArrayList<>();
+    Runnable release =
+        () ->
+            loop.execute(
+                () ->
+                    calledIds.forEach(
+                        nodeId ->
+                            rpc.call(nodeId, RELEASE, request.reservationId(), TIMEOUT_NANOS)));
+    return HedgedCall.callNodes(
+            rpc,
+            health,
+            voterIds,
+            voterIds.size() / 2 + 1,
+            nodeId -> {
+              calledIds.add(nodeId);
+              return rpc.call(nodeId, RESERVE, request, TIMEOUT_NANOS);
+            })
+        .thenApply(_ -> release)
+        .exceptionallyCompose(
+            failure -> {
+              release.run();
+              return CompletableFuture.failedFuture(
+                  DatabaseException.hasStatus(failure, 413)
+                      ? failure
+                      : DatabaseException.createUnavailable(
+                          "No majority of the metadata voters reserved the indexes. Nothing was stored."));
+            });
   }
 }

@@ -4,18 +4,17 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
-import io.purgedb.replication.copy.ResponseTimes;
 import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Hands one edit to a copy of its shard, and bypasses a copy that declines it or falls silent. */
-final class EditForwarding implements HedgeTimer.Operation {
+final class EditForwarding implements PeerHealth.Watcher {
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** A saturated copy falls silent briefly, and bypassing it then would double its set's work. */
@@ -23,7 +22,7 @@ final class EditForwarding implements HedgeTimer.Operation {
 
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
-  private final ResponseTimes responseTimes;
+  private final PeerHealth health;
   private final WriteRouting routing;
   private final DocumentKey key;
   private final long requestId;
@@ -53,7 +52,7 @@ final class EditForwarding implements HedgeTimer.Operation {
       Edit edit) {
     this.context = context;
     this.replicaSet = replicaSet;
-    this.responseTimes = context.getForwardingHop().responseTimes();
+    this.health = context.getForwardingHealth();
     this.routing = routing;
     this.key = key;
     this.requestId = context.loop().getRandom().nextLong();
@@ -81,12 +80,12 @@ final class EditForwarding implements HedgeTimer.Operation {
       mayBeStored = true;
       bypassTarget(Refusals.createUnresponsive(replicaSet.getNodeId(targetIndex)));
     }
-    context.hedgeTimer().watch(this, nowNanos);
+    context.getQuorumHealth().watch(this, nowNanos);
   }
 
   private int[] getOrder(long nowNanos) {
     return routing == WriteRouting.LOCAL_COPY
-        ? replicaSet.getLocalFirstOrder(responseTimes, nowNanos)
+        ? replicaSet.getLocalFirstOrder(health, nowNanos)
         : replicaSet.getPlacementOrder(nowNanos);
   }
 
@@ -101,10 +100,10 @@ final class EditForwarding implements HedgeTimer.Operation {
     boolean isRemote = nodeId != context.rpc().getLocalNodeId();
     long requestNanos = attempt == 1 ? startNanos : context.loop().getNanos();
     if (isRemote) {
-      responseTimes.recordRequest(nodeId, requestNanos);
+      health.recordRequest(nodeId, requestNanos);
       if (!isWatched) {
         isWatched = true;
-        context.hedgeTimer().watch(this, requestNanos);
+        context.getQuorumHealth().watch(this, requestNanos);
       }
     }
     EditProtocol.Request request =
@@ -114,7 +113,8 @@ final class EditForwarding implements HedgeTimer.Operation {
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
         response -> {
           if (isRemote) {
-            responseTimes.recordResponse(nodeId, requestNanos, context.loop().getNanos());
+            long nowNanos = context.loop().getNanos();
+            health.recordResponse(nodeId, nowNanos - requestNanos, nowNanos);
           }
           receiveResponse(attempt, response);
         },

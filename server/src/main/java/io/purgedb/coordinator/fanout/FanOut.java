@@ -14,7 +14,7 @@ import java.util.function.BiFunction;
 /** Sends the queries of one node, through its workers in turn. Thread-safe. */
 public final class FanOut {
   private final List<QueryWorker> workers;
-  private final SlowNodes slowNodes = new SlowNodes();
+
   private final AtomicInteger queryCount = new AtomicInteger();
 
   public FanOut(List<QueryWorker> workers) {
@@ -24,9 +24,7 @@ public final class FanOut {
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
   public <Q, R> CompletableFuture<List<Answer<R>>> run(ShardQuery<Q, R> query) {
-    return workers
-        .get(Math.floorMod(queryCount.getAndIncrement(), workers.size()))
-        .route(query, slowNodes);
+    return workers.get(Math.floorMod(queryCount.getAndIncrement(), workers.size())).route(query);
   }
 
   /**

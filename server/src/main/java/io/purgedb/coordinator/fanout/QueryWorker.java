@@ -125,8 +125,8 @@ public final class QueryWorker {
     return localNodeId;
   }
 
-  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, SlowNodes slowNodes) {
-    return runOnLoop(() -> router.route(query, slowNodes));
+  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query) {
+    return runOnLoop(() -> router.route(query));
   }
 
   public CompletableFuture<Boolean> callCompactors(

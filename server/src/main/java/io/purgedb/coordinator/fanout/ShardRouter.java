@@ -2,6 +2,7 @@ package io.purgedb.coordinator.fanout;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.Backoff;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -10,8 +11,11 @@ import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
+import io.purgedb.transport.HedgePolicy;
+import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardRouter {
   /** How often a pending call checks whether it is late, or its node has become unresponsive. */
-  private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(8);
 
   /** A call is late after this multiple of the latency of other copies, plus the margin. */
   private static final int LATE_FACTOR = 3;
@@ -43,20 +48,20 @@ public final class ShardRouter {
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Copies decline until their node learns of a new database or index, so refusals are retried. */
-  private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500));
 
   private final EventLoop loop;
   private final Rpc rpc;
   private final IntPredicate isInLocalZone;
   private final UnaryOperator<DatabaseInfo> refreshDatabase;
-  private final List<Call<?, ?>> watchedCalls = new ArrayList<>();
+
+  /** Queries differ in cost, so the latency of a call that is not late counts as 0. */
+  private final PeerHealth health;
 
   /** By node id, for one hedge delay after each answer that took longer than that. */
   private final Map<Integer, Long> backlogEndNanos = new HashMap<>();
-
-  private boolean isCheckScheduled;
 
   /** {@code refreshDatabase} returns the current placement of a database, for each attempt. */
   public ShardRouter(
@@ -68,50 +73,17 @@ public final class ShardRouter {
     this.loop = loop;
     this.rpc = rpc;
     this.isInLocalZone = isInLocalZone;
+    health = new PeerHealth(loop, HedgePolicy.createFixed(CHECK_PERIOD));
   }
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
-  public <Q, R> CompletableFuture<List<Answer<R>>> route(
-      ShardQuery<Q, R> query, SlowNodes slowNodes) {
-    return routeWithRetries(
-        query, slowNodes, loop.getNanos() + RETRY_WINDOW_NANOS, FIRST_RETRY_DELAY_NANOS);
-  }
-
-  private <Q, R> CompletableFuture<List<Answer<R>>> routeWithRetries(
-      ShardQuery<Q, R> query, SlowNodes slowNodes, long deadlineNanos, long delayNanos) {
-    Attempt<Q, R> attempt = new Attempt<>(query, slowNodes);
-    return attempt
-        .callNodes(query.shards(), new BitSet())
-        .exceptionallyCompose(
-            failure ->
-                DatabaseException.hasStatus(failure, 503)
-                        && !attempt.isShed
-                        && deadlineNanos - loop.getNanos() > delayNanos
-                    ? loop.delay(delayNanos)
-                        .thenCompose(
-                            _ -> routeWithRetries(query, slowNodes, deadlineNanos, 2 * delayNanos))
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  private void scheduleCheck() {
-    if (!isCheckScheduled && !watchedCalls.isEmpty()) {
-      isCheckScheduled = true;
-      loop.schedule(WorkClass.QUERY, CHECK_PERIOD_NANOS, this::checkCalls);
-    }
-  }
-
-  private void checkCalls() {
-    isCheckScheduled = false;
-    long nowNanos = loop.getNanos();
-    List<Call<?, ?>> calls = List.copyOf(watchedCalls);
-    watchedCalls.clear();
-    for (Call<?, ?> call : calls) {
-      if (call.isPending()) {
-        watchedCalls.add(call);
-        call.checkProgress(nowNanos);
-      }
-    }
-    scheduleCheck();
+  public <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query) {
+    AtomicBoolean isShed = new AtomicBoolean();
+    return BACKOFF.callWithRetries(
+        loop,
+        RETRY_TIMEOUT,
+        failure -> DatabaseException.hasStatus(failure, 503) && !isShed.get(),
+        () -> new Attempt<>(query, isShed).callNodes(query.shards(), new BitSet()));
   }
 
   private static long computeLateDelay(long referenceLatencyNanos) {
@@ -123,11 +95,11 @@ public final class ShardRouter {
    */
   private final class Attempt<Q, R> {
     final ShardQuery<Q, R> query;
-    final SlowNodes slowNodes;
+
     final CopyAffinity affinity;
     final WorkClass workClass = loop.getWorkClass();
     final int shardCount;
-    boolean isShed;
+    final AtomicBoolean isShed;
 
     /** The age from which a call is late. It is known once half of the shards have an answer. */
     long lateDelayNanos = Long.MAX_VALUE;
@@ -137,22 +109,23 @@ public final class ShardRouter {
     private final CopySelector selector;
     private int answeredShardCount;
 
-    Attempt(ShardQuery<Q, R> query, SlowNodes slowNodes) {
+    Attempt(ShardQuery<Q, R> query, AtomicBoolean isShed) {
       this.query = query;
-      this.slowNodes = slowNodes;
+      this.isShed = isShed;
       placement = refreshDatabase.apply(query.database()).placement();
       affinity = query.method().affinity();
       shardCount = query.shards().cardinality();
-      int probedNodeId = affinity == CopyAffinity.STRONG ? -1 : slowNodes.acquireProbe(startNanos);
       selector =
           new CopySelector(
               rpc.getLocalNodeId(),
-              nodeId -> rpc.isResponsive(nodeId) && (nodeId == probedNodeId || !isSlow(nodeId)),
+              nodeId ->
+                  rpc.isResponsive(nodeId)
+                      && !(isSlow(nodeId) && health.isAvoided(nodeId, startNanos)),
               isInLocalZone);
     }
 
     boolean isSlow(int nodeId) {
-      return affinity != CopyAffinity.STRONG && slowNodes.isSlow(nodeId);
+      return affinity != CopyAffinity.STRONG && health.isSlow(nodeId);
     }
 
     CompletableFuture<List<Answer<R>>> callNodes(BitSet shards, BitSet excludedNodes) {
@@ -177,7 +150,7 @@ public final class ShardRouter {
 
     DatabaseException createUnavailableError() {
       return DatabaseException.createUnavailable(
-          isShed
+          isShed.get()
               ? "The copies of at least one shard are overloaded."
               : "At least one shard has no copy that can answer: it lacks a quorum, its index is building, or an erasure order is undecided.");
     }
@@ -187,7 +160,7 @@ public final class ShardRouter {
    * One message to one node, and the fallback that asks other copies for the same shards. A result
    * cannot be split by shard, so the first of the two that covers every shard wins.
    */
-  private final class Call<Q, R> {
+  private final class Call<Q, R> implements PeerHealth.Watcher {
     private final Attempt<Q, R> attempt;
     private final ShardQuery<Q, R> query;
     private final int nodeId;
@@ -217,11 +190,11 @@ public final class ShardRouter {
               shards,
               attempt.shardCount,
               query.createParameters().apply(shards));
+      health.recordRequest(nodeId, startNanos);
       rpc.call(nodeId, query.method().method(), request, CALL_TIMEOUT_NANOS)
           .whenComplete(this::receiveResponse);
-      if (isPending()) {
-        watchedCalls.add(this);
-        scheduleCheck();
+      if (!isFinished()) {
+        loop.runAs(WorkClass.QUERY, () -> health.watch(this, startNanos));
         if (attempt.isSlow(nodeId)) {
           startHedge();
         }
@@ -233,7 +206,7 @@ public final class ShardRouter {
       if (response != null && !response.answers().isEmpty() && !isLatencyRecorded) {
         isLatencyRecorded = true;
         if (loop.getNanos() - startNanos < attempt.lateDelayNanos) {
-          attempt.slowNodes.recordTimelyAnswer(nodeId);
+          health.recordResponse(nodeId, 0, loop.getNanos());
         }
       }
       long nowNanos = loop.getNanos();
@@ -243,7 +216,7 @@ public final class ShardRouter {
           && nowNanos - startNanos >= hedgeDelayNanos) {
         backlogEndNanos.put(nodeId, nowNanos + hedgeDelayNanos);
       }
-      if (!isPending()) {
+      if (isFinished()) {
         return;
       }
       hasResponse = true;
@@ -251,10 +224,11 @@ public final class ShardRouter {
         result.completeExceptionally(failure);
         return;
       }
-      attempt.isShed |=
-          failure != null
-              && DatabaseException.unwrap(failure) instanceof DatabaseException error
-              && Rpc.isShed(error);
+      if (failure != null
+          && DatabaseException.unwrap(failure) instanceof DatabaseException error
+          && Rpc.isShed(error)) {
+        attempt.isShed.set(true);
+      }
       List<Answer<R>> answers = response == null ? List.of() : response.answers();
       BitSet deferredShards = response == null ? new BitSet() : response.deferredShards();
       BitSet declinedShards = (BitSet) shards.clone();
@@ -277,11 +251,15 @@ public final class ShardRouter {
       }
     }
 
-    boolean isPending() {
-      return !hasResponse && !result.isDone();
+    @Override
+    public boolean isFinished() {
+      return hasResponse || result.isDone();
     }
 
-    void checkProgress(long nowNanos) {
+    @Override
+    public void onHedgeDelay() {
+      long nowNanos = loop.getNanos();
+      health.watch(this, nowNanos);
       boolean isResponsive = rpc.isResponsive(nodeId);
       lastResponsiveNanos = isResponsive ? nowNanos : lastResponsiveNanos;
       if (!hasFallback && (!isResponsive || tryAcquireHedge(nowNanos))) {
@@ -304,8 +282,7 @@ public final class ShardRouter {
         return isOverdue;
       }
       return (isOverdue && nowNanos - backlogEndNanos.getOrDefault(nodeId, nowNanos) >= 0)
-          || ((isOverdue || ageNanos >= attempt.lateDelayNanos)
-              && attempt.slowNodes.tryAcquireHedge());
+          || ((isOverdue || ageNanos >= attempt.lateDelayNanos) && health.tryAcquireHedge());
     }
 
     /** The node loses if its call is still pending when the hedge's latency makes it late. */
@@ -327,7 +304,7 @@ public final class ShardRouter {
     private void recordLoss() {
       if (!isLatencyRecorded && rpc.isResponsive(nodeId)) {
         isLatencyRecorded = true;
-        attempt.slowNodes.recordLoss(nodeId, loop.getNanos());
+        health.recordResponse(nodeId, loop.getNanos() - startNanos, loop.getNanos());
       }
     }
 

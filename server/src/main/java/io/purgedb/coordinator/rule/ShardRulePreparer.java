@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.fanout.ShardRouter;
-import io.purgedb.coordinator.fanout.SlowNodes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
@@ -38,7 +37,6 @@ public final class ShardRulePreparer implements RulePreparer {
 
   private final WorkerParts worker;
   private final ShardRouter router;
-  private final SlowNodes slowNodes = new SlowNodes();
 
   public ShardRulePreparer(WorkerParts worker) {
     this.worker = worker;
@@ -162,8 +160,7 @@ public final class ShardRulePreparer implements RulePreparer {
                       : RuleScanProtocol.SCAN,
                   shards,
                   _ -> request,
-                  _ -> copyIndex),
-              slowNodes)
+                  _ -> copyIndex))
           .thenApply(answers -> answers.getFirst().result());
     }
 

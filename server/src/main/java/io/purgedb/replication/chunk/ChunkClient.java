@@ -9,9 +9,16 @@ import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.transport.HedgePolicy;
+import io.purgedb.transport.HedgedCall;
+import io.purgedb.transport.PeerHealth;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 
 /** Stores and reads chunks for the coordinator of one worker. */
@@ -22,11 +29,15 @@ public final class ChunkClient {
   /** Keeps a slow peer's queue from filling up. It fetches what it missed with the leaf. */
   private static final int MAX_PENDING_COUNT_PER_NODE = 32;
 
+  private static final Duration READ_HEDGE_DELAY = Duration.ofMillis(200);
+
   private final QuorumContext context;
+  private final PeerHealth readHealth;
   private final Int2IntMap pendingCountsByNode = new Int2IntOpenHashMap();
 
   public ChunkClient(QuorumContext context) {
     this.context = context;
+    readHealth = new PeerHealth(context.loop(), HedgePolicy.createFixed(READ_HEDGE_DELAY));
   }
 
   /**
@@ -59,47 +70,36 @@ public final class ChunkClient {
    */
   public CompletableFuture<byte[]> readChunk(
       ReplicaSet replicaSet, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
+
     ChunkAddress address =
         new ChunkAddress(replicaSet.getShard(), Document.createAbsent(owner), chunkId);
-    askCopy(
-        replicaSet,
-        address,
-        isExpected,
-        replicaSet.getLocalFirstOrder(context.loop().getNanos()),
-        0,
-        result);
-    return result;
-  }
-
-  private void askCopy(
-      ReplicaSet replicaSet,
-      ChunkAddress address,
-      Predicate<byte[]> isExpected,
-      int[] order,
-      int rank,
-      CompletableFuture<byte[]> result) {
-    if (rank == order.length) {
-      result.completeExceptionally(
-          DatabaseException.createUnavailable(ChunkFetcher.createMissingError().getReason()));
-      return;
-    }
-    context.handleOutcome(
-        context
-            .rpc()
-            .call(
-                replicaSet.getNodeId(order[rank]),
-                ChunkProtocol.READ,
-                address,
-                ChunkProtocol.TIMEOUT_NANOS),
-        response -> {
-          if (response.bytes().length > 0 && isExpected.test(response.bytes())) {
-            result.complete(response.bytes());
-          } else {
-            askCopy(replicaSet, address, isExpected, order, rank + 1, result);
-          }
-        },
-        _ -> askCopy(replicaSet, address, isExpected, order, rank + 1, result));
+    List<Integer> nodeIds =
+        Arrays.stream(replicaSet.getLocalFirstOrder(context.loop().getNanos()))
+            .mapToObj(replicaSet::getNodeId)
+            .toList();
+    return HedgedCall.callNodes(
+        context.rpc(),
+        readHealth,
+        nodeIds,
+        1,
+        nodeId ->
+            context
+                .rpc()
+                .call(nodeId, ChunkProtocol.READ, address, ChunkProtocol.TIMEOUT_NANOS)
+                .handle(
+                    (response, failure) -> {
+                      if (failure != null
+                          && !(DatabaseException.unwrap(failure) instanceof DatabaseException)) {
+                        throw new CompletionException(failure);
+                      }
+                      if (failure != null
+                          || response.bytes().length == 0
+                          || !isExpected.test(response.bytes())) {
+                        throw DatabaseException.createUnavailable(
+                            ChunkFetcher.createMissingError().getReason());
+                      }
+                      return response.bytes();
+                    }));
   }
 
   /** The attempts to store one chunk. */

@@ -7,35 +7,34 @@ import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.SingleFlight;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.transport.HedgePolicy;
+import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** What the operations of one worker share. */
 public final class QuorumContext {
-  /** The observed latency of one type of call in one work class. */
-  public record Hop(HedgeTimer timer, ResponseTimes responseTimes) {}
-
   /** A restored database has the document keys of the one that it replaces, in other shards. */
   public record RepairKey(ShardId shard, DocumentKey key) {}
 
   /** With these hedge delays, a read that is hedged on either hop can still finish within 50 ms. */
-  private static final long TARGET_QUORUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
+  private static final Duration TARGET_QUORUM_DELAY = Duration.ofMillis(14);
 
-  private static final long TARGET_FORWARDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(22);
+  private static final Duration TARGET_FORWARDING_DELAY = Duration.ofMillis(22);
 
   /** The other work classes have no latency limit, and queue for longer. */
-  private static final long TARGET_NON_READ_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final Duration TARGET_NON_READ_DELAY = Duration.ofMillis(50);
 
   private final EventLoop loop;
   private final Rpc rpc;
   private final RetryPolicy retryPolicy;
-  private final Map<WorkClass, Hop> quorumHops;
-  private final Map<WorkClass, Hop> forwardingHops;
+  private final Map<WorkClass, PeerHealth> quorumHealthByClass;
+  private final Map<WorkClass, PeerHealth> forwardingHealthByClass;
   private final Map<WorkClass, SingleFlight<RepairKey, Document>> repairsByClass =
       new EnumMap<>(WorkClass.class);
 
@@ -43,20 +42,18 @@ public final class QuorumContext {
     this.loop = loop;
     this.rpc = rpc;
     this.retryPolicy = retryPolicy;
-    quorumHops = createHops(loop, TARGET_QUORUM_DELAY_NANOS);
-    forwardingHops = createHops(loop, TARGET_FORWARDING_DELAY_NANOS);
+    quorumHealthByClass = createHealthByClass(loop, TARGET_QUORUM_DELAY);
+    forwardingHealthByClass = createHealthByClass(loop, TARGET_FORWARDING_DELAY);
   }
 
-  private static Map<WorkClass, Hop> createHops(EventLoop loop, long targetReadDelayNanos) {
-    Map<WorkClass, Hop> hops = new EnumMap<>(WorkClass.class);
+  private static Map<WorkClass, PeerHealth> createHealthByClass(
+      EventLoop loop, Duration targetReadDelay) {
+    Map<WorkClass, PeerHealth> healthByClass = new EnumMap<>(WorkClass.class);
     for (WorkClass workClass : WorkClass.values()) {
-      long targetDelayNanos =
-          workClass == WorkClass.READ ? targetReadDelayNanos : TARGET_NON_READ_DELAY_NANOS;
-      hops.put(
-          workClass,
-          new Hop(new HedgeTimer(loop, targetDelayNanos), new ResponseTimes(loop.getNanos())));
+      Duration targetDelay = workClass == WorkClass.READ ? targetReadDelay : TARGET_NON_READ_DELAY;
+      healthByClass.put(workClass, new PeerHealth(loop, HedgePolicy.createAdaptive(targetDelay)));
     }
-    return hops;
+    return healthByClass;
   }
 
   public EventLoop loop() {
@@ -71,19 +68,23 @@ public final class QuorumContext {
     return retryPolicy;
   }
 
-  /** Returns the timer of {@link #getQuorumHop}. */
-  public HedgeTimer hedgeTimer() {
-    return getQuorumHop().timer();
+  /** Returns the timer of {@link #getQuorumHealth}. */
+  public PeerHealth hedgeTimer() {
+    return getQuorumHealth();
   }
 
-  /** Returns the hop of calls that one copy answers by itself, for the current work class. */
-  public Hop getQuorumHop() {
-    return Objects.requireNonNull(quorumHops.get(loop.getWorkClass()));
+  /**
+   * Returns the observations of calls that one copy answers by itself, for the current work class.
+   */
+  public PeerHealth getQuorumHealth() {
+    return Objects.requireNonNull(quorumHealthByClass.get(loop.getWorkClass()));
   }
 
-  /** Returns the hop of calls for which a copy asks its peers, for the current work class. */
-  public Hop getForwardingHop() {
-    return Objects.requireNonNull(forwardingHops.get(loop.getWorkClass()));
+  /**
+   * Returns the observations of calls for which a copy asks its peers, for the current work class.
+   */
+  public PeerHealth getForwardingHealth() {
+    return Objects.requireNonNull(forwardingHealthByClass.get(loop.getWorkClass()));
   }
 
   /** Returns the read repairs of the current work class. */

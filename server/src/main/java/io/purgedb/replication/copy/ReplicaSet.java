@@ -2,6 +2,7 @@ package io.purgedb.replication.copy;
 
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.ShardId;
+import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -120,9 +121,9 @@ public final class ReplicaSet {
     return sortByRank(localFirstOrder, null, nowNanos);
   }
 
-  /** As {@link #getLocalFirstOrder(long)}, and avoids the nodes that are slow in {@code times}. */
-  public int[] getLocalFirstOrder(ResponseTimes times, long nowNanos) {
-    return sortByRank(localFirstOrder, times, nowNanos);
+  /** As {@link #getLocalFirstOrder(long)}, and avoids the nodes that are slow in {@code health}. */
+  public int[] getLocalFirstOrder(PeerHealth health, long nowNanos) {
+    return sortByRank(localFirstOrder, health, nowNanos);
   }
 
   /** Returns the copy indexes, usable ones first, in the same order on every node. Read-only. */
@@ -159,20 +160,20 @@ public final class ReplicaSet {
     return Arrays.stream(nodeIds).filter(isIncluded).count() > nodeIds.length / 2;
   }
 
-  public boolean isPreferred(int copyIndex, @Nullable ResponseTimes times, long nowNanos) {
-    return getRank(copyIndex, times, nowNanos) == RANK_PREFERRED;
+  public boolean isPreferred(int copyIndex, @Nullable PeerHealth health, long nowNanos) {
+    return getRank(copyIndex, health, nowNanos) == RANK_PREFERRED;
   }
 
-  private int[] sortByRank(int[] order, @Nullable ResponseTimes times, long nowNanos) {
+  private int[] sortByRank(int[] order, @Nullable PeerHealth health, long nowNanos) {
     if (order.length == 1
-        || (isPreferred(order[0], times, nowNanos) && isPreferred(order[1], times, nowNanos))) {
+        || (isPreferred(order[0], health, nowNanos) && isPreferred(order[1], health, nowNanos))) {
       return order;
     }
     int[] sorted = new int[order.length];
     int count = 0;
     for (int rank = RANK_PREFERRED; rank <= RANK_UNRESPONSIVE; rank++) {
       for (int copyIndex : order) {
-        if (getRank(copyIndex, times, nowNanos) == rank) {
+        if (getRank(copyIndex, health, nowNanos) == rank) {
           sorted[count++] = copyIndex;
         }
       }
@@ -180,14 +181,14 @@ public final class ReplicaSet {
     return sorted;
   }
 
-  private int getRank(int copyIndex, @Nullable ResponseTimes times, long nowNanos) {
+  private int getRank(int copyIndex, @Nullable PeerHealth health, long nowNanos) {
     if (localCopy != null && localCopy.getCopyIndex() == copyIndex) {
       if (!localCopy.isServing() || localCopy.isStale()) {
         return RANK_AVOIDED;
       }
     } else if (!isResponsive(copyIndex)) {
       return RANK_UNRESPONSIVE;
-    } else if (times != null && times.isSlow(nodeIds[copyIndex], nowNanos)) {
+    } else if (health != null && health.isAvoided(nodeIds[copyIndex], nowNanos)) {
       return RANK_AVOIDED;
     }
     return nowNanos - avoidedUntilNanos[copyIndex] < 0 ? RANK_AVOIDED : RANK_PREFERRED;

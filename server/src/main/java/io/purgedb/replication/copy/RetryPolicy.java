@@ -2,7 +2,9 @@ package io.purgedb.replication.copy;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.Backoff;
 import io.purgedb.runtime.EventLoop;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -18,8 +20,7 @@ public final class RetryPolicy {
   /** Younger operations retry because of contention or a failover, and need no budget. */
   private static final long LATE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(1), Duration.ofMillis(200));
 
   private final EventLoop loop;
   private final long timeoutNanos;
@@ -54,7 +55,7 @@ public final class RetryPolicy {
         && !replicaSet.retryBudget.tryAcquirePermit(loop.getNanos())) {
       result.completeExceptionally(Refusals.createOverloaded(replicaSet.getShard(), cause));
     } else {
-      long backoffNanos = Math.clamp(ageNanos / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+      long backoffNanos = BACKOFF.computeDelayNanos(ageNanos);
       loop.schedule(Math.min(loop.getRandom().nextLong(backoffNanos), remainingNanos), attempt);
     }
   }

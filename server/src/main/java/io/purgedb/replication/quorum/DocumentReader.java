@@ -35,8 +35,7 @@ public final class DocumentReader {
     Request request = new Request(replicaSet.getShard(), key, id, needsFullHistory);
     if (!replicaSet.hasLocalCopy() && replicaSet.getCopyCount() > 1) {
       long nowNanos = context.loop().getNanos();
-      int[] order =
-          replicaSet.getLocalFirstOrder(context.getForwardingHop().responseTimes(), nowNanos);
+      int[] order = replicaSet.getLocalFirstOrder(context.getForwardingHealth(), nowNanos);
       if (replicaSet.isUsable(order[0])) {
         return new ForwardedRead(context, replicaSet, request, order, nowNanos).start();
       }

@@ -13,13 +13,12 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
-import io.purgedb.replication.copy.QuorumContext.Hop;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  * its replica set, where messages share packets. If that copy is slow or fails, the node reads from
  * the other two directly, which takes one round trip instead of two.
  */
-final class ForwardedRead implements HedgeTimer.Operation {
+final class ForwardedRead implements PeerHealth.Watcher {
   /** {@code id} is for the purge record that a repair may append. */
   record Request(ShardId shard, DocumentKey key, byte[] id, boolean needsFullHistory) {}
 
@@ -49,7 +48,7 @@ final class ForwardedRead implements HedgeTimer.Operation {
           .withRouting(WorkerRouting.toOwner(Request::shard));
 
   private final QuorumContext context;
-  private final Hop hop;
+  private final PeerHealth health;
   private final ReplicaSet replicaSet;
   private final Request request;
   private final int[] order;
@@ -61,7 +60,7 @@ final class ForwardedRead implements HedgeTimer.Operation {
   ForwardedRead(
       QuorumContext context, ReplicaSet replicaSet, Request request, int[] order, long nowNanos) {
     this.context = context;
-    this.hop = context.getForwardingHop();
+    this.health = context.getForwardingHealth();
     this.replicaSet = replicaSet;
     this.request = request;
     this.order = order;
@@ -70,12 +69,12 @@ final class ForwardedRead implements HedgeTimer.Operation {
 
   CompletableFuture<Document> start() {
     int nodeId = replicaSet.getNodeId(order[0]);
-    hop.responseTimes().recordRequest(nodeId, startNanos);
+    health.recordRequest(nodeId, startNanos);
     context.handleOutcome(
         context.rpc().call(nodeId, METHOD, request, QuorumProtocol.TIMEOUT_NANOS),
         this::receiveResponse,
         this::receiveError);
-    hop.timer().watch(this, startNanos);
+    health.watch(this, startNanos);
     return result;
   }
 
@@ -87,17 +86,16 @@ final class ForwardedRead implements HedgeTimer.Operation {
   @Override
   public void onHedgeDelay() {
     boolean hasOtherQuorum = replicaSet.isResponsive(order[1]) && replicaSet.isResponsive(order[2]);
-    if (!replicaSet.isUsable(order[0]) || (hasOtherQuorum && hop.timer().tryAcquireHedge())) {
+    if (!replicaSet.isUsable(order[0]) || (hasOtherQuorum && health.tryAcquireHedge())) {
       readDirectly();
     } else {
-      hop.timer().watch(this, context.loop().getNanos());
+      health.watch(this, context.loop().getNanos());
     }
   }
 
   private void receiveResponse(Response response) {
     long nowNanos = context.loop().getNanos();
-    hop.responseTimes().recordResponse(replicaSet.getNodeId(order[0]), startNanos, nowNanos);
-    hop.timer().recordLatency(nowNanos - startNanos);
+    health.recordResponse(replicaSet.getNodeId(order[0]), nowNanos - startNanos, nowNanos);
     if (response.isStale()) {
       replicaSet.avoidCopy(order[0], nowNanos);
     }
@@ -109,7 +107,7 @@ final class ForwardedRead implements HedgeTimer.Operation {
     if (isFinished()) {
       return;
     }
-    if ((Rpc.isShed(error) || Refusals.isFinal(error)) && !hop.timer().tryAcquireHedge()) {
+    if ((Rpc.isShed(error) || Refusals.isFinal(error)) && !health.tryAcquireHedge()) {
       result.completeExceptionally(error);
     } else {
       readDirectly();

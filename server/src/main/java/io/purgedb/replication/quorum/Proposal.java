@@ -5,7 +5,6 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
 import io.purgedb.replication.copy.ContentStamps;
-import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
@@ -14,6 +13,7 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.replication.quorum.QuorumProtocol.ProposeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
+import io.purgedb.transport.PeerHealth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * equals the local one; the local copy applies it after the first of them did. It holds the key's
  * lock until then, which is one round trip and no sync.
  */
-final class Proposal implements HedgeTimer.Operation {
+final class Proposal implements PeerHealth.Watcher {
   sealed interface Outcome {}
 
   /** Two copies have synced the mutation. */
@@ -123,7 +123,7 @@ final class Proposal implements HedgeTimer.Operation {
       }
     }
     failIfStalled();
-    context.hedgeTimer().watch(this, context.loop().getNanos());
+    context.getQuorumHealth().watch(this, context.loop().getNanos());
   }
 
   /** Returns whether a peer has applied the mutation, even after the outcome was reported. */
@@ -150,7 +150,7 @@ final class Proposal implements HedgeTimer.Operation {
   public void onHedgeDelay() {
     withdrawIfContended();
     failIfStalled();
-    context.hedgeTimer().watch(this, context.loop().getNanos());
+    context.getQuorumHealth().watch(this, context.loop().getNanos());
   }
 
   /**

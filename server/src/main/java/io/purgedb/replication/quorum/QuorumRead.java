@@ -1,9 +1,7 @@
 package io.purgedb.replication.quorum;
 
 import io.purgedb.model.Document;
-import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
-import io.purgedb.replication.copy.QuorumContext.Hop;
 import io.purgedb.replication.copy.QuorumContext.RepairKey;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
@@ -12,6 +10,7 @@ import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
 import io.purgedb.runtime.SingleFlight;
+import io.purgedb.transport.PeerHealth;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * for the other's state, which it returns after its sync. Only then a {@link ReadRepair} takes
  * over.
  */
-final class QuorumRead implements HedgeTimer.Operation {
+final class QuorumRead implements PeerHealth.Watcher {
   private static final long MAX_BUSY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
-  private final Hop hop;
+  private final PeerHealth health;
   private final Request request;
   private final Detail detail;
   private final long startNanos;
@@ -54,7 +53,7 @@ final class QuorumRead implements HedgeTimer.Operation {
       QuorumContext context, ReplicaSet replicaSet, Request request, int[] order, long startNanos) {
     this.context = context;
     this.replicaSet = replicaSet;
-    this.hop = context.getQuorumHop();
+    this.health = context.getQuorumHealth();
     this.request = request;
     this.detail = request.needsFullHistory() ? Detail.FULL_HISTORY : Detail.LEAVES;
     this.startNanos = startNanos;
@@ -68,7 +67,7 @@ final class QuorumRead implements HedgeTimer.Operation {
   static CompletableFuture<Document> start(
       QuorumContext context, ReplicaSet replicaSet, Request request) {
     long nowNanos = context.loop().getNanos();
-    int[] order = replicaSet.getLocalFirstOrder(context.getQuorumHop().responseTimes(), nowNanos);
+    int[] order = replicaSet.getLocalFirstOrder(context.getQuorumHealth(), nowNanos);
     return new QuorumRead(context, replicaSet, request, order, nowNanos).start(nowNanos);
   }
 
@@ -83,7 +82,7 @@ final class QuorumRead implements HedgeTimer.Operation {
     sendRequest(0, detail, ReadRequest.ANY_DIGEST, nowNanos);
     if (order.length > 1) {
       sendRequest(1, Detail.DIGEST, ReadRequest.ANY_DIGEST, nowNanos);
-      hop.timer().watch(this, nowNanos);
+      health.watch(this, nowNanos);
     }
     return result;
   }
@@ -99,17 +98,17 @@ final class QuorumRead implements HedgeTimer.Operation {
     if (requestCount < order.length && replicaSet.isResponsive(order[requestCount])) {
       if (!replicaSet.isResponsive(order[0])
           || !replicaSet.isResponsive(order[1])
-          || hop.timer().tryAcquireHedge()) {
+          || health.tryAcquireHedge()) {
         askNextCopy(nowNanos);
       }
     } else if (countResponses() >= 2 && !isAwaitingResponsiveCopy()) {
       startRepair();
     }
-    hop.timer().watch(this, nowNanos);
+    health.watch(this, nowNanos);
   }
 
   private boolean isPreferred(int rank, long nowNanos) {
-    return replicaSet.isPreferred(order[rank], hop.responseTimes(), nowNanos);
+    return replicaSet.isPreferred(order[rank], health, nowNanos);
   }
 
   private void askNextCopy(long nowNanos) {
@@ -123,7 +122,7 @@ final class QuorumRead implements HedgeTimer.Operation {
     int nodeId = replicaSet.getNodeId(copyIndex);
     boolean isTimed = responseIndex < order.length && nodeId != context.rpc().getLocalNodeId();
     if (isTimed) {
-      hop.responseTimes().recordRequest(nodeId, requestNanos);
+      health.recordRequest(nodeId, requestNanos);
     }
     ReadRequest message =
         new ReadRequest(
@@ -133,8 +132,7 @@ final class QuorumRead implements HedgeTimer.Operation {
         response -> {
           if (isTimed) {
             long nowNanos = context.loop().getNanos();
-            hop.responseTimes().recordResponse(nodeId, requestNanos, nowNanos);
-            hop.timer().recordLatency(nowNanos - requestNanos);
+            health.recordResponse(nodeId, nowNanos - requestNanos, nowNanos);
           }
           if (response.isStale()) {
             replicaSet.avoidCopy(copyIndex, context.loop().getNanos());

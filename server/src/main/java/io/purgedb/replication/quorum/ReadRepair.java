@@ -3,7 +3,6 @@ package io.purgedb.replication.quorum;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
@@ -13,6 +12,7 @@ import io.purgedb.replication.quorum.QuorumProtocol.MergeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.PeerHealth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt to merge the states of two copies and to make the result durable on two. A failed
  * attempt starts the next, until the request times out.
  */
-final class ReadRepair implements HedgeTimer.Operation {
+final class ReadRepair implements PeerHealth.Watcher {
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
   private final DocumentKey key;
@@ -95,7 +95,7 @@ final class ReadRepair implements HedgeTimer.Operation {
           new ReadRequest(replicaSet.getShard(), key, Detail.REPAIR, false, ReadRequest.ANY_DIGEST);
       callCopies(QuorumProtocol.READ, request, this::receiveState);
     }
-    context.hedgeTimer().watch(this, context.loop().getNanos());
+    context.getQuorumHealth().watch(this, context.loop().getNanos());
   }
 
   @Override
@@ -106,7 +106,7 @@ final class ReadRepair implements HedgeTimer.Operation {
   @Override
   public void onHedgeDelay() {
     retryIfStalled();
-    context.hedgeTimer().watch(this, context.loop().getNanos());
+    context.getQuorumHealth().watch(this, context.loop().getNanos());
   }
 
   private void receiveState(ReadResponse response) {

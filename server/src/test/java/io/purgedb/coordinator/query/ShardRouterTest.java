@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.coordinator.fanout.ShardRouter;
-import io.purgedb.coordinator.fanout.SlowNodes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.shard.ShardMethod;
 import io.purgedb.shard.ShardMethod.Response;
@@ -48,7 +47,6 @@ class ShardRouterTest {
   private BiFunction<Integer, BitSet, CompletableFuture<Response<Integer>>> responder =
       ShardRouterTest::answerRequest;
   private final List<Integer> zoneNodeIds = new ArrayList<>();
-  private final SlowNodes slowNodes = new SlowNodes();
   private SimulatedEventLoop routerLoop;
   private Rpc routerRpc;
   private ShardRouter router;
@@ -257,7 +255,7 @@ class ShardRouterTest {
     BitSet shards = ShardQuery.getAllShards(database);
     ShardQuery<Integer, Integer> query =
         new ShardQuery<>(database, METHOD, shards, _ -> 0, getPreferredCopy);
-    return CompletableFuture.supplyAsync(() -> router.route(query, slowNodes), routerLoop)
+    return CompletableFuture.supplyAsync(() -> router.route(query), routerLoop)
         .thenCompose(future -> future);
   }
 

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.Placement;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.testing.Scheduler;
+import io.purgedb.transport.HedgePolicy;
+import io.purgedb.transport.PeerHealth;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CopyChoiceTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final ResponseTimes times = new ResponseTimes(0);
-  private long nowNanos;
+  private static final HedgePolicy POLICY = HedgePolicy.createAdaptive(Duration.ofMillis(24));
+
+  private final EventLoop loop = new Scheduler(1).createProcess("node").createLoop();
+  private final PeerHealth health = new PeerHealth(loop, POLICY);
+  private long nowNanos = loop.getNanos();
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -49,21 +57,21 @@ class CopyChoiceTest {
   void oneOutlierMarksNoNodeAsSlow() {
     countRequestsToFirstNode(1000, MILLISECOND);
     countRequestsToFirstNode(1, 900 * MILLISECOND);
-    assertThat(times.isSlow(1, nowNanos)).isFalse();
+    assertThat(health.isSlow(1)).isFalse();
   }
 
   @Test
   void hedgesAreBoundedByTheFinishedOperations() {
-    HedgeTimer timer = new HedgeTimer(null, 24 * MILLISECOND);
-    assertThat(countAllowedHedges(timer)).isEqualTo(HedgeTimer.MAX_HEDGE_BURST_COUNT);
-    for (int index = 0; index < 3 * HedgeTimer.OPERATIONS_PER_HEDGE; index++) {
-      timer.recordLatency(MILLISECOND);
+
+    assertThat(countAllowedHedges()).isEqualTo(POLICY.maxBurstCount());
+    for (int index = 0; index < 3 * POLICY.callsPerHedge(); index++) {
+      health.recordResponse(1, MILLISECOND, nowNanos);
     }
-    assertThat(countAllowedHedges(timer)).isEqualTo(3);
+    assertThat(countAllowedHedges()).isEqualTo(3);
   }
 
-  private static long countAllowedHedges(HedgeTimer timer) {
-    return IntStream.range(0, 10_000).filter(_ -> timer.tryAcquireHedge()).count();
+  private long countAllowedHedges() {
+    return IntStream.range(0, 10_000).filter(_ -> health.tryAcquireHedge()).count();
   }
 
   /** Each millisecond, node 2 responds within 1 ms, and node 1 gets a request unless it is slow. */
@@ -71,10 +79,10 @@ class CopyChoiceTest {
     int requestCount = 0;
     for (int step = 0; step < durationMillis; step++) {
       nowNanos += MILLISECOND;
-      times.recordResponse(2, nowNanos - MILLISECOND, nowNanos);
-      if (!times.isSlow(1, nowNanos)) {
-        times.recordRequest(1, nowNanos);
-        times.recordResponse(1, nowNanos - latencyNanos, nowNanos);
+      health.recordResponse(2, MILLISECOND, nowNanos);
+      if (!health.isAvoided(1, nowNanos)) {
+        health.recordRequest(1, nowNanos);
+        health.recordResponse(1, latencyNanos, nowNanos);
         requestCount++;
       }
     }
