@@ -1,15 +1,18 @@
-# F2: an order that was `saved` at the upgrade can leave a match
+# F2: an order that was `saved` at the upgrade could leave a match
 
 **Found by** reading the migration of orders, and shown in the simulator, both by models.
 
-**Symptom.** The receipt says `erased` while one copy holds an unacknowledged match, or a superseded one on a full disk.
+**Symptom.** The receipt said `erased` while one copy held an unacknowledged match, or a superseded one on a full disk.
 
 **Cause.** 0.4.0 searched every copy for such matches between `saved` and `erased`. That search is deleted, and an old order has no rule.
 
 | Option | Result |
 |---|---|
 | Run the selector again | It would purge legitimate writes from after `saved` |
-| Fail every such order with "submit it again" | No false receipt, but `saved` would not be final. Not built |
-| Let orders reach `erased` before the upgrade | The changelog's first step |
+| Let orders reach `erased` before the upgrade | The changelog's first step, but nothing enforces it |
+| Fail the order only if some copy holds a match | It needs a scan of all three copies that only this migration would use. Not built |
+| Fail every such order with "submit it again" | Chosen. Its purges stay, and its erasure still finishes and sets `erased_at` |
 
-**Tests** (expected to fail). `LegacyOrderTest.savedOrderErasesASupersededMatchOnAFullDisk` and `savedOrderErasesAnUnacknowledgedMatch`.
+0.1.0 stored no kind, so its `saved` orders by ids fail too.
+
+**Tests.** `LegacyOrderTest.savedOrderFailsWithASupersededMatchOnAFullDisk` and `savedOrderFailsWithAnUnacknowledgedMatch` also check that the repeated order erases the match.

@@ -8,10 +8,12 @@
 
 **Failed attempt.** Passing every id delivered it, but wrote an erased id into new purge records, so `OrderEvidenceTest.orderIsErasedUnderAStreamOfOrdersWithItsId` failed.
 
-**Decision.** The receipt's promise takes precedence, and the feed's contract excludes an id that had no revision to remove. This narrows the contract, and is no fix.
+**Fix.** An order passes the id of a purged document unless its covers name an earlier order, whose receipt takes precedence. A consumer has had that id since its last revision.
+A resumed order has no ids, so it omits those without a revision too. The feed's contract excludes both cases.
 If another purge may have removed the last saved revision, the history check requires of an order only a delivery after that revision. The check of `_purge` is unchanged.
 The first version of that exemption ignored which revision the other purge covered; an independent review by a model found it. Revisions that only a read confirmed, or that were saved during the order, are not checked.
 
-**Cost** (reasoned, not measured). Such a record has an id on no copy. A consumer then reads all three, and gets 410 if one has meanwhile rebooted or moved. A record that says that it removed nothing would avoid that.
+**The 410.** Such a record had an id on no copy, so a consumer read all three, and got 410 if one had rebooted: 8 of 8 seeds. The proposal now gives the record a hidden id,
+which the feed skips. Two copies agreed that there was no leaf, so every saved revision has an earlier record.
 
-**Test.** `PurgeFeedTest.feedContinuesPastAnOrderForIdsThatWereAlreadyPurged`.
+**Tests.** `PurgeFeedTest.orderDeliversIdsThatWereAlreadyPurged` and `feedContinuesPastARepeatedOrderAndAReboot`.

@@ -36,6 +36,9 @@ public final class LegacyOrders {
   private static final String COLLATION_ERROR =
       "An earlier release compared the selector's strings by collation, and this one compares code points. Check it with `dry_run`, and submit it again.";
 
+  private static final String UNFINISHED_ERROR =
+      "An earlier release purged the matches, but had not finished its search for unacknowledged ones. Submit the order again.";
+
   /** Without these, a comparison of code points matches no document that collation does not. */
   private static final List<String> COLLATED_OPERATORS =
       List.of("$lt", "$lte", "$gt", "$gte", "$ne", "$nin", "$not", "$nor");
@@ -128,11 +131,9 @@ public final class LegacyOrders {
     copyMembers(receipt, submission, "id", "reference", "user", "kind", "created_at", "shards");
     copyMembers(receipt, submission, "unknown_count", "selector_digest");
     // The selector orders of releases before 0.3.0 applied only to leaves. 0.1.0 stored no kind.
+    boolean hasSelector = !receipt.path("kind").stringValue("").equals("ids");
     submission
-        .put(
-            "is_leaves_only",
-            !receipt.path("kind").stringValue("").equals("ids")
-                && receipt.path("leaves_only").booleanValue(true))
+        .put("is_leaves_only", hasSelector && receipt.path("leaves_only").booleanValue(true))
         .put("is_standing", false)
         .put("names_design_document", receipt.hasNonNull("names_design_document"));
     ObjectNode outcome = converted.putObject("outcome");
@@ -144,6 +145,10 @@ public final class LegacyOrders {
     switch (receipt.required("state").stringValue()) {
       case "running" -> phase.put("name", "Accepted");
       case "saved" -> {
+        // Without a rule, no copy can tell an unacknowledged match from a later write.
+        if (hasSelector && !outcome.hasNonNull("error")) {
+          outcome.put("error", UNFINISHED_ERROR);
+        }
         copyMembers(receipt, phase.put("name", "Saved"), "saved_at", "unerased_disks");
         phase
             .putArray("owed")

@@ -106,6 +106,8 @@ final class LegacyCovers {
               case SUBTREE_INTENT -> 0xFD;
               case OMISSION -> 0xF8;
               case EMPTY_SUBTREE -> 0xF6;
+              case DISCARDED_LEAF ->
+                  throw new IllegalArgumentException("no legacy format has the type " + type);
             };
     return covers.findExactCover(key, revision) != null;
   }

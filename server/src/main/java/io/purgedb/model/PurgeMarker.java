@@ -49,7 +49,10 @@ public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
     /** A purge removed the last descendant of a named revision, whose cover's hash is marked. */
     EMPTY_SUBTREE(3),
     /** A restore omitted the leaf. It is refused from a replicator, but not from another backup. */
-    OMISSION(4);
+    OMISSION(4),
+
+    /** A restore or a deletion of the database discarded the leaf; see {@link DiscardedHistory}. */
+    DISCARDED_LEAF(16);
 
     final int tag;
 

@@ -21,6 +21,13 @@ public final class PurgeRules {
   /** Bounds the covers that no watermark drops, which each change of the document writes again. */
   public static final int MAX_UNKNOWN_REVISION_COUNT = 2000;
 
+  /**
+   * The id in the purge record of an order's target without a leaf, if its own id is unknown or an
+   * earlier order erases it. The purge feed omits it, whereas it would ask the other copies for an
+   * empty id.
+   */
+  private static final byte[] EMPTY_TARGET_ID = HiddenIds.createId("empty_target");
+
   private PurgeRules() {}
 
   /**
@@ -89,6 +96,12 @@ public final class PurgeRules {
             ? Covers.createClosed(epoch, generation)
             : Covers.createClosed(epoch, generation, orderId);
     boolean isComplete = orderId == null && covers.watermark() <= document.covers().watermark();
+    if (orderId != null
+        && document.leaves().isEmpty()
+        && (purge.id().length == 0 || !document.covers().orderIds().isEmpty())) {
+      return new Verdict.Admitted(
+          new Mutation.AddCovers(EMPTY_TARGET_ID, covers), computeResult(document, covers));
+    }
     return createVerdict(purge, covers, computeResult(document, covers), isComplete);
   }
 

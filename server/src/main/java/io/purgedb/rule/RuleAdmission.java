@@ -1,6 +1,7 @@
 package io.purgedb.rule;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.Exemption;
 import io.purgedb.model.Leaf;
@@ -88,7 +89,8 @@ public record RuleAdmission(RuleSet rules) {
   /**
    * Returns {@code write} with the exemptions that it inherits from its newest stored ancestor. The
    * first leaf of a document, and a descendant of a leaf, also get one for each RELEASED rule that
-   * they would violate. Needs full history if {@link Mutation#needsFullHistory} says so.
+   * they would violate, unless they are replicated and may branch from a {@link DiscardedHistory}.
+   * Needs full history if {@link Mutation#needsFullHistory} says so.
    */
   public Mutation.AddLeaf addExemptions(Document document, Mutation.AddLeaf write) {
     if (!rules.hasSelector() && !hasExemption(document)) {
@@ -111,9 +113,16 @@ public record RuleAdmission(RuleSet rules) {
     if (rules.hasReleasedSelector()
         && isNewRevision
         && (parent != null || document.leaves().isEmpty())) {
-      rules.findViolatedRules(toRevision(write), List.copyOf(exemptions), (_, _) -> {}).stream()
-          .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)
-          .forEach(ruleId -> exemptions.add(new Exemption(ruleId, junctionGeneration)));
+      int generation =
+          Math.max(junctionGeneration, DiscardedHistory.findGeneration(document.covers()));
+      boolean isReplicated = write.contentStamp() != 0;
+      if (generation == junctionGeneration
+          || !isReplicated
+          || DiscardedHistory.continuesHistory(document.covers(), write)) {
+        rules.findViolatedRules(toRevision(write), List.copyOf(exemptions), (_, _) -> {}).stream()
+            .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)
+            .forEach(ruleId -> exemptions.add(new Exemption(ruleId, generation)));
+      }
     }
     return exemptions.isEmpty() ? write : write.withExemptions(List.copyOf(exemptions));
   }

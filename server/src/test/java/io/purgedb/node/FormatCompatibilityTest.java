@@ -102,7 +102,7 @@ final class FormatCompatibilityTest {
       sample.checkAll();
       sample.checkEdits();
       if (!isFirstRelease) {
-        sample.checkSecondRelease();
+        sample.checkSecondRelease(listReleasedArchives().contains(archive));
       }
       if (!isFirstRelease && !archive.endsWith("0.2.0.zip")) {
         new ThirdReleaseData(cluster)

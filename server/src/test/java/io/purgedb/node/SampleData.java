@@ -150,8 +150,8 @@ record SampleData(LocalCluster cluster, String database) {
   }
 
   /** Checks the content that release 0.2.0 added. */
-  void checkSecondRelease() throws Exception {
-    new SampleData(cluster, ERASED_DATABASE).checkErasedDatabase();
+  void checkSecondRelease(boolean isLegacy) throws Exception {
+    new SampleData(cluster, ERASED_DATABASE).checkErasedDatabase(isLegacy);
   }
 
   /** Leaves cold keys, a finished and an unfinished selector order, and an advanced feed cursor. */
@@ -180,14 +180,15 @@ record SampleData(LocalCluster cluster, String database) {
     submitOrder("{'selector':{'patient':'p1'},'reference':'case 19'}", "saved");
   }
 
-  private void checkErasedDatabase() throws Exception {
+  private void checkErasedDatabase(boolean isLegacy) throws Exception {
     assertThat(readResource("_all_docs").findValuesAsString("id")).containsExactly("spared");
     for (int index = 0; index < COLD_KEY_COUNT; index++) {
       storeLeaf("cold" + index, "ba", 403);
     }
     JsonNode receipts = readResource("_erasures");
     assertThat(receipts.findValuesAsString("kind")).containsExactly("selector", "selector");
-    assertThat(receipts.findValuesAsString("state")).containsExactly("saved", "erased");
+    assertThat(receipts.findValuesAsString("state"))
+        .containsExactly(isLegacy ? "failed" : "saved", "erased");
     assertThat(receipts.findValuesAsString("matched_count"))
         .containsExactly("1", String.valueOf(COLD_KEY_COUNT));
 
@@ -198,7 +199,10 @@ record SampleData(LocalCluster cluster, String database) {
     verifyCopies(1);
 
     sendRequest("DELETE", "_purge_consumers/mirror", "", 200);
-    waitForLatestOrder("erased");
+    while (!readResource("_erasures").at("/erasures/0/erased_at").isString()) {
+      Thread.sleep(20);
+    }
+    waitForLatestOrder(isLegacy ? "failed" : "erased");
   }
 
   private List<String> listStoreFileNames(int nodeId) throws IOException {

@@ -107,6 +107,7 @@ final class DeletionJob implements Job<DatabaseState, DeletionJob.Effect, Deleti
     return context
         .transfer()
         .copyRegistry(sources, StateScan.Scope.REGISTRY_AND_HIDDEN, retained)
+        .thenCompose(rules -> context.transfer().markDiscardedHistory(sources, rules, retained))
         .thenCompose(_ -> context.openLegacySuppression(retained).hasEntries())
         .thenCompose(
             hasEntries ->

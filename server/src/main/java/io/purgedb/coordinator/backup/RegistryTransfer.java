@@ -3,11 +3,13 @@ package io.purgedb.coordinator.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.Futures;
@@ -15,6 +17,7 @@ import io.purgedb.shard.StateScan;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -34,14 +37,45 @@ final class RegistryTransfer {
     this.writer = writer;
   }
 
-  /** Copies into a {@code target} without documents, and returns the digest of the copied rules. */
-  CompletableFuture<Long> copyRegistry(
+  /** Copies into a {@code target} without documents, and returns the copied selector rules. */
+  CompletableFuture<RuleSet> copyRegistry(
       List<StateReader.Source> sources, StateScan.Scope scope, DatabaseInfo target) {
     return reader
         .scanSources(
             sources, scope, (_, states) -> writer.storeStates(target, states).thenApply(_ -> true))
         .thenCompose(_ -> visitRules(sources, batch -> writer.storeRules(target, batch)))
-        .thenApply(rules -> new RuleSet(target.hashKey(), rules).getRuleDigest());
+        .thenApply(rules -> new RuleSet(target.hashKey(), rules));
+  }
+
+  /**
+   * Adds the {@link DiscardedHistory} of {@code sources} to {@code target}, if {@code rules} need
+   * it.
+   */
+  CompletableFuture<Boolean> markDiscardedHistory(
+      List<StateReader.Source> sources, RuleSet rules, DatabaseInfo target) {
+    if (!rules.hasSelector()) {
+      return completedFuture(true);
+    }
+    return reader.scanSources(
+        sources,
+        StateScan.Scope.ALL,
+        (_, states) -> markDiscardedLeaves(states, target).thenApply(_ -> true));
+  }
+
+  private CompletableFuture<?> markDiscardedLeaves(List<Document> states, DatabaseInfo target) {
+    return Futures.collectAll(
+            states.stream()
+                .filter(state -> IncomingRevision.isSelectable(state.id()))
+                .filter(DiscardedHistory::hasAncestors)
+                .map(
+                    state ->
+                        writer
+                            .readState(target, state.key())
+                            .thenApply(stored -> DiscardedHistory.createEntry(state, stored)))
+                .toList())
+        .thenCompose(
+            entries ->
+                writer.storeStates(target, entries.stream().flatMap(Optional::stream).toList()));
   }
 
   /**
@@ -58,9 +92,10 @@ final class RegistryTransfer {
         .thenApply(rules -> new RuleSet(staging.hashKey(), rules))
         .thenCompose(
             rules ->
-                rules.getRuleDigest() == ruleDigest
-                    ? completedFuture(true)
-                    : purgeViolations(staging, rules))
+                (rules.getRuleDigest() == ruleDigest
+                        ? completedFuture(true)
+                        : purgeViolations(staging, rules))
+                    .thenCompose(_ -> markDiscardedHistory(sources, rules, staging)))
         .thenCompose(_ -> visitRules(sources, batch -> writer.storeRules(staging, batch)))
         .thenCompose(
             _ ->

@@ -188,9 +188,11 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
         .copyRegistry(retainedShards, StateScan.Scope.REGISTRY_AND_HIDDEN, staging)
         .thenCompose(_ -> transfer.copyRegistry(replacedShards, StateScan.Scope.REGISTRY, staging))
         .thenApply(
-            ruleDigest ->
+            rules ->
                 new Event.Advanced(
-                    state.withRuleDigest(ruleDigest).withPhase(RestorePhase.RECEIVING_REGISTRY)));
+                    state
+                        .withRuleDigest(rules.getRuleDigest())
+                        .withPhase(RestorePhase.RECEIVING_REGISTRY)));
   }
 
   private CompletableFuture<Event> completeDatabase(DatabaseInfo staging, Staging state) {

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
+import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 
@@ -14,11 +15,11 @@ public record IdState(String id, State state, boolean hasPurgedRevisions) {
   }
 
   static IdState describeDocument(String id, Document document) {
-    boolean hasCovers = !document.covers().isEmpty();
+    boolean hasPurges = DiscardedHistory.hasPurges(document.covers());
     if (document.leaves().isEmpty()) {
-      return new IdState(id, hasCovers ? State.PURGED : State.UNKNOWN, hasCovers);
+      return new IdState(id, hasPurges ? State.PURGED : State.UNKNOWN, hasPurges);
     }
     boolean isDeleted = document.leaves().stream().allMatch(Leaf::isDeleted);
-    return new IdState(id, isDeleted ? State.DELETED : State.LIVE, hasCovers);
+    return new IdState(id, isDeleted ? State.DELETED : State.LIVE, hasPurges);
   }
 }

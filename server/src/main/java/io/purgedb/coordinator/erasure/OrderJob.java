@@ -196,7 +196,7 @@ final class OrderJob
     OrderPlanner.Plan accepted = plan;
     plan = null;
     return accepted != null
-        ? runRequest(order, accepted.request(), accepted.unknownIdsByKey())
+        ? runRequest(order, accepted.request(), accepted.feedIdsByKey())
         : records
             .findRequest(orderId)
             .thenCompose(
@@ -219,7 +219,7 @@ final class OrderJob
   }
 
   private CompletableFuture<Event> runRequest(
-      OrderRecord order, OrderRequest request, Map<DocumentKey, String> unknownIdsByKey) {
+      OrderRecord order, OrderRequest request, Map<DocumentKey, String> feedIdsByKey) {
     StepLimiter limiter =
         request.targets().size() <= MAX_SMALL_TARGET_COUNT
             ? resources.smallPurges()
@@ -231,7 +231,7 @@ final class OrderJob
             : 0;
     int startIndex = Math.clamp(purgedCount, 0, request.targets().size());
     return limiter
-        .submitStep(() -> purgeTargets(request, unknownIdsByKey, startIndex))
+        .submitStep(() -> purgeTargets(request, feedIdsByKey, startIndex))
         .thenCompose(
             _ ->
                 request.selector() == null
@@ -255,7 +255,7 @@ final class OrderJob
   }
 
   private CompletableFuture<Void> purgeTargets(
-      OrderRequest request, Map<DocumentKey, String> unknownIdsByKey, int startIndex) {
+      OrderRequest request, Map<DocumentKey, String> feedIdsByKey, int startIndex) {
     OrderRecord order = request.order();
     int endIndex = Math.min(request.targets().size(), startIndex + PROGRESS_INTERVAL_COUNT);
     DocumentService documents = records.queries().getDocumentService();
@@ -269,7 +269,7 @@ final class OrderJob
                           .map(
                               target ->
                                   target.createPurge(
-                                      unknownIdsByKey.getOrDefault(target.key(), ""),
+                                      feedIdsByKey.getOrDefault(target.key(), ""),
                                       order.getRuleId()))
                           .map(purge -> documents.edit(records.database(), purge))
                           .toList()));
@@ -281,6 +281,6 @@ final class OrderJob
         order.outcome().withPurgedCount(order.outcome().purgedCount() + endIndex);
     return lastGroup
         .thenCompose(_ -> records.mergeRecord(order.withOutcome(progress)))
-        .thenCompose(_ -> purgeTargets(request, unknownIdsByKey, endIndex));
+        .thenCompose(_ -> purgeTargets(request, feedIdsByKey, endIndex));
   }
 }

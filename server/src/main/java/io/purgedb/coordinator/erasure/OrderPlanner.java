@@ -32,12 +32,13 @@ record OrderPlanner(
   /**
    * An order to store.
    *
-   * @param unknownIdsByKey the ids that no copy can supply to the purge feed; it stays in memory
+   * @param feedIdsByKey the ids that no copy can supply to the purge feed, without those that an
+   *     earlier order erases; it stays in memory
    */
-  record Plan(OrderRequest request, Map<DocumentKey, String> unknownIdsByKey) {}
+  record Plan(OrderRequest request, Map<DocumentKey, String> feedIdsByKey) {}
 
   /** A target and the state of its id. */
-  record Candidate(Target target, IdState state) {
+  record Candidate(Target target, IdState state, boolean hasEarlierOrder) {
     boolean isMatch() {
       return state.state() == IdState.State.LIVE || state.state() == IdState.State.DELETED;
     }
@@ -67,7 +68,8 @@ record OrderPlanner(
         (index, document) ->
             new Candidate(
                 Target.createForDocument(document),
-                IdState.describeDocument(ids.get(index), document)));
+                IdState.describeDocument(ids.get(index), document),
+                !document.covers().orderIds().isEmpty()));
   }
 
   /** Fails with status 400 if the order is known to fail. */
@@ -135,7 +137,7 @@ record OrderPlanner(
             records.deriveDigestKey(orderId).multiplyIds(BigInteger.ONE, ids),
             records.computeDatabaseInstance()),
         candidates.stream()
-            .filter(Candidate::isUnknown)
+            .filter(each -> !each.isMatch() && !each.hasEarlierOrder)
             .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())));
   }
 

@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.model.Content;
@@ -10,8 +11,8 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Revision;
+import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -106,11 +107,14 @@ class LegacyOrderTest {
 
     storeSavedSelectorOrder();
 
-    assertThat(assertErased(0).savedAt()).isEqualTo("2027-01-06T10:00:01Z");
+    Receipt receipt = readFinalReceipt();
+    assertThat(receipt.savedAt()).isEqualTo("2027-01-06T10:00:01Z");
+    assertThat(receipt.erasedAt()).isNotNull();
+    assertFinished(receipt, 0);
   }
 
   @Test
-  void savedOrderErasesASupersededMatchOnAFullDisk() {
+  void savedOrderFailsWithASupersededMatchOnAFullDisk() {
     fixture.purgeDocuments(1, List.of("qzvisit1", "qzvisit2"));
     Revision match = fixture.readDocument("qzvisit0").leaves().getFirst().revision();
     fixture.runForSeconds(5);
@@ -125,11 +129,11 @@ class LegacyOrderTest {
 
     storeSavedSelectorOrder();
 
-    expectMatchOnNodeAfterErasure(2);
+    assertOnlyRepeatedOrderIsErased();
   }
 
   @Test
-  void savedOrderErasesAnUnacknowledgedMatch() {
+  void savedOrderFailsWithAnUnacknowledgedMatch() {
     fixture.purgeDocuments(1, List.of("qzvisit0", "qzvisit1", "qzvisit2"));
     fixture.waitForEqualCopies();
     fixture.network.setFilter(
@@ -152,13 +156,22 @@ class LegacyOrderTest {
     storeSavedSelectorOrder();
     fixture.restartNode(2);
 
-    expectMatchOnNodeAfterErasure(2);
+    assertOnlyRepeatedOrderIsErased();
   }
 
-  private void expectMatchOnNodeAfterErasure(int nodeId) {
-    assertThat(readFinalReceipt().state()).isEqualTo(Receipt.State.ERASED);
-    List<Integer> nodeIds = fixture.findNodesWithMarker(BODY);
-    KnownBugs.expectFailure("F2", () -> assertThat(nodeIds).doesNotContain(nodeId));
+  private void assertOnlyRepeatedOrderIsErased() {
+    Receipt receipt = readFinalReceipt();
+    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
+    assertThat(receipt.error()).contains("Submit the order again");
+
+    ErasureService.Scope scope =
+        new ErasureService.SelectorScope(Selector.parseExact(BODY.getBytes(UTF_8)));
+    Receipt repeated =
+        fixture.callErasures(
+            1, service -> service.submitOrder(fixture.getDatabase(), scope, "case", "admin"));
+
+    assertThat(readFinalReceipt(repeated.id()).state()).isEqualTo(Receipt.State.ERASED);
+    assertThat(fixture.findNodesWithMarker(BODY)).isEmpty();
   }
 
   private void storeSavedSelectorOrder() {
@@ -190,18 +203,26 @@ class LegacyOrderTest {
   }
 
   private Receipt readFinalReceipt() {
+    return readFinalReceipt(ORDER_ID);
+  }
+
+  private Receipt readFinalReceipt(String orderId) {
     fixture.runForSeconds(60);
-    return fixture.callErasures(1, service -> service.readReceipt(fixture.getDatabase(), ORDER_ID));
+    return fixture.callErasures(1, service -> service.readReceipt(fixture.getDatabase(), orderId));
   }
 
   private Receipt assertErased(int purgedCount) {
     Receipt receipt = readFinalReceipt();
     assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED);
+    assertFinished(receipt, purgedCount);
+    return receipt;
+  }
+
+  private void assertFinished(Receipt receipt, int purgedCount) {
     assertThat(receipt.purgedCount()).isEqualTo(purgedCount);
     assertThat(receipt.standing()).isFalse();
     assertThat(fixture.findNodesWithMarker("qzvalue")).isEmpty();
     assertThat(fixture.findNodesWithMarker("qzvisit0")).isEmpty();
     assertThat(fixture.saveDocument("qzvisit1", BODY).revisions()).hasSize(1);
-    return receipt;
   }
 }

@@ -191,23 +191,36 @@ class PurgeFeedTest {
   }
 
   @SeededTest
-  void feedContinuesPastAnOrderForIdsThatWereAlreadyPurged(long seed) {
+  void orderDeliversIdsThatWereAlreadyPurged(long seed) {
     startCluster(seed, 1);
     List<String> ids = purgeNewDocuments(0, "repeated");
     fixture.runForSeconds(2);
     consumeFeed(0);
+    deliveredIds.clear();
+
+    saveOrder(ids);
+    consumeFeed(0);
+
+    assertThat(deliveredIds).containsAll(ids);
+  }
+
+  @SeededTest
+  void feedContinuesPastARepeatedOrderAndAReboot(long seed) {
+    startCluster(seed, 1);
+    List<String> ids = fixture.saveDocuments("repeated", 3, "{}");
+    saveOrder(ids);
+    consumeFeed(0);
     assertThat(deliveredIds).containsAll(ids);
     deliveredIds.clear();
 
-    fixture.callErasures(
-        0,
-        service ->
-            service.submitOrder(
-                fixture.getDatabase(), new ErasureService.IdScope(ids), "case 1", "admin"));
-    fixture.runForSeconds(2);
+    saveOrder(ids);
+    int nodeId = (int) (seed % 3);
+    fixture.getNode(nodeId).cutPower();
+    fixture.restartNode(nodeId);
+    fixture.waitForEqualCopies();
     List<String> laterIds = purgeNewDocuments(0, "later");
-
     consumeFeed(0);
+
     assertThat(deliveredIds).containsAll(laterIds).doesNotContainAnyElementsOf(ids);
   }
 
@@ -512,6 +525,15 @@ class PurgeFeedTest {
     List<String> ids = fixture.saveDocuments(idPrefix, 30, "{}");
     fixture.purgeDocuments(nodeId, ids);
     return ids;
+  }
+
+  private void saveOrder(List<String> ids) {
+    fixture.callErasures(
+        0,
+        service ->
+            service.submitOrder(
+                fixture.getDatabase(), new ErasureService.IdScope(ids), "case 1", "admin"));
+    fixture.runForSeconds(2);
   }
 
   private void consumeFeed(int nodeId) {

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.erasure.IdState;
 import io.purgedb.coordinator.rule.RuleCoordinator;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
@@ -61,6 +65,45 @@ class RestoredRuleTest extends RestoreTestBase {
     orderIds.forEach(this::releaseOrder);
     assertThat(saveDocument("named", null, MATCH)).isIn(readRevisions("named"));
     orderIds.forEach(fixture::waitUntilErased);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LATER_BACKUP_IN_NEW_CLUSTER", mode = EnumSource.Mode.EXCLUDE)
+  void releasedOrderRefusesAMatchWhoseSuccessorWasDiscarded(Transfer transfer) {
+    startCluster(1);
+    Revision root = pushRevision("edited", "{}");
+    RestoreFixture.Backup older = restores.takeBackup();
+    Revision editedMatch = pushRevision("edited", MATCH, root);
+    Revision correction = pushRevision("edited", "{}", editedMatch, root);
+    Revision createdMatch = pushRevision("created", MATCH);
+    pushRevision("created", "{}", createdMatch);
+    releaseOrder(saveSelectorOrder());
+    Revision admittedRoot = pushRevision("admitted", MATCH);
+    Revision admitted = pushRevision("admitted", MATCH, admittedRoot);
+
+    if (transfer == Transfer.RECREATION) {
+      restores.recreateDatabase(restores.deleteDatabase());
+    } else {
+      if (transfer == Transfer.OLDER_BACKUP_AFTER_DELETION) {
+        restores.deleteDatabase();
+      }
+      restores.restoreBackup(older);
+    }
+
+    assertThat(tryPushMatch("edited", editedMatch, root)).isFalse();
+    assertThat(tryPushMatch("created", createdMatch)).isFalse();
+    List<IdState> states =
+        fixture.callAnyNode(
+            node ->
+                fixture.getErasures(node).readIdStates(cluster.getDatabase(), List.of("created")));
+    assertThat(states).containsExactly(new IdState("created", IdState.State.UNKNOWN, false));
+    assertThat(tryPushMatch("admitted", admitted, admittedRoot)).as("a former leaf").isTrue();
+    assertThat(tryPushMatch("edited", new Revision(4, 1, 1), correction, editedMatch, root))
+        .as("a child of a former leaf")
+        .isTrue();
+    assertThat(saveDocument("created", null, MATCH)).isIn(readRevisions("created"));
+    assertThat(tryPushMatch("created", createdMatch)).as("beside an admitted match").isFalse();
+    assertThat(tryPushMatch("edited", new Revision(3, 1, 1), editedMatch, root)).isFalse();
   }
 
   @SeededTest
@@ -142,5 +185,24 @@ class RestoredRuleTest extends RestoreTestBase {
     }
 
     assertThat(saveDocument("visit", null, MATCH)).isIn(readRevisions("visit"));
+  }
+
+  /** Returns false after status 403. */
+  private boolean tryPushMatch(String id, Revision... path) {
+    Edit edit =
+        new Edit.Replicate(
+            id.getBytes(UTF_8),
+            List.of(path),
+            new Content(false, MATCH.getBytes(UTF_8), new byte[0]));
+    return fixture.callAnyNode(
+        node ->
+            node.getClientDocuments()
+                .edit(cluster.getDatabase(), edit)
+                .thenApply(_ -> true)
+                .exceptionally(
+                    failure -> {
+                      DatabaseException.requireStatus(failure, 403);
+                      return false;
+                    }));
   }
 }

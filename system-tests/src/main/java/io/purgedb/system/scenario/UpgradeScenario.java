@@ -109,10 +109,12 @@ final class UpgradeScenario extends ClusterScenario {
           .as("the changes since a token of the earlier release, through %s", coordinator)
           .containsAll(listIds(missedWrites));
     }
-    receiptPaths.forEach(path -> waitForReceiptState(node, path, "erased"));
+    waitForReceiptState(node, receiptPaths.getFirst(), "erased");
+    // A selector order that was unfinished at the upgrade asks for its repetition.
+    waitForReceiptState(node, receiptPaths.getLast(), "failed");
     purgeGroup(node, database, afterUpgrade);
     waitUntilIdsErased(cluster, database);
-    printProgress("Upgraded: both orders are erased, and no file holds a purged id");
+    printProgress("Upgraded: both orders have ended, and no file holds a purged id");
 
     node.runCommand(0, "restore", sample.backupFile(), "--replace");
     sample.assertUnchanged(node);
