@@ -4,8 +4,10 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.purgedb.node.ConfigException;
+import io.purgedb.node.SecretFiles;
 import java.io.File;
 import java.net.URI;
+import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +43,21 @@ final class ConnectionOptions {
       description = "PEM certificates to trust for https. Default: PURGEDB_CA_FILE, or Java's.")
   @Nullable File caFile;
 
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:" + PASSWORD_VARIABLE + "_FILE}",
+      description = "A file with the password. Default: " + PASSWORD_VARIABLE + "_FILE.")
+  @Nullable Path passwordFile;
+
   @Nullable String password = findVariable(PASSWORD_VARIABLE);
 
   /** Returns a client for the node, or throws a {@link ConfigException} that names the option. */
   ApiClient createClient() {
     URI baseUri = parseUrl(url);
-
+    if (passwordFile != null) {
+      password = SecretFiles.readSecret("--password-file", passwordFile);
+    }
     if (password == null) {
       throw new ConfigException("set " + PASSWORD_VARIABLE + " to the password of user " + user);
     }

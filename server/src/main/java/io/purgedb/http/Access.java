@@ -16,6 +16,8 @@ public enum Access {
   DATABASE_ADMIN,
   /** A user with the role {@code _metrics}, which grants nothing else. */
   METRICS,
+  /** A user with the role {@code _backup}, which grants nothing else. */
+  BACKUP,
   /** An administrator of the cluster. */
   SERVER_ADMIN;
 

@@ -48,12 +48,13 @@ final class AccessRules {
     if (access.admitsEveryCaller()) {
       return false;
     }
-    if (database != null && access != Access.SERVER_ADMIN) {
+    if (database != null && access != Access.SERVER_ADMIN && access != Access.BACKUP) {
       return checkDatabaseAccess(caller, route, request, database);
     }
     Account account = requireAccount(caller);
     if (access != Access.USER
-        && !(access == Access.METRICS && account.roles().contains(Account.METRICS_ROLE))) {
+        && !(access == Access.METRICS && account.roles().contains(Account.METRICS_ROLE))
+        && !(access == Access.BACKUP && account.roles().contains(Account.BACKUP_ROLE))) {
       throw createUnauthorized("You are not a server admin.");
     }
     return false;

@@ -55,7 +55,7 @@ public final class Authorizer {
   private CompletableFuture<Caller> authenticateRequest(Request request) {
     String header = request.findHeader(HttpHeaderNames.AUTHORIZATION);
     return header != null
-        ? authenticator.authenticateBasic(request.getClient(), request.getForwardedFor(), header)
+        ? authenticator.authenticateHeader(request.getClient(), request.getForwardedFor(), header)
         : authenticator.authenticateCookie(request.findHeader(HttpHeaderNames.COOKIE));
   }
 

@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts HTTP connections and assigns them to the workers' {@link HttpLoops} in rotation. */
@@ -68,7 +69,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final List<ReadStartQueue> readStartQueues;
 
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
   private final DescriptorLimit descriptorLimit = DescriptorLimit.createForProcess();
   private final ChannelFuture binding;
 
@@ -86,7 +87,7 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       List<HttpLoops> loops,
       Authorizer authorizer,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       HttpLimits limits) {
     this.loops = loops;
     this.readStartQueues = loops.stream().map(HttpLoops::worker).map(ReadStartQueue::new).toList();
@@ -136,7 +137,7 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       List<HttpLoops> loops,
       Authorizer authorizer,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       HttpLimits limits)
       throws IOException {
     HttpServer server = new HttpServer(address, loops, authorizer, tls, limits);
@@ -214,7 +215,7 @@ public final class HttpServer implements AutoCloseable {
             new HttpConnection(
                 this, socket, decoder, loops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
     if (tls != null) {
-      socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
+      socket.pipeline().addFirst(tls.get().newHandler(socket.alloc()));
     }
     ReadStartQueue readStartQueue = readStartQueues.get(nextLoopIndex);
     ChannelFuture registration = loop.getNettyLoop().register(socket);

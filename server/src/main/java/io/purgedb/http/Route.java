@@ -48,7 +48,9 @@ public record Route(
   boolean isSheddable() {
     boolean isAdminQuery =
         workClass == WorkClass.QUERY
-            && (access == Access.DATABASE_ADMIN || access == Access.SERVER_ADMIN);
+            && (access == Access.DATABASE_ADMIN
+                || access == Access.BACKUP
+                || access == Access.SERVER_ADMIN);
     return workClass != WorkClass.CONTROL
         && !isAdminQuery
         && !RouteClasses.PURGE_PATTERNS.contains(pattern);

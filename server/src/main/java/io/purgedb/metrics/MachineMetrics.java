@@ -8,6 +8,7 @@ import io.purgedb.runtime.scheduler.DiskStatistics.Totals;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -15,7 +16,8 @@ import java.util.function.ToDoubleFunction;
  *
  * @param certificateExpiryTimes the earliest expiry in each certificate file, by its setting
  */
-public record MachineMetrics(DiskStatistics disk, Map<String, Instant> certificateExpiryTimes) {
+public record MachineMetrics(
+    DiskStatistics disk, Supplier<Map<String, Instant>> certificateExpiryTimes) {
   public void registerMetrics(PrometheusRegistry registry) {
     registerDiskCounter(registry, "operations", "Completed operations.", Totals::operationCount);
     registerDiskCounter(registry, "bytes", "Bytes that operations transferred.", Totals::sizeBytes);
@@ -35,9 +37,10 @@ public record MachineMetrics(DiskStatistics disk, Map<String, Instant> certifica
         .labelNames("setting")
         .callback(
             callback -> {
-              certificateExpiryTimes.forEach(
+              Map<String, Instant> expiryTimes = certificateExpiryTimes.get();
+              expiryTimes.forEach(
                   (setting, time) -> callback.call((double) time.getEpochSecond(), setting));
-              if (certificateExpiryTimes.isEmpty()) {
+              if (expiryTimes.isEmpty()) {
                 callback.call(Double.POSITIVE_INFINITY, "none");
               }
             })

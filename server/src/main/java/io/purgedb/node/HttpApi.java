@@ -23,6 +23,7 @@ import io.purgedb.http.admin.StatusPageRoutes;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.HashQueue;
 import io.purgedb.http.auth.SessionCookies;
+import io.purgedb.http.auth.TokenVerifier;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.backup.BackupRoutes;
 import io.purgedb.http.document.DocumentRoutes;
@@ -51,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the coordinators and the HTTP routes on top of a node's workers. */
@@ -59,7 +61,7 @@ final class HttpApi {
 
   static HttpServer start(
       InetSocketAddress address,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       NodeConfig config,
       Path spoolPath,
       MetadataService metadata,
@@ -135,8 +137,18 @@ final class HttpApi {
       NodeConfig config, MetadataService metadata, DocumentService documents) {
     SecurityConfig security = config.security();
     return new Authenticator(
-        Account.createServerAdmin(
-            config.admin().user(), PasswordHash.parse(config.admin().passwordHash())),
+        config.listAdmins().stream()
+            .map(
+                admin ->
+                    Account.createServerAdmin(
+                        admin.user(), PasswordHash.parse(admin.passwordHash())))
+            .toList(),
+        security.jwt().isEnabled()
+            ? new TokenVerifier(
+                JwtProcessors.createProcessor(security.jwt()),
+                security.jwt().splitRolesClaimPath(),
+                InstantSource.system())
+            : null,
         new UserDirectory(metadata, documents, BootClock::getNanos),
         new SessionCookies(
             config.cluster().secret(),

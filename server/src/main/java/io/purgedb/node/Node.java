@@ -109,7 +109,8 @@ public final class Node implements AutoCloseable {
 
   private void startParts(Path baseDirectory, BooleanSupplier isWarmingUp) throws IOException {
     int workerCount = config.cluster().workerCount();
-    TlsContexts tls = TlsContexts.load(config, baseDirectory);
+    CertificateReloader tls = new CertificateReloader(config, baseDirectory);
+    startedParts.push(tls);
     DataDirectory directory =
         DataDirectory.open(
             new LinuxFileSystem(),
@@ -129,7 +130,7 @@ public final class Node implements AutoCloseable {
         new TcpTransport(
             config.nodeId(),
             config.cluster().secret(),
-            tls.cluster(),
+            tls.findClusterContexts(),
             workerLoops,
             metadataLoop,
             startLoop("network"),
@@ -149,15 +150,13 @@ public final class Node implements AutoCloseable {
     HttpServer httpServer =
         HttpApi.start(
             resolveAddress(config.http()),
-            tls.http(),
+            tls.findHttpContext(),
             config,
             directory.getPath(),
             metadata,
             workerLoops,
             workers,
-            new MachineMetrics(
-                fileSystem.getStatistics(),
-                CertificateValidity.readExpiryTimes(config.security(), baseDirectory)),
+            new MachineMetrics(fileSystem.getStatistics(), tls::getExpiryTimes),
             isWarmingUp);
     startedParts.push(httpServer);
     routes = httpServer.getRoutes();

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The validated settings of {@code node.yaml}, described in {@code
@@ -43,6 +44,16 @@ public record NodeConfig(
     if (cluster.nodes().stream().noneMatch(member -> member.id() == nodeId)) {
       throw new ConfigException("node_id is " + nodeId + ", which is not an id in cluster.nodes");
     }
+    Set<String> adminNames = new HashSet<>(Set.of(admin.user()));
+    for (Admin other : security.admins()) {
+      if (!adminNames.add(other.user())) {
+        throw new ConfigException("security.admins repeats the user " + other.user());
+      }
+    }
+  }
+
+  List<Admin> listAdmins() {
+    return Stream.concat(Stream.of(admin), security.admins().stream()).toList();
   }
 
   /** Returns this node's entry in {@code cluster.nodes}. */

@@ -28,9 +28,9 @@ public final class NodeConfigFile {
   private static final int DEFAULT_CLUSTER_PORT = 6484;
   private static final int DEFAULT_WORKER_COUNT = 4;
 
-  /** The component of {@link NodeConfig} whose settings are at the top level of the file. */
   private static final String WITNESS_DIRECTORY = "witness_directory";
 
+  /** The component of {@link NodeConfig} whose settings are at the top level of the file. */
   private static final String TUNING = "tuning";
 
   private static final String SECURITY = "security";
@@ -69,6 +69,11 @@ public final class NodeConfigFile {
     ObjectNode root = parseYaml(file);
     addDefaults(root);
     try {
+      readSecretFile(file, root.path("cluster"), "secret");
+      readSecretFile(file, root.path("admin"), "password_hash");
+      for (JsonNode admin : root.at("/security/admins")) {
+        readSecretFile(file, admin, "password_hash");
+      }
       if (root.has(TUNING)) {
         throw new ConfigException(TUNING + " is not a known setting");
       }
@@ -105,6 +110,18 @@ public final class NodeConfigFile {
       TokenStreamLocation location = failure.getLocation();
       String position = location == null ? "" : " near line " + location.getLineNr();
       throw new ConfigException(file + ": invalid YAML or a duplicate key" + position);
+    }
+  }
+
+  /** Replaces the setting {@code name_file} of {@code section} with {@code name}. */
+  private static void readSecretFile(Path configFile, JsonNode section, String name) {
+    String fileSetting = name + "_file";
+    if (section instanceof ObjectNode mapping && mapping.has(fileSetting)) {
+      if (mapping.has(name)) {
+        throw new ConfigException(name + " and " + fileSetting + " must not be set together");
+      }
+      Path file = configFile.resolveSibling(mapping.remove(fileSetting).asString(""));
+      mapping.put(name, SecretFiles.readSecret(fileSetting, file));
     }
   }
 

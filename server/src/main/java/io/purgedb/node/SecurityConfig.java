@@ -2,6 +2,7 @@ package io.purgedb.node;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The {@code security} section of {@code node.yaml}, described in {@code
@@ -9,11 +10,23 @@ import java.util.regex.Pattern;
  * empty if TLS is off.
  *
  * @param allowPlaintext whether the node may listen beyond loopback without TLS
+ * @param admins the server administrators besides {@link NodeConfig#admin}
  */
 public record SecurityConfig(
-    HttpTls httpTls, ClusterTls clusterTls, boolean allowPlaintext, List<String> corsOrigins) {
+    HttpTls httpTls,
+    ClusterTls clusterTls,
+    boolean allowPlaintext,
+    List<String> corsOrigins,
+    List<NodeConfig.Admin> admins,
+    JwtConfig jwt) {
   public static final SecurityConfig DEFAULT =
-      new SecurityConfig(new HttpTls("", ""), new ClusterTls("", "", ""), false, List.of());
+      new SecurityConfig(
+          new HttpTls("", ""),
+          new ClusterTls("", "", ""),
+          false,
+          List.of(),
+          List.of(),
+          JwtConfig.DEFAULT);
 
   public SecurityConfig {
     for (String origin : corsOrigins) {
@@ -23,6 +36,18 @@ public record SecurityConfig(
       }
     }
     corsOrigins = List.copyOf(corsOrigins);
+    admins = List.copyOf(admins);
+  }
+
+  List<String> listTlsFiles() {
+    return Stream.of(
+            httpTls.certificateFile(),
+            httpTls.keyFile(),
+            clusterTls.certificateFile(),
+            clusterTls.keyFile(),
+            clusterTls.caFile())
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   /** The PEM files that identify this node to clients. */

@@ -77,14 +77,15 @@ record TlsContexts(@Nullable SslContext http, @Nullable MutualTls cluster) {
     File key = resolveFile(baseDirectory, files.keyFile());
     File authority = resolveFile(baseDirectory, files.caFile());
     checkKeyPair("cluster_tls", certificate, key);
-    return new MutualTls(
+    SslContext serverContext =
         buildContext(
             "cluster_tls",
             () ->
                 SslContextBuilder.forServer(certificate, key)
                     .trustManager(authority)
                     .clientAuth(ClientAuth.REQUIRE)
-                    .protocols(SslProtocols.TLS_v1_3)),
+                    .protocols(SslProtocols.TLS_v1_3));
+    SslContext clientContext =
         buildContext(
             "cluster_tls",
             () ->
@@ -92,7 +93,8 @@ record TlsContexts(@Nullable SslContext http, @Nullable MutualTls cluster) {
                     .keyManager(certificate, key)
                     .trustManager(authority)
                     .endpointIdentificationAlgorithm("HTTPS")
-                    .protocols(SslProtocols.TLS_v1_3)));
+                    .protocols(SslProtocols.TLS_v1_3));
+    return new MutualTls(() -> serverContext, () -> clientContext);
   }
 
   /** Runs a handshake in memory. A context accepts any key, and would fail each connection. */

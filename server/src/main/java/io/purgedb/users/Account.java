@@ -2,10 +2,14 @@ package io.purgedb.users;
 
 import io.purgedb.cluster.DatabaseInfo;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The server administrator from {@code node.yaml}, or a user from {@code _users}.
+ * A server administrator from {@code node.yaml}, a user from {@code _users}, or the subject of a
+ * token.
  *
+ * @param passwordHash null for the subject of a token
  * @param databaseInstance identifies the {@code _users} that holds its logouts, or is 0
  * @param sessionRevision the revision since which the user is known to have existed, or the empty
  *     string
@@ -13,14 +17,14 @@ import java.util.List;
 public record Account(
     String name,
     List<String> roles,
-    PasswordHash passwordHash,
+    @Nullable PasswordHash passwordHash,
     long databaseInstance,
     String sessionRevision) {
   public static final String METRICS_ROLE = "_metrics";
-
+  public static final String BACKUP_ROLE = "_backup";
   public static final String SERVER_ADMIN_ROLE = "_admin";
 
-  public Account(String name, List<String> roles, PasswordHash passwordHash) {
+  public Account(String name, List<String> roles, @Nullable PasswordHash passwordHash) {
     this(name, roles, passwordHash, 0, "");
   }
 
@@ -32,7 +36,8 @@ public record Account(
   }
 
   public boolean hasSameCredentials(Account other) {
-    return passwordHash.equals(other.passwordHash) && sessionRevision.equals(other.sessionRevision);
+    return Objects.equals(passwordHash, other.passwordHash)
+        && sessionRevision.equals(other.sessionRevision);
   }
 
   public static Account createServerAdmin(String name, PasswordHash passwordHash) {

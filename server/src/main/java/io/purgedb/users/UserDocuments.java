@@ -85,7 +85,7 @@ public final class UserDocuments {
     requireCondition(
         roles.isArray()
             && roles.valueStream().allMatch(role -> isAssignableRole(role.stringValue("_"))),
-        "`roles` must be an array of strings without a leading underscore, except _metrics.");
+        "`roles` must be an array of strings without a leading underscore, except _metrics and _backup.");
     if (body.has(PASSWORD_MEMBER)) {
       int sizeBytes = body.get(PASSWORD_MEMBER).stringValue("").getBytes(UTF_8).length;
       requireCondition(
@@ -160,6 +160,8 @@ public final class UserDocuments {
   }
 
   private static boolean isAssignableRole(String role) {
-    return !role.startsWith("_") || role.equals(Account.METRICS_ROLE);
+    return !role.startsWith("_")
+        || role.equals(Account.METRICS_ROLE)
+        || role.equals(Account.BACKUP_ROLE);
   }
 }

@@ -69,7 +69,8 @@ final class AuthorizerTest {
   private final Account admin = Account.createServerAdmin("admin", PasswordHash.create("a", 1));
   private final Authenticator authenticator =
       new Authenticator(
-          admin,
+          List.of(admin),
+          null,
           new UserDirectory(staleMetadata, documents, System::nanoTime),
           new SessionCookies("secret", false, false, () -> time),
           new HashQueue());
@@ -192,7 +193,8 @@ final class AuthorizerTest {
   private String createEndedSession() {
     String cookie = authenticator.getCookies().formatLoginHeader(admin);
     new Authenticator(
-            admin,
+            List.of(admin),
+            null,
             new UserDirectory(metadata, documents, System::nanoTime),
             authenticator.getCookies(),
             new HashQueue())

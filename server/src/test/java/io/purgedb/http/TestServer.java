@@ -36,7 +36,8 @@ public final class TestServer implements AutoCloseable {
       throws IOException {
     Authenticator authenticator =
         new Authenticator(
-            Account.createServerAdmin("admin", PasswordHash.create("secret", 1)),
+            List.of(Account.createServerAdmin("admin", PasswordHash.create("secret", 1))),
+            null,
             new UserDirectory(metadata, new InMemoryDocumentService(), System::nanoTime),
             new SessionCookies("secret", false, false, InstantSource.system()),
             new HashQueue());

@@ -4,6 +4,7 @@ import static io.purgedb.node.LocalCluster.ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.pkitesting.CertificateBuilder;
@@ -12,16 +13,21 @@ import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
 import io.purgedb.transport.tcp.TcpTransport;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.Certificate;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +89,53 @@ final class TlsTest {
         CertificateValidity.readExpiryTimes(NodeConfigFile.read(file).security(), file.getParent());
     assertThat(times).hasSize(3).containsEntry("cluster_tls.ca_file", expiry);
     assertThat(times.get("http_tls.certificate_file")).isAfter(Instant.now());
+  }
+
+  @Test
+  void newConnectionsUseARenewedCertificate() throws Exception {
+    cluster.startNode(0);
+    Certificate former = fetchServerCertificate();
+    Files.delete(cluster.getConfigFile(0).resolveSibling("node.key"));
+    assertThat(fetchServerCertificate()).isEqualTo(former);
+
+    cluster.writeCertificate(0, cluster.authority, NodeConfig.LOOPBACK_HOST);
+
+    while (fetchServerCertificate().equals(former)) {
+      Thread.sleep(100);
+    }
+    assertThat(Files.readString(cluster.getConfigFile(0).resolveSibling("node.pem")))
+        .containsIgnoringWhitespaces(
+            Base64.getEncoder().encodeToString(fetchServerCertificate().getEncoded()));
+  }
+
+  @Test
+  void nodeJoinsOnceItsCertificateIsReplacedByATrustedOne() throws Exception {
+    cluster.writeCertificate(0, LocalCluster.createAuthority(), NodeConfig.LOOPBACK_HOST);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.startNode(nodeId);
+    }
+
+    cluster.writeCertificate(0, cluster.authority, NodeConfig.LOOPBACK_HOST);
+
+    while (catchThrowable(this::fetchServerCertificate) != null) {
+      Thread.sleep(100);
+    }
+    cluster.waitUntilAvailable(0, "/_all_dbs");
+    assertThat(cluster.sendGet(0, ADMIN, "/_all_dbs").expectStatus(200)).isEmpty();
+  }
+
+  private Certificate fetchServerCertificate() throws IOException {
+    try (SSLSocket socket =
+        (SSLSocket)
+            cluster
+                .client
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
+      SSLSession session = socket.getSession();
+      session.invalidate();
+      return session.getPeerCertificates()[0];
+    }
   }
 
   @Test

@@ -9,7 +9,9 @@ import io.purgedb.users.PasswordHash;
 import io.purgedb.users.UserDocuments;
 import java.net.InetAddress;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Identifies callers by Basic credentials or a session cookie. A password is hashed once per source
- * and name, and concurrent requests share that hash.
+ * Identifies callers by Basic credentials, a bearer token or a session cookie. A password is hashed
+ * once per source and name, and concurrent requests share that hash.
  *
  * <p>Clients may share a source, so a cached password must not let one of them test guesses without
  * waiting in the {@link HashQueue}. Each cache therefore holds only the digest of the latest
@@ -32,6 +34,7 @@ public final class Authenticator {
 
   private static final int MAX_HEADER_LENGTH = 2048;
   private static final String SCHEME_PREFIX = "Basic ";
+  private static final String BEARER_PREFIX = "Bearer ";
 
   /** All unknown names share one position in the hash queue's rotation. */
   private static final String UNKNOWN_NAME = "";
@@ -47,20 +50,25 @@ public final class Authenticator {
     }
   }
 
-  private final Account admin;
-  private final CompletableFuture<Caller> adminCaller;
+  private final List<Account> admins;
+  private final @Nullable TokenVerifier tokens;
   private final UserDirectory users;
   private final SessionCookies cookies;
   private final HashQueue hashQueue;
   private final Map<Source, Verification> verifications = new ConcurrentHashMap<>();
 
+  /** {@code admins} is not empty. Without {@code tokens}, a bearer token gets status 401. */
   public Authenticator(
-      Account admin, UserDirectory users, SessionCookies cookies, HashQueue hashQueue) {
-    this.admin = admin;
+      List<Account> admins,
+      @Nullable TokenVerifier tokens,
+      UserDirectory users,
+      SessionCookies cookies,
+      HashQueue hashQueue) {
+    this.admins = admins;
+    this.tokens = tokens;
     this.users = users;
     this.cookies = cookies;
     this.hashQueue = hashQueue;
-    adminCaller = completedFuture(new Caller(admin));
   }
 
   public static DatabaseException createUnauthorized(String reason) {
@@ -69,6 +77,19 @@ public final class Authenticator {
 
   public SessionCookies getCookies() {
     return cookies;
+  }
+
+  /** Returns CouchDB's names for the accepted kinds of credentials. */
+  public List<String> listHandlers() {
+    return tokens == null ? List.of("cookie", "default") : List.of("cookie", "jwt", "default");
+  }
+
+  /** As {@link #authenticateBasic}, for a header that may also hold a bearer token. */
+  public CompletableFuture<Caller> authenticateHeader(
+      Client client, String forwardedFor, String header) {
+    return tokens != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        ? tokens.verifyToken(header.substring(BEARER_PREFIX.length()).strip())
+        : authenticateBasic(client, forwardedFor, header);
   }
 
   /**
@@ -87,7 +108,7 @@ public final class Authenticator {
       return logIn(client, forwardedFor, header);
     }
     if (login.account().isServerAdmin()) {
-      return adminCaller;
+      return completedFuture(new Caller(login.account()));
     }
     return findUnchangedAccount(login.account())
         .thenCompose(
@@ -160,6 +181,9 @@ public final class Authenticator {
     if (admitted == null) {
       return ANONYMOUS;
     }
+    if (caller.token() != null) {
+      return Objects.requireNonNull(tokens).verifyToken(caller.token());
+    }
     return findUnchangedAccount(admitted)
         .thenCompose(
             found ->
@@ -202,9 +226,12 @@ public final class Authenticator {
   }
 
   private CompletableFuture<Optional<Account>> findAccount(String name) {
-    return name.equals(admin.name())
-        ? completedFuture(Optional.of(admin))
-        : users.findAccount(name);
+    for (Account admin : admins) {
+      if (name.equals(admin.name())) {
+        return completedFuture(Optional.of(admin));
+      }
+    }
+    return users.findAccount(name);
   }
 
   private CompletableFuture<Caller> logIn(Client client, String forwardedFor, String header) {
@@ -245,7 +272,7 @@ public final class Authenticator {
   /** Also hashes the password of an unknown name, so that the latency does not reveal the name. */
   private CompletableFuture<Boolean> matchPassword(
       Source source, Optional<Account> account, String password) {
-    PasswordHash hash = account.orElse(admin).passwordHash();
+    PasswordHash hash = Objects.requireNonNull(account.orElse(admins.getFirst()).passwordHash());
     Verification created =
         new Verification(CredentialDigest.compute(password), hash, new CompletableFuture<>());
     Verification latest =

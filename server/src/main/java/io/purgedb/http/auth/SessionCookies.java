@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -159,7 +160,7 @@ public final class SessionCookies {
             + ":"
             + account.name()
             + ":"
-            + account.passwordHash().derivedKey();
+            + Objects.requireNonNull(account.passwordHash()).derivedKey();
     try {
       return ((Mac) prototypeMac.clone()).doFinal(message.getBytes(UTF_8));
     } catch (CloneNotSupportedException exception) {

@@ -64,16 +64,16 @@ public final class BackupRoutes {
   }
 
   public void addTo(RouteTable routes) {
-    routes.add(HttpMethod.GET, "/{db}/_backup", Access.SERVER_ADMIN, this::readHeader);
-    routes.add(HttpMethod.PUT, "/{db}/_backup/states", Access.SERVER_ADMIN, this::readStates);
-    routes.add(HttpMethod.PUT, "/{db}/_backup/chunk", Access.SERVER_ADMIN, this::readChunk);
+    routes.add(HttpMethod.GET, "/{db}/_backup", Access.BACKUP, this::readHeader);
+    routes.add(HttpMethod.PUT, "/{db}/_backup/states", Access.BACKUP, this::readStates);
+    routes.add(HttpMethod.PUT, "/{db}/_backup/chunk", Access.BACKUP, this::readChunk);
     routes.add(HttpMethod.GET, "/_restores", Access.SERVER_ADMIN, this::listRestores);
     routes.add(HttpMethod.PUT, "/_restores", Access.SERVER_ADMIN, this::beginRestore);
     routes.add(HttpMethod.PUT, "/_restores/deletion", Access.SERVER_ADMIN, this::finishDeletions);
     routes.add(
         HttpMethod.PUT,
         "/{db}/_backup/number",
-        Access.SERVER_ADMIN,
+        Access.BACKUP,
         request ->
             backups
                 .computeBackupNumber(getSource(request))

@@ -165,7 +165,7 @@ final class OwnUserRoutes {
         .thenApply(
             document -> {
               if (UserDocuments.findAccount(account.name(), document)
-                  .filter(stored -> stored.passwordHash().equals(account.passwordHash()))
+                  .filter(stored -> Objects.equals(stored.passwordHash(), account.passwordHash()))
                   .isEmpty()) {
                 throw DatabaseException.createNotFound("missing");
               }

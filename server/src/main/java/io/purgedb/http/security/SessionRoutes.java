@@ -20,7 +20,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.users.Account;
 import io.purgedb.users.UserDocuments;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -96,16 +95,16 @@ final class SessionRoutes {
                 response.addHeader("Set-Cookie", authenticator.getCookies().formatLogoutHeader()));
   }
 
-  private static Response describeSession(Caller caller) {
+  private Response describeSession(Caller caller) {
     Account account = caller.account();
     JsonWriter writer = new JsonWriter().beginObject().writeName("ok").writeBoolean(true);
     writeNameAndRoles(writer.writeName("userCtx").beginObject(), account).endObject();
     writer.writeName("info").beginObject();
     writer.writeName("authentication_db").writeString(UserDocuments.DATABASE_NAME);
     writer.writeName("authentication_handlers");
-    writer.writeRawValue(Json.serialize(List.of("cookie", "default")));
+    writer.writeRawValue(Json.serialize(authenticator.listHandlers()));
     if (account != null) {
-      writer.writeName("authenticated").writeString(caller.usesCookie() ? "cookie" : "default");
+      writer.writeName("authenticated").writeString(caller.getAuthenticationHandler());
     }
     Response response = Response.createJson(200, writer.endObject().endObject());
     String renewalHeader = caller.renewalHeader();

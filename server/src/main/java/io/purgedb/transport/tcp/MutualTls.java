@@ -4,22 +4,23 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 
 /** Encrypts the connections between nodes. The {@link Handshake} then runs inside TLS. */
-public record MutualTls(SslContext serverContext, SslContext clientContext) {
+public record MutualTls(Supplier<SslContext> serverContext, Supplier<SslContext> clientContext) {
   /** A connection is closed because its peer is silent, so closing must not wait for that peer. */
   private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 1;
 
   void addServerHandler(Channel socket) {
-    addHandler(socket, serverContext.newHandler(socket.alloc()));
+    addHandler(socket, serverContext.get().newHandler(socket.alloc()));
   }
 
   /** The peer's certificate must name the host of {@code address}. */
   void addClientHandler(Channel socket, InetSocketAddress address) {
     addHandler(
         socket,
-        clientContext.newHandler(socket.alloc(), address.getHostString(), address.getPort()));
+        clientContext.get().newHandler(socket.alloc(), address.getHostString(), address.getPort()));
   }
 
   /**

@@ -82,7 +82,8 @@ final class AuthenticatorTest {
 
   private final Authenticator authenticator =
       new Authenticator(
-          admin,
+          List.of(admin),
+          null,
           new UserDirectory(metadata, reader, () -> time.toNanos()),
           createCookies("secret"),
           new HashQueue(hashTasks::add));
