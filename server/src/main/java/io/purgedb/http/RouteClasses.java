@@ -50,7 +50,8 @@ final class RouteClasses {
         && !route.pattern().endsWith("/_verify");
   }
 
-  static WorkClass classifyRoute(HttpMethod method, String pattern) {
+  static WorkClass classifyRoute(HttpMethod method, String routePattern) {
+    String pattern = PartitionPaths.toDatabasePattern(routePattern);
     boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
     if (!(pattern.startsWith("/{db}") || pattern.equals("/_dbs_info"))
         || pattern.equals("/{db}/_security")

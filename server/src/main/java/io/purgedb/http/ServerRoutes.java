@@ -10,6 +10,7 @@ import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,7 @@ public final class ServerRoutes {
                 .get()
                 .thenApply(reason -> metadata.findLossReason().or(() -> reason))
                 .thenApply(ServerRoutes::describeHealth));
+    routes.add(HttpMethod.GET, "/{name}/_partition", Access.PUBLIC, this::describePartitionRoot);
     routes.add(HttpMethod.GET, "/_all_dbs", Access.SERVER_ADMIN, this::listDatabases);
 
     routes.add(
@@ -65,6 +67,20 @@ public final class ServerRoutes {
     writer.writeName("vendor").beginObject().writeName("name").writeString("PurgeDB");
     writer.writeName("version").writeString(Objects.requireNonNullElse(version, "unpackaged"));
     return Response.createJson(200, writer.endObject().endObject());
+  }
+
+  /**
+   * PouchDB takes the parent path of a partition for the server's root, and identifies the
+   * partition by this uuid and its name. The response does not depend on whether the database
+   * exists.
+   */
+  private CompletableFuture<Response> describePartitionRoot(Request request) {
+    String suffix = "/" + request.getSegments().getFirst() + "/_partition/";
+    return getMetadata()
+        .thenApply(
+            cluster ->
+                Response.serializeJson(
+                    200, Map.of("uuid", ServerUuid.computeUuid(cluster) + suffix)));
   }
 
   /** The refusal holds the uuid, which an anonymous PouchDB client of a public database needs. */

@@ -106,6 +106,7 @@ final class AccessControlTest {
     assertThat(publicRoutes)
         .containsExactlyInAnyOrder(
             "GET /_up",
+            "GET /{name}/_partition",
             "GET /_session",
             "POST /_session",
             "DELETE /_session",
@@ -130,12 +131,12 @@ final class AccessControlTest {
     assertThat(cluster.getNode(0).getRoutes())
         .filteredOn(route -> route.access() == Access.MEMBER)
         .map(AccessControlTest::describeRoute)
+        .map(route -> route.replace("/_partition/{partition}", ""))
         .filteredOn(route -> !route.matches("(GET|HEAD) .*"))
         .allMatch(
             route ->
                 route.matches(
                     "(PUT|DELETE) /\\{db}/(\\{id}|_local)(/.*)?|(POST|PUT) /\\{db}/_design/\\{name}/_.*"
-                        + "|POST /\\{db}/_partition/[^/]+/(_all_docs|_explain|_find|_design/[^/]+/_nouveau/[^/]+)"
                         + "|POST /\\{db}(/_(all_docs|bulk_docs|bulk_get|changes|design_docs|local_docs"
                         + "|ensure_full_commit|explain|find|missing_revs|revs_diff))?"));
   }

@@ -7,6 +7,7 @@ import io.purgedb.coordinator.attachment.AttachmentDownload;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.http.Access;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.Route;
@@ -42,9 +43,9 @@ final class AttachmentRoutes {
     this.attachments = attachments;
   }
 
-  void addTo(RouteTable routes) {
-    addRoutes(routes, "/{db}/{id}/{attachment...}", Access.MEMBER);
-    addRoutes(routes, "/{db}/_design/{name}/{attachment...}", Access.DATABASE_ADMIN);
+  void addTo(RouteTable routes, String prefix) {
+    addRoutes(routes, prefix + "/{id}/{attachment...}", Access.MEMBER);
+    addRoutes(routes, prefix + "/_design/{name}/{attachment...}", Access.DATABASE_ADMIN);
   }
 
   /** Keeps a browser from running a member's upload with the cookie of whoever opens it. */
@@ -246,20 +247,25 @@ final class AttachmentRoutes {
   }
 
   private static byte[] getId(Request request) {
-    List<String> segments = request.getSegments();
-    String id = String.join("/", segments.subList(1, getNameIndex(segments)));
+    String id =
+        String.join(
+            "/",
+            request
+                .getSegments()
+                .subList(PartitionPaths.countPrefixSegments(request), getNameIndex(request)));
     if (id.startsWith("_") && !id.startsWith(Document.DESIGN_PREFIX)) {
       throw DatabaseException.createNotFound("No endpoint has this path.");
     }
-    return DocumentIds.encode(id);
+    return DocumentScope.fromRequest(request).checkId(DocumentIds.encode(id));
   }
 
   private static String getName(Request request) {
-    return request.getPathSuffix(getNameIndex(request.getSegments()));
+    return request.getPathSuffix(getNameIndex(request));
   }
 
-  private static int getNameIndex(List<String> segments) {
-    return segments.get(1).equals("_design") ? 3 : 2;
+  private static int getNameIndex(Request request) {
+    int idIndex = PartitionPaths.countPrefixSegments(request);
+    return idIndex + (request.getSegments().get(idIndex).equals("_design") ? 2 : 1);
   }
 
   private static DatabaseException createMissingError() {

@@ -5,6 +5,7 @@ import io.purgedb.http.Failures;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.document.BulkBodySplitter.Group;
@@ -84,7 +85,10 @@ final class BulkDocsHandler implements Handler {
       Map<Integer, InvalidDocument> invalidDocuments,
       JsonWriter rows) {
     return EditBatch.run(
-            pipeline.bindBulkCaller(request.getEditCaller()), request.getDatabase(), edits)
+            DocumentScope.fromRequest(request)
+                .restrictService(pipeline.bindBulkCaller(request.getEditCaller())),
+            request.getDatabase(),
+            edits)
         .thenAcceptAsync(
             outcomes -> writeRows(rows, edits, outcomes, invalidDocuments),
             edits.size() > MAX_INLINE_ROW_COUNT ? UploadStream::startThread : Runnable::run);
@@ -286,6 +290,7 @@ final class BulkDocsHandler implements Handler {
     }
     if (isNewEdit
         && request.getDatabase().isPartitioned()
+        && PartitionPaths.findPartition(request) == null
         && !edits.stream().map(Edit::id).allMatch(Partition::isValidDocumentId)) {
       throw Partition.createIdError();
     }

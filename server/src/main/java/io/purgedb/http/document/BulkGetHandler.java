@@ -60,10 +60,11 @@ final class BulkGetHandler implements Handler {
     }
     List<Revision> knownRevisions = LeafWriter.findKnownRevisions(request.getParameters());
     boolean mayIncludeData = request.getParameters().getBoolean("attachments", true);
+    DocumentScope scope = DocumentScope.fromRequest(request);
     List<Item> items =
         elements
             .valueStream()
-            .map(element -> parseItem(element, knownRevisions, mayIncludeData))
+            .map(element -> parseItem(scope, element, knownRevisions, mayIncludeData))
             .toList();
     DocumentRenderer renderer = DocumentRenderer.create(request);
     boolean followsDescendants = request.getParameters().getBoolean("latest", false);
@@ -89,7 +90,10 @@ final class BulkGetHandler implements Handler {
   }
 
   private static Item parseItem(
-      JsonNode source, @Nullable List<Revision> defaultRevisions, boolean mayIncludeData) {
+      DocumentScope scope,
+      JsonNode source,
+      @Nullable List<Revision> defaultRevisions,
+      boolean mayIncludeData) {
     try {
       if (!source.path("id").isString()) {
         throw DocumentIds.createError("Document id must be a string");
@@ -100,7 +104,7 @@ final class BulkGetHandler implements Handler {
               : defaultRevisions;
       return new Item(
           source,
-          DocumentIds.encode(source.path("id").stringValue()),
+          scope.checkId(DocumentIds.encode(source.path("id").stringValue())),
           source.hasNonNull("rev") ? Revision.parse(source.path("rev").stringValue("")) : null,
           mayIncludeData ? knownRevisions : null,
           null);

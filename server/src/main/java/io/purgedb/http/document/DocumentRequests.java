@@ -1,6 +1,7 @@
 package io.purgedb.http.document;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Revision;
@@ -13,8 +14,12 @@ final class DocumentRequests {
 
   static byte[] getId(Request request) {
     List<String> segments = request.getSegments();
-    return DocumentIds.encode(
-        segments.size() == 2 ? segments.get(1) : segments.get(1) + "/" + segments.get(2));
+    int index = PartitionPaths.countPrefixSegments(request);
+    String id =
+        index == segments.size() - 1
+            ? segments.getLast()
+            : segments.get(index) + "/" + segments.getLast();
+    return DocumentScope.fromRequest(request).checkId(DocumentIds.encode(id));
   }
 
   static @Nullable Revision findRevisionParameter(Request request) {

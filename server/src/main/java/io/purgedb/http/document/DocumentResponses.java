@@ -20,14 +20,18 @@ final class DocumentResponses {
 
   static CompletableFuture<Response> saveEdit(
       EditPipeline pipeline, Request request, Edit edit, int status) {
-    return pipeline
-        .bindCaller(request.getEditCaller())
+    return DocumentScope.fromRequest(request)
+        .restrictService(pipeline.bindCaller(request.getEditCaller()))
         .edit(request.getDatabase(), edit)
         .thenApply(result -> createSavedResponse(edit, result, status));
   }
 
   static CompletableFuture<Response> saveUpload(
       EditPipeline pipeline, Request request, Edit edit, DeferredChunks deferred) {
+    if (Document.isLocalId(edit.id())) {
+      // It has no chunks, and its id depends on the scope.
+      return saveEdit(pipeline, request, edit, 201);
+    }
     return pipeline
         .saveUpload(request.getDatabase(), request.getEditCaller(), edit, deferred)
         .thenApply(result -> createSavedResponse(edit, result, 201));

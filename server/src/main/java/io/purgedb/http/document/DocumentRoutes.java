@@ -5,6 +5,7 @@ import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Handler;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
 import io.purgedb.pipeline.EditPipeline;
@@ -37,28 +38,34 @@ public final class DocumentRoutes {
   }
 
   public void addTo(RouteTable routes) {
-    addSingleDocumentRoutes(routes, "/{db}/{id}", Access.MEMBER);
-    addSingleDocumentRoutes(routes, "/{db}/_design/{name}", Access.DATABASE_ADMIN);
-    addSingleDocumentRoutes(routes, "/{db}/_local/{name}", Access.MEMBER);
-    new AttachmentRoutes(pipeline, attachments, spoolDirectory).addTo(routes);
+    PartitionPaths.ENDPOINT_PREFIXES.forEach(prefix -> addEndpointRoutes(routes, prefix));
+    routes.add(
+        createWriteRoute(
+            HttpMethod.POST, "/{db}/_purge", Access.DATABASE_ADMIN, new PurgeHandler(pipeline)));
+  }
+
+  /** A partition refuses design documents with status 403, after which a replicator continues. */
+  private void addEndpointRoutes(RouteTable routes, String prefix) {
+    addSingleDocumentRoutes(routes, prefix + "/{id}", Access.MEMBER);
+    addSingleDocumentRoutes(routes, prefix + "/_design/{name}", Access.DATABASE_ADMIN);
+    addSingleDocumentRoutes(routes, prefix + "/_local/{name}", Access.MEMBER);
+    new AttachmentRoutes(pipeline, attachments, spoolDirectory).addTo(routes, prefix);
     routes.add(
         HttpMethod.POST,
-        "/{db}/_bulk_get",
+        prefix + "/_bulk_get",
         Access.MEMBER,
         new BulkGetHandler(documents, attachments));
-    routes.add(HttpMethod.POST, "/{db}/_revs_diff", Access.MEMBER, new RevsDiffHandler(documents));
-    routes.add(createWriteRoute(HttpMethod.POST, "/{db}", Access.MEMBER, writes::postDocument));
+    routes.add(
+        HttpMethod.POST, prefix + "/_revs_diff", Access.MEMBER, new RevsDiffHandler(documents));
+    routes.add(createWriteRoute(HttpMethod.POST, prefix, Access.MEMBER, writes::postDocument));
     routes.add(
         new Route(
             HttpMethod.POST,
-            "/{db}/_bulk_docs",
+            prefix + "/_bulk_docs",
             Access.MEMBER,
             BulkDocsHandler.MAX_BUFFERED_BODY_BYTES,
             false,
             new BulkDocsHandler(pipeline, spoolDirectory)));
-    routes.add(
-        createWriteRoute(
-            HttpMethod.POST, "/{db}/_purge", Access.DATABASE_ADMIN, new PurgeHandler(pipeline)));
   }
 
   private void addSingleDocumentRoutes(RouteTable routes, String pattern, Access writeAccess) {

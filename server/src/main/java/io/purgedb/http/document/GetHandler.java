@@ -31,7 +31,8 @@ final class GetHandler implements Handler {
     Parameters parameters = request.getParameters();
     byte[] id = DocumentRequests.getId(request);
     if (Document.isLocalId(id)) {
-      return documents
+      return DocumentScope.fromRequest(request)
+          .restrictService(documents)
           .read(request.getDatabase(), id, false)
           .thenApply(document -> LocalDocuments.render(document, parameters));
     }

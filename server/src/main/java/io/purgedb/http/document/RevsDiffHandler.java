@@ -21,7 +21,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * Serves {@code POST /{db}/_revs_diff}. A purged revision is missing, so that a replicator sends it
  * and receives the refusal. Otherwise a device's new document under a purged id would be skipped
- * with no error. The same holds for a revision whose form cannot be stored, such as {@code 1-abc}.
+ * with no error. The same holds for a revision whose form cannot be stored, such as {@code 1-abc},
+ * and for an id outside the partition of the path.
  */
 final class RevsDiffHandler implements Handler {
   private final DocumentService documents;
@@ -32,6 +33,7 @@ final class RevsDiffHandler implements Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
+    DocumentScope scope = DocumentScope.fromRequest(request);
     List<byte[]> ids = new ArrayList<>();
     List<List<String>> revisionLists = new ArrayList<>();
     for (Map.Entry<String, JsonNode> member : request.parseJsonObject().properties()) {
@@ -43,9 +45,10 @@ final class RevsDiffHandler implements Handler {
       }
       revisionLists.add(revisions.valueStream().map(JsonNode::stringValue).distinct().toList());
     }
+    List<byte[]> readIds = ids.stream().map(id -> scope.containsId(id) ? id : new byte[0]).toList();
     return RowStream.createResponse(
         new ReadBatch(
-            documents, request.getDatabase(), ids, true, new DiffFormat(ids, revisionLists)));
+            documents, request.getDatabase(), readIds, true, new DiffFormat(ids, revisionLists)));
   }
 
   private static Optional<Revision> tryParseRevision(String text) {

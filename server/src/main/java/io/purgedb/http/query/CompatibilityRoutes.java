@@ -10,6 +10,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -54,19 +55,21 @@ public final class CompatibilityRoutes {
 
   public void addTo(RouteTable routes) {
     routes.add(HttpMethod.GET, "/_uuids", Access.USER, CompatibilityRoutes::generateUuids);
-    routes.add(
-        HttpMethod.POST,
-        "/{db}/_ensure_full_commit",
-        Access.MEMBER,
-        request ->
-            completedFuture(
-                Response.serializeJson(
-                    201,
-                    Map.of(
-                        "ok",
-                        true,
-                        "instance_start_time",
-                        queries.computeInstanceStartTime(request.getDatabase())))));
+    for (String prefix : PartitionPaths.ENDPOINT_PREFIXES) {
+      routes.add(
+          HttpMethod.POST,
+          prefix + "/_ensure_full_commit",
+          Access.MEMBER,
+          request ->
+              completedFuture(
+                  Response.serializeJson(
+                      201,
+                      Map.of(
+                          "ok",
+                          true,
+                          "instance_start_time",
+                          queries.computeInstanceStartTime(request.getDatabase())))));
+    }
     routes.add(HttpMethod.GET, "/{db}/_purged_infos", Access.DATABASE_ADMIN, this::listPurgeInfos);
     addLimitRoutes(
         routes,

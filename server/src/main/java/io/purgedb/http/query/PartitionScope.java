@@ -2,6 +2,7 @@ package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
@@ -16,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Restricts the queries under {@code /{db}/_partition/{partition}} to that partition. */
 final class PartitionScope {
-  static final String PATH = "/{db}/_partition/{partition}";
+  static final String PATH = PartitionPaths.PREFIX;
 
   private PartitionScope() {}
 
@@ -33,8 +34,8 @@ final class PartitionScope {
     if ("".equals(request.getParameters().findString("partition"))) {
       throw DatabaseException.createBadRequest("The parameter `partition` must not be empty.");
     }
-    List<String> segments = request.getSegments();
-    String pathName = segments.get(1).equals("_partition") ? segments.get(2) : null;
+    Partition pathPartition = PartitionPaths.findPartition(request);
+    String pathName = pathPartition == null ? null : pathPartition.name();
     List<String> names =
         Stream.of(pathName, request.getParameters().findString("partition"), bodyName)
             .filter(name -> name != null && !name.isEmpty())
@@ -46,10 +47,7 @@ final class PartitionScope {
     if (names.size() > 1) {
       throw DatabaseException.createBadRequest("The request names different partitions.");
     }
-    if (!request.getDatabase().isPartitioned()) {
-      throw DatabaseException.createBadRequest("The database is not partitioned.");
-    }
-    return new Partition(names.getFirst());
+    return PartitionPaths.parsePartition(request.getDatabase(), names.getFirst());
   }
 
   static JsonNode restrictSelector(JsonNode selector, @Nullable Partition partition) {

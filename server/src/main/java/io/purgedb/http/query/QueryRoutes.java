@@ -5,6 +5,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -60,11 +61,13 @@ public final class QueryRoutes {
           Access.MEMBER,
           QueryParameters.offloadLargeRequests(
               new AllDocsHandler(queries, attachments, IdScope.LOCAL)));
-      routes.add(
-          method,
-          "/{db}/_changes",
-          Access.MEMBER,
-          QueryParameters.offloadLargeRequests(new ChangesHandler(queries, attachments)));
+      for (String prefix : PartitionPaths.ENDPOINT_PREFIXES) {
+        routes.add(
+            method,
+            prefix + "/_changes",
+            Access.MEMBER,
+            QueryParameters.offloadLargeRequests(new ChangesHandler(queries, attachments)));
+      }
     }
   }
 
