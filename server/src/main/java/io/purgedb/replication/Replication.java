@@ -268,6 +268,14 @@ public final class Replication implements ChangeCursors {
     copies.activity.setRecoveryListener(listener);
   }
 
+  /**
+   * {@code listener} runs for each change of a local copy's documents or service state, before its
+   * sync. It must not call the copy.
+   */
+  public void setChangeListener(Consumer<ShardId> listener) {
+    copies.activity.setChangeListener(listener);
+  }
+
   /** Returns the shards whose copies may be out of service, behind, or retaining purge records. */
   public List<ShardId> listBusyShards() {
     return copies.activity.listBusyCopies().stream().map(ShardCopy::getShard).toList();

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class CopyActivity {
 
   private long version;
   private Runnable recoveryListener = () -> {};
+  private Consumer<ShardId> changeListener = _ -> {};
 
   CopyActivity(RandomGenerator random) {
     firstVersion = random.nextLong(1, Long.MAX_VALUE / 2);
@@ -74,6 +76,10 @@ public final class CopyActivity {
     }
   }
 
+  public void setChangeListener(Consumer<ShardId> listener) {
+    changeListener = listener;
+  }
+
   void reportRecovery() {
     recoveryListener.run();
   }
@@ -87,6 +93,7 @@ public final class CopyActivity {
 
   void recordChange(ShardCopy copy) {
     markBusy(copy);
+    changeListener.accept(copy.getShard());
     if (copy.changeVersion < version) {
       copy.changeVersion = version;
       changeOrder.addAndMoveToLast(copy);
