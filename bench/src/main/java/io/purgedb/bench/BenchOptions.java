@@ -149,6 +149,11 @@ final class BenchOptions {
   boolean omitsQueries;
 
   @Option(
+      names = "--allow-unspaced-misses",
+      description = "Accept that a search misses words inside Chinese, Japanese and Thai text.")
+  boolean allowsUnspacedMisses;
+
+  @Option(
       names = "--query-factor",
       paramLabel = "N",
       description = "Multiply the weight of queries. Default: 1.")

@@ -57,7 +57,7 @@ final class Benchmark {
     this.writes = new WriteOperations(state, reads);
     this.phrases =
         options.dataSet == DataSet.CLINICAL
-            ? new PhraseQueries(state, reads, generator, driver.findsUnspacedWords())
+            ? new PhraseQueries(state, reads, generator, !options.allowsUnspacedMisses)
             : null;
     this.sweeps = new Sweeps(state, reads, writes);
     this.allPhases = new Measurements(driver.getEndpointNames().size());

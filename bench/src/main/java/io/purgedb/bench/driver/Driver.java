@@ -17,11 +17,6 @@ public interface Driver {
   void prepareDatabase(int shardCount, boolean withTextIndex)
       throws IOException, InterruptedException;
 
-  /** Returns whether a search finds a word inside Chinese, Japanese or Thai text. */
-  default boolean findsUnspacedWords() {
-    return true;
-  }
-
   /** Makes {@link #findPreferredEndpoints} follow the database's routing table. */
   default void enableRouting() throws IOException {
     throw new IOException("--shard-aware needs PurgeDB");

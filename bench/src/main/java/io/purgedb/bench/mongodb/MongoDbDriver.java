@@ -58,12 +58,6 @@ public final class MongoDbDriver implements Driver {
     }
   }
 
-  /** MongoDB's text index splits only at white space and punctuation. */
-  @Override
-  public boolean findsUnspacedWords() {
-    return false;
-  }
-
   @Override
   public DriverConnection openConnection(
       int endpointIndex, EventLoop eventLoop, DriverConnection.Listener listener) {
