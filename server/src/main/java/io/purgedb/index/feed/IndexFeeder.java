@@ -316,7 +316,7 @@ public final class IndexFeeder {
   private WorkClass selectWorkClass() {
     boolean hasBacklog = state == State.READY && completeSequence < position.updateSequence();
     if (waiters.hasQuery()) {
-      return hasBacklog ? WorkClass.WRITE : WorkClass.QUERY;
+      return hasBacklog ? WorkClass.BACKLOG : WorkClass.QUERY;
     }
     return hasBacklog && (isLate || deferral.isFarBehind(position.updateSequence()))
         ? WorkClass.QUERY

@@ -44,19 +44,19 @@ public enum MemoryPool {
           switch (workClass) {
             case CONTROL -> 1;
             case READ, WRITE, QUERY, BULK -> 8;
-            case CATCH_UP, MAINTENANCE -> 0;
+            case BACKLOG, CATCH_UP, MAINTENANCE -> 0;
           };
       case DATABASE_ADMIN_REQUEST, SERVER_ADMIN_REQUEST ->
           switch (workClass) {
             case CONTROL -> 1;
             case WRITE -> 4;
             case QUERY -> 2;
-            case READ, BULK, CATCH_UP, MAINTENANCE -> 0;
+            case READ, BULK, BACKLOG, CATCH_UP, MAINTENANCE -> 0;
           };
       case TRANSFER ->
           switch (workClass) {
             case WRITE, QUERY, BULK -> 8;
-            case CONTROL, READ, CATCH_UP, MAINTENANCE -> 0;
+            case CONTROL, READ, BACKLOG, CATCH_UP, MAINTENANCE -> 0;
           };
       case FEED_STATE -> workClass == WorkClass.BULK ? 16 : 0;
       case RESULT ->
@@ -65,7 +65,7 @@ public enum MemoryPool {
             case READ -> 8;
             case QUERY -> 6;
             case BULK -> 4;
-            case CATCH_UP, MAINTENANCE -> 0;
+            case BACKLOG, CATCH_UP, MAINTENANCE -> 0;
           };
       case ADMIN_RESULT -> workClass == WorkClass.QUERY ? 6 : 0;
       case FEED -> workClass == WorkClass.BULK ? 4 : 0;
@@ -73,13 +73,13 @@ public enum MemoryPool {
           switch (workClass) {
             case READ, WRITE, MAINTENANCE -> 4;
             case QUERY, BULK -> 2;
-            case CONTROL, CATCH_UP -> 1;
+            case CONTROL, BACKLOG, CATCH_UP -> 1;
           };
       case LOAD ->
           switch (workClass) {
             case READ, WRITE -> 3;
             case QUERY, BULK -> 2;
-            case CONTROL, CATCH_UP, MAINTENANCE -> 1;
+            case CONTROL, BACKLOG, CATCH_UP, MAINTENANCE -> 1;
           };
     };
   }
