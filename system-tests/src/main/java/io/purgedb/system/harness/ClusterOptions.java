@@ -22,21 +22,33 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  *
  * @param settings further members of {@code node.yaml}, by their dotted names
  * @param isProxied whether the nodes reach each other through the {@link ProxyNetwork}
+ * @param hasLoopDisks whether each data directory is a {@link LoopDisk}
  */
 public record ClusterOptions(
     int nodeCount,
     int workerCount,
     int heapMegabytes,
     Map<String, Object> settings,
-    boolean isProxied) {
+    boolean isProxied,
+    boolean hasLoopDisks) {
   public static final int ZONE_COUNT = 3;
   public static final ClusterOptions THREE_SMALL_NODES =
       new ClusterOptions(3, 2, 1024, Map.of(), true);
 
+  public ClusterOptions(
+      int nodeCount,
+      int workerCount,
+      int heapMegabytes,
+      Map<String, Object> settings,
+      boolean isProxied) {
+    this(nodeCount, workerCount, heapMegabytes, settings, isProxied, /* hasLoopDisks= */ false);
+  }
+
   public ClusterOptions withSettings(Map<String, ?> addedSettings) {
     Map<String, Object> merged = new TreeMap<>(settings);
     merged.putAll(addedSettings);
-    return new ClusterOptions(nodeCount, workerCount, heapMegabytes, merged, isProxied);
+    return new ClusterOptions(
+        nodeCount, workerCount, heapMegabytes, merged, isProxied, hasLoopDisks);
   }
 
   /** Writes {@code node.yaml} and {@code jvm.options} of each node. */

@@ -94,7 +94,14 @@ public final class TestCluster implements AutoCloseable {
         new ProxyNetwork(
             IntStream.range(0, nodes.size()).mapToObj(this::getListenAddress).toList());
     options.writeNodeFiles(nodes, network);
+    if (hasLoopDisks()) {
+      nodes.forEach(node -> node.getLoopDisk().createFileSystem());
+    }
     restoreNodes();
+  }
+
+  private boolean hasLoopDisks() {
+    return options != null && options.hasLoopDisks();
   }
 
   /**
@@ -111,6 +118,9 @@ public final class TestCluster implements AutoCloseable {
             nodes,
             Stream.concat(memberIndexes.stream(), Stream.of(nodeIndex)).toList(),
             getNetwork());
+    if (hasLoopDisks()) {
+      node.getLoopDisk().createFileSystem();
+    }
     node.startProcess();
     return ClusterOptions.describeNode(nodeIndex, getNetwork().startSharedProxy(nodeIndex));
   }
@@ -183,6 +193,9 @@ public final class TestCluster implements AutoCloseable {
     }
     // Markers are in shared memory, so deleting the cluster's directory would leave them behind.
     nodes.forEach(node -> node.getFiles().deleteMarkers());
+    if (hasLoopDisks()) {
+      nodes.forEach(node -> node.getLoopDisk().unmountFileSystem());
+    }
     listPorts(basePort, capacity, clusterPortOffset).forEach(PortReservations::releasePort);
   }
 

@@ -44,6 +44,11 @@ public final class TestNode {
     return new NodeFiles(directory);
   }
 
+  /** Returns the disk of a node in a cluster with {@link ClusterOptions#hasLoopDisks}. */
+  public LoopDisk getLoopDisk() {
+    return new LoopDisk(directory.resolveSibling(this + ".img"), directory.resolve("data"));
+  }
+
   public boolean isRunning() {
     ProcessHandle handle = process;
     return handle != null && handle.isAlive();
@@ -84,9 +89,8 @@ public final class TestNode {
 
   /** Runs a command of {@code bin/purgedb} against this node, and returns its output. */
   public String runCommand(int expectedExitCode, String... arguments) {
-    Path outputFile = directory.resolveSibling("command-" + UUID.randomUUID() + ".log");
-    List<String> command = new ArrayList<>(List.of(arguments));
-    command.add("--url=" + getUrl());
+    Path outputFile = createOutputPath();
+    List<String> command = appendUrl(arguments);
     Process child = Launcher.startCommand(outputFile, command);
     try {
       Polling.waitUntil("the exit of " + command, child::isAlive, isAlive -> !isAlive);
@@ -100,6 +104,21 @@ public final class TestNode {
         .as("%s printed:%n%s", command, output)
         .isEqualTo(expectedExitCode);
     return output;
+  }
+
+  /** Like {@link #runCommand}, without waiting for the command. */
+  public Process startCommand(String... arguments) {
+    return Launcher.startCommand(createOutputPath(), appendUrl(arguments));
+  }
+
+  private Path createOutputPath() {
+    return directory.resolveSibling("command-" + UUID.randomUUID() + ".log");
+  }
+
+  private List<String> appendUrl(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--url=" + getUrl());
+    return command;
   }
 
   public String readLog() {

@@ -91,6 +91,17 @@ final class ActiveFault {
     Polling.sleepFor(Duration.ofMillis(random.nextInt(500, 3_000)));
   }
 
+  static void sleepUpTo(Duration maxDuration, Random random) {
+    Polling.sleepFor(Duration.ofNanos((long) (random.nextDouble() * maxDuration.toNanos())));
+  }
+
+  /** The node and the peer are the only quorum, and then both lose their unsynced data. */
+  void stopQuorum(DeviceFault fault) {
+    cluster.getNetwork().isolateNodes(List.of(nodeIndex, peerIndex));
+    waitRandomly();
+    fault.stopNodes(List.of(node, peer));
+  }
+
   /** Leaves updates and purges on the node, and contradicts them through the others. */
   void leaveUnsavedChanges(List<Integer> otherIndexes) {
     UnsavedChangeClient client =

@@ -48,6 +48,12 @@ final class ClusterFaultInjector {
     EXPIRED_DEADLINES,
     /** Expensive requests go to a node that is paused half of the time. */
     OVERLOAD,
+    POWER_LOSS,
+    POWER_LOSS_OF_QUORUM,
+    POWER_LOSS_OF_ALL,
+    IO_ERROR,
+    IO_ERROR_OF_QUORUM,
+    IO_ERROR_OF_ALL,
     /** A node of the only quorum returns on an empty disk, and reaches only the lagging peer. */
     WIPE,
     /** Like {@link #WIPE}, with an earlier copy of the disk. */
@@ -65,6 +71,11 @@ final class ClusterFaultInjector {
     TWO_UNMOUNTED_DIRECTORIES,
     /** {@code cluster.nodes} lacks one peer or all. */
     STALE_CONFIGURATION;
+
+    /** A {@link DeviceFault} needs loop disks, whose mount points cannot be replaced. */
+    boolean isPossible(boolean hasLoopDisks) {
+      return compareTo(POWER_LOSS) < 0 || hasLoopDisks != replacesDirectory();
+    }
 
     /** Holds for the constants from {@link #WIPE} on. */
     boolean replacesDirectory() {
@@ -179,6 +190,12 @@ final class ClusterFaultInjector {
       case SLOW_NODE -> active.delayMessages(nodeIndex, Duration.ofMillis(random.nextInt(20, 300)));
       case EXPIRED_DEADLINES -> active.delayMessagesPastTimeouts();
       case OVERLOAD -> active.overloadNode();
+      case POWER_LOSS -> DeviceFault.POWER_LOSS.stopNodes(List.of(node));
+      case POWER_LOSS_OF_QUORUM -> active.stopQuorum(DeviceFault.POWER_LOSS);
+      case POWER_LOSS_OF_ALL -> DeviceFault.POWER_LOSS.stopNodes(membership.listMembers());
+      case IO_ERROR -> DeviceFault.IO_ERROR.stopNodes(List.of(node));
+      case IO_ERROR_OF_QUORUM -> active.stopQuorum(DeviceFault.IO_ERROR);
+      case IO_ERROR_OF_ALL -> DeviceFault.IO_ERROR.stopNodes(membership.listMembers());
       case WIPE -> active.wipeDisk();
       case ROLL_BACK -> active.rollBackDisk();
       case DECLARE_LOST -> active.declareStoppedNodeLost();

@@ -54,6 +54,11 @@ abstract class ClusterScenario implements Callable<Integer> {
     return true;
   }
 
+  /** Returns whether the scenario injects a {@link DeviceFault}. */
+  boolean needsLoopDisks() {
+    return false;
+  }
+
   /** Runs before the first node starts. */
   void prepareStart() {}
 
@@ -69,7 +74,8 @@ abstract class ClusterScenario implements Callable<Integer> {
     settingOverrides.forEach(
         (name, value) -> settings.put(name, YAMLMapper.shared().readTree(value)));
     ClusterOptions options =
-        new ClusterOptions(getNodeCount(), workerCount, heapMegabytes, settings, needsProxies());
+        new ClusterOptions(
+            getNodeCount(), workerCount, heapMegabytes, settings, needsProxies(), needsLoopDisks());
     printProgress(
         "Starting %d nodes in %s, with the settings %s"
             .formatted(getNodeCount(), directory, options.settings()));

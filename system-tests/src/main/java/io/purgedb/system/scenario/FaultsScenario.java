@@ -61,9 +61,16 @@ final class FaultsScenario extends ClusterScenario {
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
-      description = "The faults of a round.")
+      description =
+          "The faults of a round. Those that --device-faults excludes or requires are skipped.")
   private List<ClusterFaultInjector.Fault> faults =
       new ArrayList<>(List.of(ClusterFaultInjector.Fault.values()));
+
+  @Option(
+      names = "--device-faults",
+      description =
+          "Replaces the faults of directories by power loss and EIO, which then also interrupt orders, restores, deletions and moves. Needs root and loop devices.")
+  private boolean hasDeviceFaults;
 
   @Option(
       names = "--overlaps",
@@ -82,7 +89,8 @@ final class FaultsScenario extends ClusterScenario {
   @Override
   int getSpareNodeCount() {
     return getFaultSpareNodeCount()
-        + (runsOverlaps ? ADDED_NODES_PER_OVERLAP_ROUND * roundCount : 0);
+        + (runsOverlaps ? ADDED_NODES_PER_OVERLAP_ROUND * roundCount : 0)
+        + (hasDeviceFaults ? ADDED_NODES_PER_OVERLAP_ROUND * roundCount : 0);
   }
 
   private int getFaultSpareNodeCount() {
@@ -92,6 +100,11 @@ final class FaultsScenario extends ClusterScenario {
   @Override
   int getNodeCount() {
     return nodeCount;
+  }
+
+  @Override
+  boolean needsLoopDisks() {
+    return hasDeviceFaults;
   }
 
   @Override
@@ -127,9 +140,16 @@ final class FaultsScenario extends ClusterScenario {
                       recorder,
                       new Random(seed),
                       this::printProgress)
-                  .runRounds(roundCount, faults);
+                  .runRounds(
+                      roundCount,
+                      faults.stream().filter(fault -> fault.isPossible(hasDeviceFaults)).toList());
+              membership.setMaxAddedCount(getSpareNodeCount());
+              if (hasDeviceFaults) {
+                new InterruptionInjector(
+                        cluster, membership, recorder, new Random(seed), this::printProgress)
+                    .runRounds(roundCount);
+              }
               if (runsOverlaps) {
-                membership.setMaxAddedCount(getSpareNodeCount());
                 new OverlapInjector(
                         cluster, membership, recorder, new Random(seed), this::printProgress)
                     .runRounds(roundCount);

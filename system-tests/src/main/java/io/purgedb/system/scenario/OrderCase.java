@@ -109,6 +109,17 @@ final class OrderCase {
     }
   }
 
+  /** Requires that the order stands. */
+  void assertMatchesRefused(List<TestNode> nodes) {
+    for (TestNode node : nodes) {
+      node.sendUntilDefinite("PUT", database.getPath("new"), Map.of("patient", patient))
+          .expectStatus(403);
+      for (String id : revisionByMatchId.keySet()) {
+        node.sendUntilDefinite("PUT", database.getPath(id), Map.of()).expectStatus(403);
+      }
+    }
+  }
+
   void assertMatchesErased(List<TestNode> nodes) {
     for (TestNode node : nodes) {
       assertThat(

@@ -2,7 +2,6 @@ package io.purgedb.system.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
@@ -121,9 +120,9 @@ final class OverlapInjector {
     for (int count = 0; count < BLOCKED_LINK_COUNT; count++) {
       Collections.shuffle(indexes, random);
       cluster.getNetwork().blockOneWay(indexes.get(0), indexes.get(1));
-      sleepUpTo(Duration.ofMillis(1_500));
+      ActiveFault.sleepUpTo(Duration.ofMillis(1_500), random);
       cluster.getNetwork().healLinks();
-      sleepUpTo(Duration.ofSeconds(1));
+      ActiveFault.sleepUpTo(Duration.ofSeconds(1), random);
     }
   }
 
@@ -170,7 +169,7 @@ final class OverlapInjector {
     Duration backupDuration = Duration.ofNanos(System.nanoTime() - startNanos);
     CompletableFuture<Void> restore =
         startTask(() -> peer.runCommand(0, "restore", backupFile, "--replace"));
-    sleepUpTo(backupDuration.multipliedBy(2));
+    ActiveFault.sleepUpTo(backupDuration.multipliedBy(2), random);
     Reply order = orderCase.submitOrder(node);
     restore.join();
     finishOrder(orderCase, node, order, true);
@@ -181,7 +180,7 @@ final class OverlapInjector {
     CompletableFuture<Reply> submission =
         CompletableFuture.supplyAsync(
             () -> orderCase.submitOrder(node), Thread::startVirtualThread);
-    sleepUpTo(Duration.ofMillis(200));
+    ActiveFault.sleepUpTo(Duration.ofMillis(200), random);
     orderCase.recreateDatabase(peer);
     orderCase.reuseMatchIds(peer);
     Reply order = submission.join();
@@ -192,7 +191,7 @@ final class OverlapInjector {
   private void orderDuringMove(TestNode node) {
     OrderCase orderCase = new OrderCase(node);
     membership.startChangeIfStable(recorder);
-    sleepUpTo(Duration.ofSeconds(2));
+    ActiveFault.sleepUpTo(Duration.ofSeconds(2), random);
     finishOrder(orderCase, node, orderCase.submitOrder(node), false);
   }
 
@@ -220,10 +219,6 @@ final class OverlapInjector {
     }
     orderCase.assertOthersSpared(entryNodes);
     orderCase.deleteDatabase(node);
-  }
-
-  private void sleepUpTo(Duration maxDuration) {
-    Polling.sleepFor(Duration.ofNanos((long) (random.nextDouble() * maxDuration.toNanos())));
   }
 
   private static CompletableFuture<Void> startTask(Runnable task) {
