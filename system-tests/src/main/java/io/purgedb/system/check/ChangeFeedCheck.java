@@ -47,15 +47,17 @@ final class ChangeFeedCheck {
   static void checkFeeds(RecordedHistory history, Consumer<String> violations) {
     history.getExchanges().stream()
         .filter(exchange -> exchange.kind().isChangeFeed() && exchange.status() == 200)
-        .collect(groupingBy(RecordedExchange::clientIndex))
+        .collect(groupingBy(page -> Map.entry(page.clientIndex(), page.ids())))
         .values()
-        .stream()
-        .map(ChangeFeedCheck::new)
         .forEach(
-            feed ->
-                history
-                    .getDocuments()
-                    .forEach(document -> feed.checkDocument(document, violations)));
+            pages -> {
+              ChangeFeedCheck feed = new ChangeFeedCheck(pages);
+              RecordedExchange page = pages.getFirst();
+              (page.namesPartition()
+                      ? page.ids().stream().map(history::getDocument)
+                      : history.getDocuments().stream())
+                  .forEach(document -> feed.checkDocument(document, violations));
+            });
   }
 
   private void checkDocument(RecordedDocument document, Consumer<String> violations) {

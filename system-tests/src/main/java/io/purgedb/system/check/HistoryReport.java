@@ -25,6 +25,8 @@ public final class HistoryReport {
           RecordedExchange.Kind.SELECTOR_ORDER,
           RecordedExchange.Kind.ORDER_LIST,
           RecordedExchange.Kind.PARTITION_INFO,
+          RecordedExchange.Kind.FOREIGN_PATH,
+          RecordedExchange.Kind.FOREIGN_ID,
           RecordedExchange.Kind.RACING_PUT,
           RecordedExchange.Kind.FILE_SEARCH,
           RecordedExchange.Kind.DISK_ROLLBACK,

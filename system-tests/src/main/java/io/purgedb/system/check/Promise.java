@@ -77,6 +77,12 @@ public enum Promise {
   ERASED_BODY_IS_IN_NO_FILE,
   /** A 200 for a user after the revocation of its right was acknowledged. */
   REVOKED_USER_IS_REFUSED,
+
+  /**
+   * A response to a user or from the endpoint of one partition that depends on a document of
+   * another.
+   */
+  PARTITIONS_ARE_ISOLATED,
   /**
    * A status below 500 for a document request, from a node that was removed or declared lost and
    * still has its disk.
@@ -134,6 +140,7 @@ public enum Promise {
       case ERASURE_ORDER_COMPLETES -> checkHistory(history, ErasureChecks::checkOrders);
       case ERASED_BODY_IS_IN_NO_FILE -> checkHistory(history, ErasureChecks::checkFiles);
       case REVOKED_USER_IS_REFUSED -> checkHistory(history, AccessChecks::checkRevocations);
+      case PARTITIONS_ARE_ISOLATED -> checkHistory(history, PartitionChecks::checkIsolation);
       case FENCED_NODE_GIVES_NO_VERDICT -> checkHistory(history, AccessChecks::checkFencedNodes);
       case PURGED_TREE_NEVER_RETURNS -> checkDocuments(history, PurgeChecks::checkTrees);
       case ERASED_CONTENT_IS_SUPPRESSED -> checkOrders(history, ErasureChecks::checkBranches);

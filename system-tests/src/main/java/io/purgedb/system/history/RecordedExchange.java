@@ -88,6 +88,10 @@ public record RecordedExchange(
     REVOKE(200, 201, 404, 409),
     /** A request as the user in {@code ids}, which needs the rights of a member. */
     USER_READ(200, 401, 403, 404),
+    /** A request of a partition's user to the whole database, or to another partition. */
+    FOREIGN_PATH(403),
+    /** A request of a partition's user to that partition, for an id of another. */
+    FOREIGN_ID(200, 201, 400, 403, 404),
     /** {@code GET /_up}. */
     HEALTH(200),
     /** {@code GET /_cluster/status}, reduced to {@code is_converged}. */
@@ -118,7 +122,7 @@ public record RecordedExchange(
     /** Returns whether the API lets no node answer this kind from its own copy alone. */
     public boolean needsQuorum() {
       return switch (this) {
-        case ACCESS_SETUP, GRANT, REVOKE, USER_READ -> false;
+        case ACCESS_SETUP, GRANT, REVOKE, USER_READ, FOREIGN_PATH, FOREIGN_ID -> false;
         case HEALTH, CLUSTER_STATUS, SAFE_TO_STOP -> false;
         case NODE_STATE, NODE_FENCE, DISK_WIPE, FILE_SEARCH, DISK_ROLLBACK -> false;
         default -> true;
@@ -177,6 +181,11 @@ public record RecordedExchange(
   /** Returns the part of the path between its last slash and the query. */
   public String parseLastSegment() {
     return path.replaceFirst("\\?.*", "").replaceFirst(".*/", "");
+  }
+
+  /** Returns whether the path restricts the request to the partition that consists of the ids. */
+  public boolean namesPartition() {
+    return path.contains("/_partition/") || path.contains("&partition=");
   }
 
   /** Returns the value of a query parameter, or an empty string. */

@@ -159,6 +159,8 @@ public final class RecordedHistory {
           GRANT,
           REVOKE,
           USER_READ,
+          FOREIGN_PATH,
+          FOREIGN_ID,
           HEALTH,
           CLUSTER_STATUS,
           SAFE_TO_STOP,

@@ -39,6 +39,7 @@ final class AccessClient {
   private final List<RecordingClient> clients;
   private final RandomGenerator random;
   private final String databasePath;
+  private final boolean isPartitioned;
 
   /** The role that {@code _security} always admits. It is also the prefix of the user names. */
   private final String role;
@@ -51,7 +52,8 @@ final class AccessClient {
   private @Nullable Runnable pendingRevocation;
   private volatile boolean deletesDatabases;
 
-  AccessClient(List<RecordingClient> clients, RandomGenerator random) {
+  AccessClient(List<RecordingClient> clients, boolean isPartitioned, RandomGenerator random) {
+    this.isPartitioned = isPartitioned;
     this.clients = clients;
     this.random = random;
     databasePath = clients.getFirst().databasePath();
@@ -60,7 +62,16 @@ final class AccessClient {
 
   void createUsersDatabase() {
     sendUntilDefinite("PUT", USERS_PATH, null);
-    sendUntilDefinite("PUT", databasePath + "/_security", createSecurity(List.of()));
+    sendUntilDefinite("PUT", databasePath + "/_security", createSecurity(databasePath, List.of()));
+  }
+
+  /** Creates the user of {@link PartitionUserClient}, and returns a client of it for each URL. */
+  List<RecordingClient> createPartitionUser() {
+    String user = role + "-partitions";
+    userNames.add(user);
+    sendUntilDefinite(
+        "PUT", formatUserPath(user), createUser(user, PartitionUserClient.listRoles()));
+    return clients.stream().map(client -> client.withCredentials(user, password)).toList();
   }
 
   void enableDatabaseDeletions() {
@@ -107,7 +118,10 @@ final class AccessClient {
     int span = readerRandom.nextBoolean() ? grantCount : Math.min(2, grantCount);
     Grant grant = grants.get(grantCount - 1 - readerRandom.nextInt(span));
     // A node can answer a request for _security without a quorum of any shard.
-    String suffix = readerRandom.nextInt(3) == 0 ? "" : "/_security";
+    String suffix =
+        readerRandom.nextInt(3) == 0 || grant.databasePath().contains("/_partition/")
+            ? ""
+            : "/_security";
     client
         .withCredentials(grant.user(), password)
         .withDatabasePath(grant.databasePath())
@@ -124,7 +138,8 @@ final class AccessClient {
 
   private void grantByName(String user) {
     if (admitNewUser(user, databasePath)) {
-      repeatRevocation(user, "PUT", databasePath + "/_security", createSecurity(List.of()));
+      repeatRevocation(
+          user, "PUT", databasePath + "/_security", createSecurity(databasePath, List.of()));
     }
   }
 
@@ -142,15 +157,24 @@ final class AccessClient {
     return isSaved(sendRequest(Kind.ACCESS_SETUP, user, "PUT", formatUserPath(user), document))
         && addGrant(
             sendRequest(
-                Kind.GRANT, user, "PUT", path + "/_security", createSecurity(List.of(user))),
+                Kind.GRANT, user, "PUT", path + "/_security", createSecurity(path, List.of(user))),
             path);
   }
 
   private void grantByRole(String user) {
     String path = formatUserPath(user);
+    boolean grantsPartition = isPartitioned && random.nextBoolean();
+    String partition = ContendedKeys.formatPartition(0);
     RecordedExchange creation =
-        sendRequest(Kind.GRANT, user, "PUT", path, createUser(user, List.of(role)));
-    if (!addGrant(creation, databasePath)) {
+        sendRequest(
+            Kind.GRANT,
+            user,
+            "PUT",
+            path,
+            createUser(
+                user,
+                List.of(grantsPartition ? PartitionUserClient.ROLE_PREFIX + partition : role)));
+    if (!addGrant(creation, databasePath + (grantsPartition ? "/_partition/" + partition : ""))) {
       return;
     }
     String revisionPath = path + "?rev=" + creation.response().required("rev").stringValue();
@@ -180,8 +204,12 @@ final class AccessClient {
         };
   }
 
-  private Object createSecurity(List<String> names) {
-    return Map.of("members", Map.of("names", names, "roles", List.of(role)));
+  private Object createSecurity(String path, List<String> names) {
+    Object members = Map.of("names", names, "roles", List.of(role));
+    Object partitions = Map.of("writers", List.of(PartitionUserClient.ROLE_PREFIX + "{partition}"));
+    return isPartitioned && path.equals(databasePath)
+        ? Map.of("members", members, "partitions", partitions)
+        : Map.of("members", members);
   }
 
   private Object createUser(String user, List<String> roles) {

@@ -50,6 +50,11 @@ final class ContendedKeys {
     return "group" + key / GROUP_SIZE;
   }
 
+  /** Returns a phrase of every body of the key's group. The next group has its words apart. */
+  static String formatGroupPhrase(int key) {
+    return "ward%d ward%d".formatted(key / GROUP_SIZE + 1, key / GROUP_SIZE + 2);
+  }
+
   static List<String> listGroupIds(int key) {
     return listAlignedIds(key, GROUP_SIZE);
   }
@@ -71,7 +76,8 @@ final class ContendedKeys {
         .put("_id", formatId(key))
         .put("write", writeId)
         .put("subject", "subject" + writeId)
-        .put("group", formatGroupTerm(key));
+        .put("group", formatGroupTerm(key))
+        .put("note", formatGroupPhrase(key) + " after ward" + key / GROUP_SIZE);
   }
 
   /** Makes {@code body} a child or a sibling of {@code document}, as an offline device does. */

@@ -43,13 +43,6 @@ public final class Recorder {
   private static final List<Duration> SHORT_TIMEOUTS =
       List.of(Duration.ofMillis(4), Duration.ofMillis(25));
 
-  private static final List<RecordedExchange.Kind> PARTITION_QUERY_KINDS =
-      List.of(
-          RecordedExchange.Kind.PARTITION_INFO,
-          RecordedExchange.Kind.SEARCH_GROUP,
-          RecordedExchange.Kind.FIND_INDEXED,
-          RecordedExchange.Kind.FIND_RANGE,
-          RecordedExchange.Kind.ALL_DOCS);
   private static final Duration FINAL_ROUND_DELAY = Duration.ofSeconds(3);
   private static final Duration ERASURE_POLL_PERIOD = Duration.ofMillis(500);
   private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
@@ -85,7 +78,10 @@ public final class Recorder {
     purgeFeedClient =
         new PurgeFeedClient(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), random.split());
     accessClient =
-        new AccessClient(createClients(NO_CLIENT_INDEX, REQUEST_TIMEOUT), random.split());
+        new AccessClient(
+            createClients(NO_CLIENT_INDEX, REQUEST_TIMEOUT),
+            routingTable.isPartitioned(),
+            random.split());
   }
 
   /**
@@ -292,6 +288,9 @@ public final class Recorder {
       feedClients.add(feedClient);
       startLoop(feedClient::readPage, FEED_PERIOD);
     }
+    if (routingTable.isPartitioned()) {
+      startPartitionClients(clients.size() + FEED_CLIENT_COUNT, random);
+    }
     startLoop(erasureClient::runOperation, FEED_PERIOD);
     startLoop(purgeFeedClient::readBatch, FEED_PERIOD);
     startLoop(accessClient::runOperation, ACCESS_CHANGE_PERIOD);
@@ -311,11 +310,28 @@ public final class Recorder {
     RegistryFiller filler =
         new RegistryFiller(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), random.split());
     startLoop(filler::purgeBatch, FILLER_PERIOD);
+    for (RecordingClient client : createClients(NO_CLIENT_INDEX, FEED_TIMEOUT)) {
+      SplittableRandom searchRandom = random.split();
+      startLoop(() -> client.searchGroupPhrase(keys.selectReadKey(searchRandom)), FEED_PERIOD);
+    }
+  }
+
+  private void startPartitionClients(int firstClientIndex, SplittableRandom random) {
+    for (RecordingClient client : accessClient.createPartitionUser()) {
+      startLoop(new PartitionUserClient(client, keys, random.split())::runOperation, FEED_PERIOD);
+    }
+    for (int offset = 0; offset < FEED_CLIENT_COUNT; offset++) {
+      SplittableRandom feedRandom = random.split();
+      FeedClient feedClient =
+          new FeedClient(createClients(firstClientIndex + offset, FEED_TIMEOUT), feedRandom);
+      startLoop(() -> feedClient.readPartitionPage(keys.selectReadKey(feedRandom)), THINK_TIME);
+    }
   }
 
   private void queryRandomPartition(RecordingClient client, RandomGenerator random) {
     client.queryPartition(
-        PARTITION_QUERY_KINDS.get(random.nextInt(PARTITION_QUERY_KINDS.size())),
+        RecordingClient.PARTITION_QUERY_KINDS.get(
+            random.nextInt(RecordingClient.PARTITION_QUERY_KINDS.size())),
         keys.selectReadKey(random));
   }
 
@@ -360,12 +376,13 @@ public final class Recorder {
         client.sendRequest(RecordedExchange.Kind.DATABASE_INFO, List.of(), "GET", "", null));
     for (int key = 0; key < keys.getKeyCount() && exchanges.getLast().status() < 500; key++) {
       if (routingTable.isPartitioned() && key % ContendedKeys.PARTITION_SIZE == 0) {
-        for (RecordedExchange.Kind kind : PARTITION_QUERY_KINDS) {
+        for (RecordedExchange.Kind kind : RecordingClient.PARTITION_QUERY_KINDS) {
           exchanges.add(client.queryPartition(kind, key));
         }
       }
       if (key % ContendedKeys.GROUP_SIZE == 0) {
         exchanges.add(client.searchGroup(key));
+        exchanges.add(client.searchGroupPhrase(key));
         exchanges.add(client.findGroup(key));
         exchanges.add(client.listGroup(key));
       }

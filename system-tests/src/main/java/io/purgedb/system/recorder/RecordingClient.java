@@ -1,11 +1,14 @@
 package io.purgedb.system.recorder;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedHistory;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,13 @@ record RecordingClient(
     int finalRound,
     Duration timeout,
     @Nullable StaticRoutingTable routingTable) {
+  static final List<Kind> PARTITION_QUERY_KINDS =
+      List.of(
+          Kind.PARTITION_INFO,
+          Kind.SEARCH_GROUP,
+          Kind.FIND_INDEXED,
+          Kind.FIND_RANGE,
+          Kind.ALL_DOCS);
   private static final Duration FAILURE_BACKOFF = Duration.ofMillis(100);
 
   /** With a shorter timeout, the HTTP client may report a connect timeout and still send. */
@@ -49,6 +59,10 @@ record RecordingClient(
         file, endpoint, path, clientIndex, finalRound, timeout, routingTable);
   }
 
+  RecordingClient withPartition(int key) {
+    return withDatabasePath(databasePath + "/_partition/" + ContendedKeys.formatPartition(key));
+  }
+
   RecordingClient withRoutingTable(StaticRoutingTable table) {
     return new RecordingClient(
         file, endpoint, databasePath, clientIndex, finalRound, timeout, table);
@@ -57,8 +71,7 @@ record RecordingClient(
   /** Sends a query of {@code kind} that only its path restricts to the partition of {@code key}. */
   RecordedExchange queryPartition(Kind kind, int key) {
     List<String> ids = ContendedKeys.listPartitionIds(key);
-    RecordingClient scoped =
-        withDatabasePath(databasePath + "/_partition/" + ContendedKeys.formatPartition(key));
+    RecordingClient scoped = withPartition(key);
     return switch (kind) {
       case PARTITION_INFO -> scoped.sendRequest(kind, ids, "GET", "", null);
       case ALL_DOCS -> scoped.sendRequest(kind, ids, "GET", "/_all_docs?include_docs=true", null);
@@ -119,6 +132,11 @@ record RecordingClient(
   RecordedExchange searchGroup(int key) {
     return searchTerm(
         Kind.SEARCH_GROUP, ContendedKeys.listGroupIds(key), ContendedKeys.formatGroupTerm(key));
+  }
+
+  RecordedExchange searchGroupPhrase(int key) {
+    String query = URLEncoder.encode('"' + ContendedKeys.formatGroupPhrase(key) + '"', UTF_8);
+    return searchTerm(Kind.SEARCH_GROUP, ContendedKeys.listGroupIds(key), query);
   }
 
   RecordedExchange searchTerm(Kind kind, List<String> ids, String term) {

@@ -53,6 +53,20 @@ final class ErasureCases {
               history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
           new Case(
               PURGE_FEED_SKIPS_NOTHING,
+              "order for the remaining leaf of a conflict",
+              history ->
+                  history
+                      .addReplicatedChild()
+                      .addMatchingBranch()
+                      .addFeedRegistration()
+                      .addPartialPurge("2-c", "2-b")
+                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
+                      .addErasureOrder()
+                      .addReceipt("erased"),
+              history -> history.addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
+              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
+          new Case(
+              PURGE_FEED_SKIPS_NOTHING,
               "second purge of an id",
               history ->
                   history

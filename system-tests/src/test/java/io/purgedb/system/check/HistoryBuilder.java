@@ -17,7 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Builds the history of one document. Each exchange starts after the previous one has ended. */
 final class HistoryBuilder {
   static final String FIRST_ROW_TOKEN = "first-row";
-  private static final String ID = "key";
+  static final String ID = "key";
   private static final String ORDER_ID = "01a31c5e0f2b7d41c09a5e33b8f0";
   private static final String SUBJECT_PREFIX = "subject";
   static final String ORDER_REASON = "The erasure order " + ORDER_ID + " refuses the write.";
@@ -205,6 +205,34 @@ final class HistoryBuilder {
         null,
         200,
         Map.of("results", rows, "last_seq", lastToken, "pending", 0));
+  }
+
+  /** Adds the whole feed of a partition that consists of {@code onlyId}. */
+  HistoryBuilder addPartitionChanges(String onlyId, String... revisions) {
+    Object rows =
+        Arrays.stream(revisions).map(revision -> createChange(ID, "t", revision)).toList();
+    return addExchange(
+        Kind.CHANGES,
+        List.of(onlyId),
+        "/db/_partition/clinic/_changes?since=0",
+        null,
+        200,
+        Map.of("results", rows, "last_seq", "t", "pending", 0));
+  }
+
+  HistoryBuilder addForeignIdRow(Object row) {
+    return addExchange(Kind.FOREIGN_ID, "", null, 200, List.of(row));
+  }
+
+  /** Adds a purge of the leaf {@code revision} that leaves the leaf {@code remaining}. */
+  HistoryBuilder addPartialPurge(String revision, String remaining) {
+    Object named = Map.of(ID, List.of(revision));
+    return addExchange(
+        Kind.PURGE,
+        "",
+        named,
+        201,
+        Map.of("purged", named, "remaining", Map.of(ID, List.of(remaining))));
   }
 
   /** Adds {@code open_revs=all} or {@code _bulk_get}. */

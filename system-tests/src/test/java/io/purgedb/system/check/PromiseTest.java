@@ -453,7 +453,12 @@ class PromiseTest {
               history -> history.addDatabaseInfo(2)));
 
   static final List<Case> ALL_CASES =
-      Stream.of(CASES, ErasureCases.CASES, StandingOrderCases.CASES, StateCases.CASES)
+      Stream.of(
+              CASES,
+              ErasureCases.CASES,
+              StandingOrderCases.CASES,
+              StateCases.CASES,
+              PartitionCases.CASES)
           .flatMap(List::stream)
           .toList();
 
