@@ -28,6 +28,9 @@ final class Libc {
   static final int O_RDONLY = 0;
   static final int O_RDWR = 2;
   static final int O_CREAT = 0x40;
+  static final int POSIX_FADV_RANDOM = 1;
+  static final int POSIX_FADV_WILLNEED = 3;
+  static final int POSIX_FADV_DONTNEED = 4;
   static final int SYNC_FILE_RANGE_WRITE = 2;
   static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
@@ -41,7 +44,6 @@ final class Libc {
   private static final int MAP_SHARED = 1;
   private static final long MAP_FAILED = -1;
   private static final int MADV_RANDOM = 1;
-  private static final int POSIX_FADV_DONTNEED = 4;
 
   private static final int PR_SET_DUMPABLE = 4;
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
@@ -185,11 +187,11 @@ final class Libc {
         state -> (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, offset, length, flags));
   }
 
-  /** Drops the pages of a file from the page cache, except dirty and mapped ones. */
-  static void dropCleanPages(int descriptor, Path path) throws IOException {
+  /** Calls {@code posix_fadvise}. A {@code length} of 0 reaches the end of the file. */
+  static void adviseAccess(int descriptor, long offset, long length, int advice, Path path) throws IOException {
     int errno =
         (int)
-            callOnce(_ -> (int) POSIX_FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED));
+            callOnce(_ -> (int) POSIX_FADVISE.invokeExact(descriptor, offset, length, advice));
     if (errno != 0) {
       throw new FileSystemException(
           path.toString(), null, "posix_fadvise failed: " + describeErrno(errno));

@@ -156,7 +156,11 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   @Override
   public void syncAndDropCache() throws IOException {
     sync();
-    Libc.dropCleanPages(getOpenDescriptor(), path);
+    adviseAccess(0, 0, Libc.POSIX_FADV_DONTNEED);
+  }
+
+  final void adviseAccess(long offset, long length, int advice) throws IOException {
+    Libc.adviseAccess(getOpenDescriptor(), offset, length, advice, path);
   }
 
   @Override

@@ -12,7 +12,17 @@ import java.nio.file.Path;
  * the mapping: after an I/O error, the JVM would throw an {@link InternalError} in unrelated code.
  */
 final class MappedFileHandle extends LinuxFileHandle {
+  private static final int READAHEAD_BYTES = 128 << 10;
+
+  /** A blocking read that starts this close to the end of the previous one is sequential. */
+  private static final int MAX_SEQUENTIAL_GAP_BYTES = 16 << 10;
+
+  /** Two adjacent reads also occur in a single lookup. */
+  private static final int MIN_SEQUENTIAL_READ_COUNT = 3;
+
   private MemorySegment mapping;
+  private long previousEndOffset;
+  private long sequentialReadCount;
 
   private MappedFileHandle(Path path, DiskScheduler scheduler) throws IOException {
     super(path, scheduler);
@@ -22,8 +32,27 @@ final class MappedFileHandle extends LinuxFileHandle {
   /** Opens {@code path} and maps its first {@code sizeBytes}, which may not be written yet. */
   static FileHandle open(Path path, long sizeBytes, DiskScheduler scheduler) throws IOException {
     MappedFileHandle file = new MappedFileHandle(path, scheduler);
+    // The kernel's readahead takes a miss after cached pages for a scan, and reads several MiB.
+    file.adviseAccess(0, 0, Libc.POSIX_FADV_RANDOM);
     file.mapping = Libc.mapForRandomReads(file.getOpenDescriptor(), sizeBytes);
     return file;
+  }
+
+  @Override
+  public void read(ByteBuffer target, long offset) throws IOException {
+    if (target.remaining() < READAHEAD_BYTES && recordRead(offset, target.remaining())) {
+      adviseAccess(offset, READAHEAD_BYTES, Libc.POSIX_FADV_WILLNEED);
+    }
+    super.read(target, offset);
+  }
+
+  /** Returns whether the read continues a scan. */
+  private synchronized boolean recordRead(long offset, int length) {
+    boolean isSequential = Math.abs(offset - previousEndOffset) <= MAX_SEQUENTIAL_GAP_BYTES;
+    sequentialReadCount = isSequential ? sequentialReadCount + 1 : 0;
+    boolean isScan = sequentialReadCount >= MIN_SEQUENTIAL_READ_COUNT;
+    previousEndOffset = offset + (isScan ? READAHEAD_BYTES : length);
+    return isScan;
   }
 
   @Override

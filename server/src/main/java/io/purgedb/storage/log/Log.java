@@ -1,5 +1,6 @@
 package io.purgedb.storage.log;
-
+import java.util.EnumMap;
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -25,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class Log {
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
 
-  /** Leaves offload threads for commits, which must not queue behind disk reads. */
+  /** For each work class. Leaves offload threads for its writes. */
   private static final int MAX_RUNNING_READ_COUNT = 32;
+
+  /** For each class below {@link WorkClass#WRITE}, which must not fill the queue of the device. */
+  private static final int MAX_RUNNING_SCAN_READ_COUNT = 8;
 
   /** A slow disk would need many seconds for the full backlog, and erasure waits for commits. */
   private static final int SLOW_DISK_BACKLOG_DIVISOR = 32;
@@ -42,7 +46,7 @@ public final class Log {
   private final SyncMarker marker;
   private final StoreConfig config;
 
-  private final TaskLimiter readLimiter = new TaskLimiter(MAX_RUNNING_READ_COUNT);
+  private final Map<WorkClass, TaskLimiter> readLimiters = new EnumMap<>(WorkClass.class);
   private final CachedLogReader cachedReader;
   private final CommitPacer pacer;
   private final CommitWriter commitWriter;
@@ -265,8 +269,15 @@ public final class Log {
       return CompletableFuture.completedFuture(decoder.apply(Arrays.asList(records)));
     }
     return haltOnFailure(
-        readLimiter.submitTask(
+        readLimiters.computeIfAbsent(loop.getWorkClass(), Log::createReadLimiter).submitTask(
             () -> files.call(view -> decoder.apply(readMissing(view, positions, sizes, records)))));
+  }
+
+  private static TaskLimiter createReadLimiter(WorkClass workClass) {
+    return new TaskLimiter(
+        workClass.compareTo(WorkClass.WRITE) <= 0
+            ? MAX_RUNNING_READ_COUNT
+            : MAX_RUNNING_SCAN_READ_COUNT);
   }
 
   /** Replaces the null elements of {@code records}. Blocks. */
