@@ -82,7 +82,8 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
         reader.readByteCount("storage.disk_reserve", defaults.minFreeBytes(), "16MiB", "1024TiB"),
         defaults.maxUnsyncedBytes(),
         defaults.compactionBytesPerSecond(),
-        defaults.registryFlushCount());
+        defaults.registryFlushCount(),
+        reader.readEnum("storage.compression", defaults.compression()));
   }
 
   private static int readMaxCatchUpRate(SettingReader reader, int defaultRate) {

@@ -96,7 +96,7 @@ public interface ShardStore {
    */
   CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory);
 
-  /** Returns the size of the current records of {@code key} without reading them, or 0 for none. */
+  /** Returns an upper bound of the uncompressed records of {@code key}, or 0. Memory only. */
   long getRecordSizeBytes(DocumentKey key);
 
   /**

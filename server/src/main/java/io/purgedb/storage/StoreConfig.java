@@ -27,7 +27,8 @@ public record StoreConfig(
     long minFreeBytes,
     long maxUnsyncedBytes,
     long compactionBytesPerSecond,
-    int registryFlushCount) {
+    int registryFlushCount,
+    Compression compression) {
   public static final StoreConfig DEFAULT =
       new StoreConfig(
           1 << 20,
@@ -38,7 +39,8 @@ public record StoreConfig(
           512L << 20,
           32L << 20,
           128L << 20,
-          4096);
+          4096,
+          Compression.COMPACTION);
 
   public StoreConfig {
     checkAtLeast("minSegmentBytes", minSegmentBytes, 512);
@@ -50,6 +52,44 @@ public record StoreConfig(
     checkAtLeast("maxUnsyncedBytes", maxUnsyncedBytes, 1);
     checkAtLeast("compactionBytesPerSecond", compactionBytesPerSecond, 1);
     checkAtLeast("registryFlushCount", registryFlushCount, 1);
+  }
+
+  /** Creates the settings of a store that compresses nothing. */
+  public StoreConfig(
+      int minSegmentBytes,
+      int maxSegmentBytes,
+      long commitIntervalNanos,
+      long maintenancePeriodNanos,
+      long snapshotIntervalBytes,
+      long minFreeBytes,
+      long maxUnsyncedBytes,
+      long compactionBytesPerSecond,
+      int registryFlushCount) {
+    this(
+        minSegmentBytes,
+        maxSegmentBytes,
+        commitIntervalNanos,
+        maintenancePeriodNanos,
+        snapshotIntervalBytes,
+        minFreeBytes,
+        maxUnsyncedBytes,
+        compactionBytesPerSecond,
+        registryFlushCount,
+        Compression.NONE);
+  }
+
+  public StoreConfig withCompression(Compression newCompression) {
+    return new StoreConfig(
+        minSegmentBytes,
+        maxSegmentBytes,
+        commitIntervalNanos,
+        maintenancePeriodNanos,
+        snapshotIntervalBytes,
+        minFreeBytes,
+        maxUnsyncedBytes,
+        compactionBytesPerSecond,
+        registryFlushCount,
+        newCompression);
   }
 
   private static void checkAtLeast(String name, long value, long minimum) {

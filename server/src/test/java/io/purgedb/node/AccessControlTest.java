@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.http.Access;
 import io.purgedb.http.Route;
 import io.purgedb.node.LocalCluster.Reply;
+import io.purgedb.testing.FileText;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -224,7 +225,7 @@ final class AccessControlTest {
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(file -> file.toString().contains("worker")).toList()) {
         if (Files.isRegularFile(file)) {
-          storedBytes.append(Files.readString(file, ISO_8859_1));
+          storedBytes.append(FileText.decodeContent(Files.readAllBytes(file)));
         }
       }
     }

@@ -1,12 +1,12 @@
 package io.purgedb.node;
 
 import static io.purgedb.node.LocalCluster.ADMIN;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.testing.FileText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -122,7 +122,7 @@ final class StalledUploadTest {
   private static boolean mayContainScan(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        if (Files.readString(path, ISO_8859_1).contains("qzscan")) {
+        if (FileText.decodeContent(Files.readAllBytes(path)).contains("qzscan")) {
           return true;
         }
       }

@@ -1,7 +1,5 @@
 package io.purgedb.testing;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -149,7 +147,7 @@ final class FileInode implements Inode {
 
   /** {@code pattern} has one character for each byte. */
   boolean contains(String pattern) {
-    return new String(content, 0, sizeBytes, ISO_8859_1).contains(pattern);
+    return FileText.decodeContent(content, sizeBytes).contains(pattern);
   }
 
   /** Like {@link #contains}, for the content as of the last sync. */
@@ -158,7 +156,7 @@ final class FileInode implements Inode {
         durableSectors.isEmpty() && unwrittenSectors.isEmpty() ? content : content.clone();
     copySectors(durableSectors, synced);
     copySectors(unwrittenSectors, synced);
-    return new String(synced, 0, durableSizeBytes, ISO_8859_1).contains(pattern);
+    return FileText.decodeContent(synced, durableSizeBytes).contains(pattern);
   }
 
   @Override

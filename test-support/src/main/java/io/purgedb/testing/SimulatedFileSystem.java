@@ -212,7 +212,8 @@ public final class SimulatedFileSystem implements FileSystem {
             content ->
                 logs.append(
                     content, Math.min(content.length(), FileHeader.SIZE_BYTES), content.length()));
-    return logs.indexOf(text) >= 0 || !findFilesContaining(text).isEmpty();
+    return FileText.decodeContent(logs.toString().getBytes(ISO_8859_1)).contains(text)
+        || !findFilesContaining(text).isEmpty();
   }
 
   /** Returns whether some file held the ASCII string {@code text} at its last sync. */

@@ -188,10 +188,10 @@ final class Libc {
   }
 
   /** Calls {@code posix_fadvise}. A {@code length} of 0 reaches the end of the file. */
-  static void adviseAccess(int descriptor, long offset, long length, int advice, Path path) throws IOException {
+  static void adviseAccess(int descriptor, long offset, long length, int advice, Path path)
+      throws IOException {
     int errno =
-        (int)
-            callOnce(_ -> (int) POSIX_FADVISE.invokeExact(descriptor, offset, length, advice));
+        (int) callOnce(_ -> (int) POSIX_FADVISE.invokeExact(descriptor, offset, length, advice));
     if (errno != 0) {
       throw new FileSystemException(
           path.toString(), null, "posix_fadvise failed: " + describeErrno(errno));

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.Compression;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.CompactionReserve;
@@ -15,6 +16,7 @@ import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SegmentView;
 import io.purgedb.storage.log.SpaceTier;
 import io.purgedb.storage.state.DataRecords;
+import io.purgedb.storage.state.PayloadCompression;
 import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.state.StateRecords;
 import io.purgedb.storage.state.StoreState;
@@ -51,6 +53,9 @@ public final class Compactor {
 
   /** The share of the configured scan rate at the lowest pressure. */
   private static final double MIN_RATE_SHARE = 1.0 / 32;
+
+  /** Bounds the CPU time of compression, except in a requested rewrite. */
+  private static final long MAX_COMPRESSION_BYTES_PER_SECOND = 8 << 20;
 
   private static final int MIN_RECORD_BYTES = 28;
   private static final int WINDOW_BYTES = 256 << 10;
@@ -95,6 +100,8 @@ public final class Compactor {
   private long wipedPosition;
 
   private long nextCheckPosition;
+  private long compressionSecond;
+  private long compressionBudgetBytes = MAX_COMPRESSION_BYTES_PER_SECOND;
 
   private boolean isRunning;
 
@@ -435,14 +442,48 @@ public final class Compactor {
               record.type() == RecordType.PAGE ? shard.getChainHead(ordinal) : record.position(),
               (position, size) -> table.setEntry(ordinal, id, position, size));
     }
-    return shard.keys.getPosition(ordinal) != record.position()
-        || tryMove(
-            record,
-            shard.getChainHead(ordinal),
-            (position, size) -> shard.keys.moveEntry(ordinal, position, size));
+    if (shard.keys.getPosition(ordinal) != record.position()) {
+      return true;
+    }
+    if (!tryReserveCompression(record, shard.keys.getFlags(ordinal))) {
+      return tryMove(
+          record,
+          shard.getChainHead(ordinal),
+          (position, size) -> shard.keys.moveEntry(ordinal, position, size));
+    }
+    if (!tryAdmitCopy(record)) {
+      return false;
+    }
+    DataRecords.appendCompressedCopy(log, shard, ordinal, record);
+    return true;
+  }
+
+  private boolean tryReserveCompression(LogRecord record, int flags) {
+    if (config.compression() == Compression.NONE
+        || record.type() != RecordType.DOCUMENT
+        || !PayloadCompression.isCompressible(record.getSizeBytes(), flags)) {
+      return false;
+    }
+    long second = TimeUnit.NANOSECONDS.toSeconds(loop.getNanos());
+    if (second != compressionSecond) {
+      compressionSecond = second;
+      compressionBudgetBytes = MAX_COMPRESSION_BYTES_PER_SECOND;
+    }
+    compressionBudgetBytes -= record.getSizeBytes();
+    return compressionBudgetBytes >= 0 || isRewriting();
   }
 
   private boolean tryMove(LogRecord record, long chainHead, TableUpdate tableUpdate) {
+    if (!tryAdmitCopy(record)) {
+      return false;
+    }
+    long position = appendCopy(record, chainHead);
+    tableUpdate.setLocation(position, log.getSizeBytesFrom(position));
+    return true;
+  }
+
+  /** If this returns true, the caller appends the copy of {@code record}. */
+  private boolean tryAdmitCopy(LogRecord record) {
     if (!record.isIntact()) {
       return false;
     }
@@ -453,10 +494,7 @@ public final class Compactor {
     if (isOutOfSpace) {
       return false;
     }
-    long position = appendCopy(record, chainHead);
     files.setCompactedPosition(record.endPosition());
-    int sizeBytes = log.getSizeBytesFrom(position);
-    tableUpdate.setLocation(position, sizeBytes);
     return true;
   }
 

@@ -1,6 +1,5 @@
 package io.purgedb.storage.log;
-import java.util.EnumMap;
-import java.util.Map;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -13,7 +12,9 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -269,8 +270,12 @@ public final class Log {
       return CompletableFuture.completedFuture(decoder.apply(Arrays.asList(records)));
     }
     return haltOnFailure(
-        readLimiters.computeIfAbsent(loop.getWorkClass(), Log::createReadLimiter).submitTask(
-            () -> files.call(view -> decoder.apply(readMissing(view, positions, sizes, records)))));
+        readLimiters
+            .computeIfAbsent(loop.getWorkClass(), Log::createReadLimiter)
+            .submitTask(
+                () ->
+                    files.call(
+                        view -> decoder.apply(readMissing(view, positions, sizes, records)))));
   }
 
   private static TaskLimiter createReadLimiter(WorkClass workClass) {

@@ -16,6 +16,7 @@ import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.state.DataRecords;
+import io.purgedb.storage.state.PayloadCompression;
 import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.ChangeList;
@@ -78,7 +79,7 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public int getFlags(int ordinal) {
-    return keys.getFlags(ordinal);
+    return keys.getFlags(ordinal) & ~PayloadCompression.FLAG_MASK;
   }
 
   @Override
@@ -431,11 +432,18 @@ final class SegmentShard implements ShardStore {
 
   private void appendDocument(
       int ordinal, @Nullable Document previous, Document document, long previousPosition) {
+    boolean compressesPayload =
+        switch (store.config.compression()) {
+          case NONE -> false;
+          case COMPACTION -> keys.isFree(ordinal);
+          case COMMIT -> true;
+        };
     if (!keys.isFree(ordinal)) {
       changes.remove(keys.getSequence(ordinal));
     }
     state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
-    DataRecords.appendDocument(log, state, ordinal, previous, document, previousPosition);
+    DataRecords.appendDocument(
+        log, state, ordinal, previous, document, previousPosition, compressesPayload);
     changes.add(state.updateSequence, ordinal);
     lastChangeEndPosition = log.getEndPosition();
   }

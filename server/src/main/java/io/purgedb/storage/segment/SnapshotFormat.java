@@ -141,7 +141,7 @@ final class SnapshotFormat {
         DocumentCodec.readKey(block),
         block.readLong(),
         block.readLong(),
-        block.readByte(),
+        block.readUnsignedByte(),
         readVarLong(block),
         readVarInt(block));
     readEntries(block, shard.archives, ordinal);

@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * PURGE     sequence, position of the key's superseded record    key, id, registry entry
  * </pre>
  *
+ * <p>The flags are those of {@link ShardStore} and of {@link PayloadCompression}.
+ *
  * <p>The records of a key form a chain through their previous positions. A purge hands the chain to
  * its purge record, for the eraser, and starts a new one.
  */
@@ -66,7 +68,8 @@ public final class DataRecords {
       int ordinal,
       @Nullable Document previous,
       Document document,
-      long previousPosition) {
+      long previousPosition,
+      boolean compressesPayload) {
     long[] archiveIds = collectArchiveIds(document);
     // Most updates keep their archives, and then need no access to the archive table.
     // A new key may find the archives of a lost record at its ordinal.
@@ -107,12 +110,13 @@ public final class DataRecords {
       writeVarLong(metadata, document.stemVersion());
       position = log.append(RecordType.REGISTRY, previousPosition, metadata, Unpooled.EMPTY_BUFFER);
     } else {
+      ByteBuf payload = log.beginPayload();
+      DocumentCodec.writeDocument(payload, stored);
+      flags |= compressesPayload ? PayloadCompression.compressPayload(payload) : 0;
       writeLongs(metadata.writeByte(flags).writeLong(digest), archiveIds);
       if (pages.ids().length > 0) {
         writeLongs(metadata, pages.ids());
       }
-      ByteBuf payload = log.beginPayload();
-      DocumentCodec.writeDocument(payload, stored);
       position = log.append(RecordType.DOCUMENT, pages.chainHead(), metadata, payload);
     }
     shard.keys.setEntry(
@@ -123,6 +127,18 @@ public final class DataRecords {
         flags,
         position,
         log.getSizeBytesFrom(position));
+  }
+
+  /** Appends a compressed copy of the current, uncompressed DOCUMENT record of {@code ordinal}. */
+  public static void appendCompressedCopy(
+      Log log, ShardState shard, int ordinal, LogRecord record) {
+    ByteBuf payload = log.beginPayload().writeBytes(record.getPayload());
+    int flags = shard.keys.getFlags(ordinal) | PayloadCompression.compressPayload(payload);
+    int flagsOffset = skipToState(record).readerIndex() - record.getMetadata().readerIndex();
+    ByteBuf metadata =
+        log.beginMetadata().writeBytes(record.getMetadata()).setByte(flagsOffset, flags);
+    long position = log.append(RecordType.DOCUMENT, shard.getChainHead(ordinal), metadata, payload);
+    shard.keys.setRecord(ordinal, flags, position, log.getSizeBytesFrom(position));
   }
 
   /** Appends the purge record of the shard's current purge sequence. */
@@ -142,7 +158,9 @@ public final class DataRecords {
   /** Decodes an intact DOCUMENT or REGISTRY record. Its archives and pages are not loaded. */
   public static Document readDocument(LogRecord record, DocumentKey key) {
     if (record.type() == RecordType.DOCUMENT) {
-      return DocumentCodec.readDocument(record.getPayload(), key);
+      int flags = skipToState(record).readUnsignedByte();
+      return DocumentCodec.readDocument(
+          PayloadCompression.decompressPayload(record.getPayload(), flags), key);
     }
     return readRegistryEntry(skipToState(record), key);
   }
@@ -226,7 +244,7 @@ public final class DataRecords {
     int flags;
     long digest;
     if (record.type() == RecordType.DOCUMENT) {
-      flags = metadata.readByte();
+      flags = metadata.readUnsignedByte();
       digest = metadata.readLong();
       shard.archives.retainEntries(ordinal, readLongs(metadata));
       shard.pages.retainEntries(

@@ -68,9 +68,10 @@ public final class ShardState {
     return position;
   }
 
-  /** Returns the size of a key's current record and of its pages. */
+  /** Returns an upper bound of the uncompressed size of a key's current record and of its pages. */
   public int getStateSizeBytes(int ordinal) {
-    int sizeBytes = keys.getSizeBytes(ordinal);
+    int sizeBytes =
+        PayloadCompression.estimateLoadedBytes(keys.getSizeBytes(ordinal), keys.getFlags(ordinal));
     for (ArchiveTable.Entry page = pages.findFirst(ordinal); page != null; page = page.next()) {
       sizeBytes += page.sizeBytes();
     }

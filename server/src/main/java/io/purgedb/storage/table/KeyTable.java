@@ -244,7 +244,8 @@ public final class KeyTable {
     setRecord(ordinal, getFlags(ordinal), position, recordSizeBytes);
   }
 
-  private void setRecord(int ordinal, int flags, long position, int recordSizeBytes) {
+  /** As {@link #moveEntry}. {@code flags} may differ in the bits that no statistic counts. */
+  public void setRecord(int ordinal, int flags, long position, int recordSizeBytes) {
     sizeBytes += recordSizeBytes - getSizeBytes(ordinal);
     maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
     long[] chunk = chunks[ordinal >>> CHUNK_BITS];

@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.ShardId;
+import io.purgedb.storage.Compression;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
@@ -38,6 +39,16 @@ class SegmentStoreCrashTest {
   void keepsEveryAcknowledgedChangeAcrossCrashesWhileKeysBecomeCold() {
     forEachSeed(seed -> runWithCrashes(createFixture(seed, 1 + (int) (seed % 2))));
     assertThat(registryFileCount).isPositive();
+  }
+
+  @Test
+  void keepsEveryAcknowledgedChangeAndErasesEveryPurgeWithCompression() {
+    forEachSeed(
+        seed -> {
+          Compression compression = seed % 3 == 0 ? Compression.COMMIT : Compression.COMPACTION;
+          runWithCrashes(
+              new StoreFixture(seed, createFixture(seed).config.withCompression(compression)));
+        });
   }
 
   @Test

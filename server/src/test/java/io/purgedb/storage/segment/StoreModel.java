@@ -1,7 +1,6 @@
 package io.purgedb.storage.segment;
 
 import static io.purgedb.storage.segment.StoreFixture.encode;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.testing.FileText;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,7 +61,7 @@ final class StoreModel {
   void checkErasure(StoreFixture fixture) {
     Set<String> storedTexts = new HashSet<>();
     for (Path path : fixture.fileSystem.listAllFiles()) {
-      String content = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1);
+      String content = FileText.decodeContent(fixture.fileSystem.readAllBytes(path));
       TEXT.matcher(content).results().forEach(match -> storedTexts.add(match.group()));
     }
     shards.forEach(

@@ -1,10 +1,10 @@
 package io.purgedb.system.harness;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.purgedb.node.NodeConfigFile;
+import io.purgedb.testing.FileText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
@@ -59,7 +59,7 @@ public final class NodeFiles {
     copyTree(getBackupDirectory(), directory.resolve("data"));
   }
 
-  /** Returns every file of the node, logs and markers included, with one character per byte. */
+  /** Returns every file of the node, logs and markers included, as a {@link FileText}. */
   public Map<Path, String> readAllFiles() {
     List<Path> paths = listTree(directory);
     paths.addAll(listMarkers());
@@ -67,7 +67,7 @@ public final class NodeFiles {
     for (Path path : paths) {
       try {
         if (Files.isRegularFile(path)) {
-          contentByPath.put(path, Files.readString(path, ISO_8859_1));
+          contentByPath.put(path, FileText.decodeContent(Files.readAllBytes(path)));
         }
       } catch (NoSuchFileException _) {
         // A running node renamed or deleted the file. Its bytes may be in a file that is not
