@@ -144,9 +144,9 @@ final class Exchange {
   private void finishBody(BufferedBody body) {
     enterLimit(Objects.requireNonNull(route));
     if (RouteClasses.loadsBatches(route)) {
+      Objects.requireNonNull(resources).startQuery(server.runningQueries, route);
       awaitMemory(
-          Objects.requireNonNull(resources)
-              .reserveFirstBatch(route, Objects.requireNonNull(request)),
+          resources.reserveFirstBatch(route, Objects.requireNonNull(request)),
           () -> confirmAdmission(body));
     } else {
       confirmAdmission(body);
@@ -216,7 +216,7 @@ final class Exchange {
     memoryWait =
         new MemoryWait(
             connection,
-            Objects.requireNonNull(route),
+            this::isShed,
             Objects.requireNonNull(resources),
             server.limits.memoryTimeout(),
             this::respondWithFailure);
@@ -389,12 +389,25 @@ final class Exchange {
       connection.markAuthenticated(account.name());
     }
     if (admitted.isSheddable()
-        && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())) {
+        && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())
+        && !isBelowFairShare()) {
       connection.recordShedRequest();
       refuseForOverload(admitted, Objects.requireNonNull(request));
       return;
     }
     runStep(() -> reserveBody(admitted, Objects.requireNonNull(request)));
+  }
+
+  /** An overload by the queries of other tenants sheds no query of this one. */
+  private boolean isBelowFairShare() {
+    return RouteClasses.loadsBatches(Objects.requireNonNull(route))
+        && server.runningQueries.isBelowFairShare(Objects.requireNonNull(request).getTenant());
+  }
+
+  private boolean isShed() {
+    return Objects.requireNonNull(route).isSheddable()
+        && connection.shedder.isShedding(getWorkClass(), System.nanoTime())
+        && !isBelowFairShare();
   }
 
   /**
@@ -439,6 +452,7 @@ final class Exchange {
     resources =
         connection.acquireResources(
             route.workClass(), RouteClasses.selectRequestPool(route, request));
+    resources.setRequest(request);
     request.resources = resources;
     return resources;
   }
@@ -517,6 +531,9 @@ final class Exchange {
    * discards the batch if one fails. Stalled clients lose their buffers.
    */
   private void respondWithStream(Response response) {
+    if (response.source instanceof RowStream rows) {
+      rows.setResources(Objects.requireNonNull(resources));
+    }
     CompletableFuture<Void> grant = Objects.requireNonNull(resources).awaitDownloadBuffers();
     if (!grant.isDone()) {
       leaveLimit();

@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -51,6 +52,7 @@ public final class HttpServer implements AutoCloseable {
   final Authorizer authorizer;
   final HttpLimits limits;
   final RequestSlots feedSlots;
+  final RunningQueries runningQueries;
   final BatchSizeEstimates batchSizeEstimates = new BatchSizeEstimates();
 
   final ConnectionTable connections = new ConnectionTable();
@@ -88,12 +90,14 @@ public final class HttpServer implements AutoCloseable {
       List<HttpLoops> loops,
       Authorizer authorizer,
       @Nullable Supplier<SslContext> tls,
-      HttpLimits limits) {
+      HttpLimits limits,
+      RunningQueries runningQueries) {
     this.loops = loops;
     this.readStartQueues = loops.stream().map(HttpLoops::worker).map(ReadStartQueue::new).toList();
     this.tls = tls;
     this.authorizer = authorizer;
     this.limits = limits;
+    this.runningQueries = runningQueries;
     feedSlots = new RequestSlots(limits.getMaxFeedCount(), "open change feeds");
     inputBudget = new InputBudget(loops.getFirst().worker().getMemoryBudget().getMaxHeapBytes());
     requestSlots =
@@ -138,9 +142,10 @@ public final class HttpServer implements AutoCloseable {
       List<HttpLoops> loops,
       Authorizer authorizer,
       @Nullable Supplier<SslContext> tls,
-      HttpLimits limits)
+      HttpLimits limits,
+      RunningQueries runningQueries)
       throws IOException {
-    HttpServer server = new HttpServer(address, loops, authorizer, tls, limits);
+    HttpServer server = new HttpServer(address, loops, authorizer, tls, limits, runningQueries);
     if (!server.binding.awaitUninterruptibly().isSuccess()) {
       server.acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       loops.forEach(HttpLoops::closeOwnLoops);

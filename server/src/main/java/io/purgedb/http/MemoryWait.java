@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The wait of one request for memory. It belongs to the connection's loop. */
@@ -16,7 +17,7 @@ final class MemoryWait {
   /** Passes status 503 to {@code onRefusal} after {@code timeout}, or in an overload. */
   MemoryWait(
       HttpConnection connection,
-      Route route,
+      BooleanSupplier isRequestShed,
       RequestResources resources,
       Duration timeout,
       Consumer<DatabaseException> onRefusal) {
@@ -24,8 +25,7 @@ final class MemoryWait {
     Runnable checkWait =
         () -> {
           long nowNanos = System.nanoTime();
-          boolean isShed =
-              route.isSheddable() && connection.shedder.isShedding(route.workClass(), nowNanos);
+          boolean isShed = isRequestShed.getAsBoolean();
           if (isShed || nowNanos - deadlineNanos >= 0) {
             cancelTimer();
             onRefusal.accept(

@@ -13,6 +13,7 @@ import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.Tenant;
 import io.purgedb.users.Account;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -83,6 +84,12 @@ public final class Request {
   /** Returns the authenticated caller. It is anonymous on a route with {@link Access#PUBLIC}. */
   public Caller getCaller() {
     return caller;
+  }
+
+  Tenant getTenant() {
+    Account account = caller.account();
+    return new Tenant(
+        account == null ? null : account.name(), database == null ? "" : database.name());
   }
 
   public Client getClient() {

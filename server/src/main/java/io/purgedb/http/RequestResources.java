@@ -5,6 +5,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
+import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -47,6 +48,8 @@ public final class RequestResources implements Executor {
   private @Nullable Reservation batch;
   private @Nullable Reservation output;
   private @Nullable Reservation readerState;
+  private @Nullable Request request;
+  private volatile RunningQueries.@Nullable Query query;
   private boolean isReleased;
 
   /** Takes one of {@code slots}, or throws status 503. */
@@ -73,6 +76,56 @@ public final class RequestResources implements Executor {
     loop.execute(workClass, task);
   }
 
+  /** Makes later reservations count against the tenant of {@code owner}. */
+  void setRequest(Request owner) {
+    request = owner;
+  }
+
+  /** Registers the request in {@code queries} until it ends or becomes a feed. */
+  void startQuery(RunningQueries queries, Route route) {
+    query =
+        queries.startQuery(
+            Objects.requireNonNull(request).getTenant(), route.method().name(), route.pattern());
+  }
+
+  /** Throws status 409 if an administrator has cancelled the query. Thread-safe. */
+  public void checkNotCancelled() {
+    RunningQueries.Query running = query;
+    if (running != null && running.isCancelled()) {
+      throw new DatabaseException(409, "query_cancelled", "An administrator cancelled the query.");
+    }
+  }
+
+  /**
+   * Completes once a scan whose last batch had no row may read the next. Any thread may call it.
+   * The holder of a permit may wait for transfer memory, so the holder of that needs no permit.
+   */
+  CompletableFuture<Void> awaitNextScanBatch() {
+    CompletableFuture<Void> completed = CompletableFuture.completedFuture(null);
+    return completed.thenComposeAsync(
+        _ -> {
+          RunningQueries.Query running = query;
+          if (running == null || batch == null) {
+            return completed;
+          }
+          CompletableFuture<Void> permit = transfer == null ? running.awaitScanPermit() : completed;
+          if (permit.isDone()) {
+            return renewBatch();
+          }
+          releaseBatch();
+          return permit.thenComposeAsync(_ -> isReleased ? completed : reserveBatch(), this);
+        },
+        this);
+  }
+
+  private void finishQuery() {
+    RunningQueries.Query running = query;
+    query = null;
+    if (running != null) {
+      running.finishQuery();
+    }
+  }
+
   /** Runs {@code task} on another thread. Call it on the connection's loop. */
   public <T> CompletableFuture<T> offloadTask(Callable<T> task) {
     return loop.offload(task);
@@ -81,10 +134,13 @@ public final class RequestResources implements Executor {
   /** Completes once one batch of rows may be loaded and rendered. */
   public CompletableFuture<Void> reserveBatch() {
     if (batch == null) {
-      batch = getShare(resultPool).createReservation();
+      batch = createTenantReservation(resultPool);
     }
-    return batch.awaitResize(
-        () -> estimates.getSizeBytes(estimateKey, loop.getNanos()) + batchBufferBytes, loop);
+    return batch.awaitResize(this::estimateBatchBytes, loop);
+  }
+
+  private long estimateBatchBytes() {
+    return estimates.getSizeBytes(estimateKey, loop.getNanos()) + batchBufferBytes;
   }
 
   /** Reserves the first batch of a query of {@code route}. */
@@ -97,11 +153,14 @@ public final class RequestResources implements Executor {
   CompletableFuture<Void> renewBatch() {
     return batch == null || resultPool == MemoryPool.FEED
         ? CompletableFuture.completedFuture(null)
-        : reserveBatch();
+        : batch.yieldAndResize(this::estimateBatchBytes, loop);
   }
 
   /** Reports that a batch was encoded as {@code sizeBytes}. Only its reader's state remains. */
   void finishBatch(int sizeBytes) {
+    if (query instanceof RunningQueries.Query running) {
+      running.releaseScanPermit();
+    }
     if (batch != null) {
       estimates.recordChunk(estimateKey, sizeBytes, loop.getNanos());
       long retainedBytes = BatchSizeEstimates.MIN_SIZE_BYTES + batchBufferBytes;
@@ -139,7 +198,7 @@ public final class RequestResources implements Executor {
   public CompletableFuture<Void> awaitTransferMemory(long totalBytes) {
     Reservation reservation = transfer;
     if (reservation == null) {
-      reservation = getShare(MemoryPool.TRANSFER).createReservation();
+      reservation = createTenantReservation(MemoryPool.TRANSFER);
       transfer = reservation;
     }
     return reservation.awaitResize(totalBytes, loop);
@@ -266,6 +325,7 @@ public final class RequestResources implements Executor {
     feedSlots.acquireSlot();
     slots.releaseSlot();
     slots = feedSlots;
+    finishQuery();
     releaseInput();
     resultPool = MemoryPool.FEED;
     batchBufferBytes = rowBufferBytes;
@@ -300,14 +360,22 @@ public final class RequestResources implements Executor {
     releaseInput();
     releaseReservation(output);
     isReleased = true;
+    finishQuery();
     releaseReservation(readerState);
   }
 
   private Reservation getBuffers() {
     if (buffers == null) {
-      buffers = getShare(bufferPool).createReservation();
+      buffers = createTenantReservation(bufferPool);
     }
     return buffers;
+  }
+
+  /** A feed's batches are short, and one user may hold all feeds. */
+  private Reservation createTenantReservation(MemoryPool pool) {
+    return getShare(pool)
+        .createReservation(
+            request == null || resultPool == MemoryPool.FEED ? null : request.getTenant());
   }
 
   private MemoryShare getShare(MemoryPool pool) {

@@ -1,6 +1,7 @@
 package io.purgedb.http;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A JSON response that is rendered batch by batch, each only when the client can take it. */
 public final class RowStream implements BodySource {
@@ -14,6 +15,7 @@ public final class RowStream implements BodySource {
   private final JsonWriter writer = new JsonWriter(1024);
   private boolean isComplete;
   private volatile boolean isClosed;
+  private @Nullable RequestResources resources;
 
   public RowStream(BatchRenderer renderer) {
     this.renderer = renderer;
@@ -31,10 +33,18 @@ public final class RowStream implements BodySource {
                     : Response.createStream(200, Response.JSON_CONTENT_TYPE, stream));
   }
 
+  /** Makes the stream yield to other requests between batches, and fail once it is cancelled. */
+  void setResources(RequestResources requestResources) {
+    resources = requestResources;
+  }
+
   @Override
   public CompletableFuture<byte[]> readChunk() {
     if (writer.getSizeBytes() > 0 || isComplete || isClosed) {
       return CompletableFuture.completedFuture(writer.takeBytes());
+    }
+    if (resources != null) {
+      resources.checkNotCancelled();
     }
     return renderer
         .renderBatch(writer)
@@ -44,7 +54,9 @@ public final class RowStream implements BodySource {
                 isComplete = true;
                 writer.endLine();
               }
-              return readChunk();
+              return resources == null || writer.getSizeBytes() > 0
+                  ? readChunk()
+                  : resources.awaitNextScanBatch().thenCompose(_ -> readChunk());
             });
   }
 

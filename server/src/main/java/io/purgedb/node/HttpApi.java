@@ -130,7 +130,8 @@ final class HttpApi {
         new Authorizer(
             routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
         tls,
-        HttpLimits.DEFAULT);
+        HttpLimits.DEFAULT,
+        admin.getRunningQueries());
   }
 
   private static Authenticator createAuthenticator(

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class DocumentLoader {
 
   /** A selector parses a larger document on another thread. */
   private static final int MAX_INLINE_BYTES = 64 << 10;
+
+  /** A message with an expensive selector ends after this time, so that its query can yield. */
+  private static final long MAX_SELECTOR_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long[] NO_HASHES = {};
   private static final Content EMPTY_CONTENT =
@@ -65,14 +69,16 @@ public final class DocumentLoader {
   /**
    * Passes the document of each target to {@code visitor}, until that returns false.
    *
-   * @param selector if not null, the visitor evaluates it, and may run on another thread
+   * @param selector if not null, the visitor evaluates it, and may run on another thread. An
+   *     expensive one may end the visit after any document
    */
   CompletableFuture<Void> visitDocuments(
       List<Target> targets, @Nullable Selector selector, Predicate<Document> visitor) {
     int maxInlineBytes =
         selector == null ? Integer.MAX_VALUE : selector.isExpensive() ? -1 : MAX_INLINE_BYTES;
     Scan scan = new Scan(targets, maxInlineBytes, visitor, false);
-    return selector != null && selector.isExpensive() && !targets.isEmpty()
+    scan.isTimeLimited = selector != null && selector.isExpensive();
+    return scan.isTimeLimited && !targets.isEmpty()
         ? expensiveScans.submitTask(scan::startScan)
         : scan.startScan();
   }
@@ -136,6 +142,8 @@ public final class DocumentLoader {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private int loadedCount;
     private long loadedBytes;
+    private long startNanos;
+    private boolean isTimeLimited;
     private boolean isStopped;
 
     Scan(
@@ -165,6 +173,7 @@ public final class DocumentLoader {
           MemoryPool.BATCH,
           estimatedBytes + maxRecordBytes,
           () -> {
+            startNanos = loop.getNanos();
             runSteps();
             return completion;
           });
@@ -235,6 +244,7 @@ public final class DocumentLoader {
             () -> {
               while (!isStopped && !loadedDocuments.isEmpty()) {
                 visitDocument();
+                isStopped |= isTimeLimited && loop.getNanos() - startNanos >= MAX_SELECTOR_NANOS;
               }
               return isStopped;
             });

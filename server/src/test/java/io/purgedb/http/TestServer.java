@@ -10,6 +10,7 @@ import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.users.Account;
 import io.purgedb.users.PasswordHash;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** An {@link HttpServer} with one loop on a free loopback port. It closes its clients too. */
 public final class TestServer implements AutoCloseable {
@@ -31,6 +33,11 @@ public final class TestServer implements AutoCloseable {
       new EpollEventLoop("http-test", Throwable::printStackTrace, memoryBudget);
   private final List<TestConnection> connections = new ArrayList<>();
   private final HttpServer server;
+
+  /** The clock of {@link #runningQueries}, which only the test advances. */
+  final AtomicLong queryNanos = new AtomicLong();
+
+  final RunningQueries runningQueries = new RunningQueries(queryNanos::get, 0);
 
   public TestServer(RouteTable routes, MetadataService metadata, HttpLimits limits)
       throws IOException {
@@ -47,7 +54,8 @@ public final class TestServer implements AutoCloseable {
             List.of(HttpLoops.create(loop, true)),
             new Authorizer(routes, authenticator, metadata, Set.of()),
             null,
-            limits);
+            limits,
+            runningQueries);
   }
 
   public TestConnection connect() throws IOException {

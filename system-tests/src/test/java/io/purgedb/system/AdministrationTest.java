@@ -1,11 +1,18 @@
 package io.purgedb.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestDocument;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.harness.ThreeNodeTestBase;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -57,6 +64,52 @@ class AdministrationTest extends ThreeNodeTestBase {
     waitForConvergence();
     assertThat(runCommand(0, "verify")).contains("identical").doesNotContain("secret");
     database.assertContent(cluster.getNodes());
+  }
+
+  @Test
+  void slowQueryIsListedAndCancelledThroughAnotherNode() throws Exception {
+    TestNode coordinator = cluster.getNode(1);
+    for (int index = 0; index < 40; index++) {
+      coordinator.putDocument(
+          database.getPath("large" + index), Map.of("notes", "x".repeat(1 << 20)));
+    }
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(
+                    coordinator.getUrl()
+                        + database.getPath("_all_docs?include_docs=true&end_key=%22secret%22")))
+            .header("Authorization", coordinator.getEndpoint().getAuthorization())
+            .build();
+
+    try (HttpClient client = HttpEndpoint.createClient();
+        InputStream unreadBody = client.send(request, BodyHandlers.ofInputStream()).body()) {
+      JsonNode task =
+          Polling.waitUntil("a slow query", this::listQueryTasks, tasks -> !tasks.isEmpty())
+              .getFirst();
+      assertThat(task.get("route").asString()).isEqualTo("GET /{db}/_all_docs");
+      assertThat(task.get("database").asString()).isEqualTo(database.getName());
+      assertThat(task.toString()).doesNotContain("secret");
+      String path = "/_active_tasks/" + task.get("id").asString();
+
+      cluster.getNode(0).sendRequest("DELETE", path, null).expectStatus(200);
+
+      assertThatIOException().isThrownBy(unreadBody::readAllBytes);
+      Polling.waitUntil(
+          "the log entry", coordinator::readLog, log -> log.contains("cancelled=true"));
+      assertThat(coordinator.readLog().lines().filter(line -> line.contains("Slow query")))
+          .noneMatch(line -> line.contains("secret"));
+      cluster.getNode(0).sendRequest("DELETE", path, null).expectStatus(404);
+    }
+  }
+
+  private List<JsonNode> listQueryTasks() {
+    return cluster
+        .getNode(0)
+        .sendRequest("GET", "/_active_tasks", null)
+        .expectStatus(200)
+        .valueStream()
+        .filter(task -> task.get("type").asString().equals("query"))
+        .toList();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -86,6 +87,39 @@ public final class AdminService {
   public CompletableFuture<WorkerReport> collectLocalReport() {
     return callWorkers(workers.getFirst().getLocalNodeId(), AdminWorker.GET_REPORT, false)
         .thenCompose(parts -> runInBackground(() -> parseNodeReport(parts)));
+  }
+
+  public RunningQueries getRunningQueries() {
+    return workers.getFirst().runningQueries;
+  }
+
+  /** Returns the slow queries of each node that answers, by node id. */
+  public CompletableFuture<SortedMap<Integer, List<RunningQueries.Description>>> listSlowQueries() {
+    return callNodes(metadata.getCurrent().nodes().keySet(), AdminWorker.LIST_SLOW_QUERIES, true)
+        .thenApply(
+            answers -> {
+              SortedMap<Integer, List<RunningQueries.Description>> queries = new TreeMap<>();
+              answers
+                  .byNode()
+                  .forEach(
+                      (nodeId, parts) ->
+                          queries.put(
+                              nodeId,
+                              parts.stream().flatMap(part -> part.queries().stream()).toList()));
+              return queries;
+            });
+  }
+
+  /** Fails with status 404 unless {@code nodeId} runs the query {@code queryId}. */
+  public CompletableFuture<Void> cancelQuery(int nodeId, long queryId) {
+    checkMember(nodeId);
+    return callWorkers(nodeId, AdminWorker.CANCEL_QUERY, queryId)
+        .thenAccept(
+            results -> {
+              if (!results.contains(true)) {
+                throw DatabaseException.createNotFound("The query is not running.");
+              }
+            });
   }
 
   /** Runs {@code task} outside the event loops, where it would delay reads. */

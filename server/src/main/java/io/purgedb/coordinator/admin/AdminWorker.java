@@ -8,6 +8,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
@@ -28,6 +29,8 @@ public final class AdminWorker {
   record Release(int copyCount, boolean isVoterReleased) {}
 
   record LossAcceptance(Set<ShardId> shards) {}
+
+  record QueryListing(List<RunningQueries.Description> queries) {}
 
   /**
    * Answers with the concatenated JSON of each counterpart's {@link WorkerReport}, which is too
@@ -70,8 +73,24 @@ public final class AdminWorker {
       AdminJson.createMethod(68, Boolean.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
+  static final Method<Boolean, QueryListing> LIST_SLOW_QUERIES =
+      AdminJson.createMethod(117, Boolean.class, QueryListing.class)
+          .withRouting(
+              WorkerRouting.toCounterparts(
+                  parts ->
+                      new QueryListing(
+                          parts.stream().flatMap(part -> part.queries().stream()).toList())));
+
+  /** Answers whether the query with the given id was running. */
+  static final Method<Long, Boolean> CANCEL_QUERY =
+      AdminJson.createMethod(118, Long.class, Boolean.class)
+          .withRouting(WorkerRouting.toCounterparts(parts -> parts.contains(true)));
+
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminWorker.class);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A node registers all its queries with its first worker. */
+  final RunningQueries runningQueries;
 
   final WorkerParts parts;
   private final WorkerMonitor monitor;
@@ -95,6 +114,13 @@ public final class AdminWorker {
                     report ->
                         parts.loop().offload(() -> AdminJson.MAPPER.writeValueAsBytes(report))));
     rpc.register(EXPIRE_CHECKPOINTS, this::expireCheckpoints);
+    runningQueries =
+        new RunningQueries(
+            parts.loop()::getNanos, TimeUnit.MILLISECONDS.toMicros(parts.loop().getEpochMillis()));
+    rpc.register(
+        LIST_SLOW_QUERIES,
+        _ -> completedFuture(new QueryListing(runningQueries.listSlowQueries())));
+    rpc.register(CANCEL_QUERY, id -> completedFuture(runningQueries.cancelQuery(id)));
     rpc.register(PING, _ -> completedFuture(true));
     rpc.register(
         PROBE_NODE,

@@ -20,8 +20,10 @@ import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +62,29 @@ public final class AdminRoutes {
         HttpMethod.GET,
         "/_membership",
         _ -> service.collectReport(CouchDbReports::describeMembership));
-    addRoute(
-        routes,
-        HttpMethod.GET,
-        "/_active_tasks",
-        _ -> service.collectReport(CouchDbReports::describeTasks));
+    addRoute(routes, HttpMethod.GET, "/_active_tasks", _ -> listTasks());
+    addRoute(routes, HttpMethod.DELETE, "/_active_tasks/{id}", this::cancelQuery);
+  }
+
+  private CompletableFuture<List<Map<String, Object>>> listTasks() {
+    return service
+        .collectReport(Function.identity())
+        .thenCombine(
+            service.listSlowQueries(),
+            (report, queries) ->
+                service.runInBackground(() -> CouchDbReports.describeTasks(report, queries)))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Map<String, Boolean>> cancelQuery(Request request) {
+    Matcher matcher = CouchDbReports.QUERY_ID_PATTERN.matcher(request.getSegments().getLast());
+    if (!matcher.matches()) {
+      throw DatabaseException.createBadRequest(
+          "The path must end with the `id` of a task of type `query`.");
+    }
+    return service
+        .cancelQuery(Integer.parseInt(matcher.group(1)), Long.parseLong(matcher.group(2)))
+        .thenApply(_ -> Map.of("ok", true));
   }
 
   private void addRoute(

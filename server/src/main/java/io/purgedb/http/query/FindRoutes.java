@@ -84,19 +84,21 @@ final class FindRoutes {
                         request
                             .getResources()
                             .awaitReaderState(reader.getStateBytes())
-                            .thenCompose(_ -> readDocuments(reader))
+                            .thenCompose(_ -> readDocuments(request, reader))
                             .thenApply(
                                 documents -> renderer.renderBatch(writer, reader, documents))));
   }
 
   /** Reads until {@code reader} retains no document, because the response may then pause. */
-  private static CompletableFuture<List<Document>> readDocuments(FindReader reader) {
+  private static CompletableFuture<List<Document>> readDocuments(
+      Request request, FindReader reader) {
+    request.getResources().checkNotCancelled();
     return reader
         .readBatch()
         .thenCompose(
             documents ->
-                reader.retainsDocuments()
-                    ? readDocuments(reader)
+                reader.retainsDocuments() && !request.isAborted()
+                    ? readDocuments(request, reader)
                     : CompletableFuture.completedFuture(documents));
   }
 

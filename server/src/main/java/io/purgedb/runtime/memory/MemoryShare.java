@@ -1,18 +1,25 @@
 package io.purgedb.runtime.memory;
 
+import io.purgedb.runtime.scheduler.Tenant;
 import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that one work class may reserve in one pool. Waiting reservations are granted in FIFO
  * order. A reservation counts as at most 60% of the limit, so one of any size can be granted, and
  * small ones, which do not queue while they fit, proceed beside it. The others also wait while the
  * heap lacks headroom.
+ *
+ * <p>Each {@link Tenant} has its own queue, and the queues take turns. A tenant waits instead of
+ * holding over 75% of the limit, so that another one need not wait for it.
  *
  * <p>The limits of all shares exceed the heap. So once a fifth of a share is reserved, a further
  * reservation also needs capacity in the common {@link BurstLimit}. Thread-safe.
@@ -30,6 +37,18 @@ public final class MemoryShare {
   private record Waiter(
       LongSupplier getSizeBytes, Executor executor, CompletableFuture<Void> grant) {}
 
+  /** The reservations of one tenant, or all those without a tenant. */
+  private static final class Account {
+    final LinkedHashMap<Reservation, Waiter> waiters = new LinkedHashMap<>();
+    final long limitBytes;
+    long heldBytes;
+
+    Account(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
+  }
+
+  private static final int MAX_TENANT_PERCENT = 75;
   private static final int MAX_RESERVATION_PERCENT = 60;
   private static final int SMALL_RESERVATION_PERCENT = 1;
   private static final int GUARANTEED_PERCENT = 20;
@@ -41,7 +60,10 @@ public final class MemoryShare {
   private final BurstLimit burstLimit;
 
   // Guarded by this.
-  private final LinkedHashMap<Reservation, Waiter> waiters = new LinkedHashMap<>();
+  private final Map<Tenant, Account> accountsByTenant = new HashMap<>();
+  private final Account commonAccount = new Account(Long.MAX_VALUE);
+  private final LinkedHashSet<Account> waitingAccounts = new LinkedHashSet<>();
+  private int waitingCount;
   private long reservedBytes;
   private long exhaustionCount;
 
@@ -59,7 +81,12 @@ public final class MemoryShare {
 
   /** Returns a reservation of 0 bytes. */
   public Reservation createReservation() {
-    return new Reservation();
+    return new Reservation(null);
+  }
+
+  /** Returns a reservation of 0 bytes that counts against the share of {@code tenant}. */
+  public Reservation createReservation(@Nullable Tenant tenant) {
+    return new Reservation(tenant);
   }
 
   public long getLimitBytes() {
@@ -67,7 +94,7 @@ public final class MemoryShare {
   }
 
   public synchronized Statistics getStatistics() {
-    return new Statistics(limitBytes, reservedBytes, waiters.size(), exhaustionCount);
+    return new Statistics(limitBytes, reservedBytes, waitingCount, exhaustionCount);
   }
 
   private long capSize(long sizeBytes) {
@@ -90,16 +117,27 @@ public final class MemoryShare {
     return isSmall(sizeBytes) || hasHeapHeadroom.getAsBoolean();
   }
 
+  /** Returns the next account, except {@code excluded}, whose own limit admits its first waiter. */
+  private @Nullable Account findWaitingAccount(@Nullable Account excluded) {
+    for (Account account : waitingAccounts) {
+      long sizeBytes = capSize(account.waiters.firstEntry().getValue().getSizeBytes().getAsLong());
+      if (!account.equals(excluded) && account.heldBytes + sizeBytes <= account.limitBytes) {
+        return account;
+      }
+    }
+    return null;
+  }
+
   synchronized void grantWaiters() {
-    while (!waiters.isEmpty()) {
-      Map.Entry<Reservation, Waiter> first = waiters.firstEntry();
+    while (waitingCount > 0 && findWaitingAccount(null) instanceof Account account) {
+      Map.Entry<Reservation, Waiter> first = account.waiters.firstEntry();
       Waiter waiter = first.getValue();
       long sizeBytes = capSize(waiter.getSizeBytes().getAsLong());
       if (!first.getKey().hasCapacityFor(sizeBytes) || !mayAllocate(sizeBytes)) {
         return;
       }
-      waiters.pollFirstEntry();
-      first.getKey().recordSize(sizeBytes);
+      waitingAccounts.addLast(account);
+      first.getKey().recordState(sizeBytes, null);
       WorkClass previousClass = workClass.makeCurrent();
       waiter.executor().execute(() -> waiter.grant().complete(null));
       previousClass.makeCurrent();
@@ -108,9 +146,12 @@ public final class MemoryShare {
 
   /** The bytes of one holder. Each method takes the new total, and cancels a pending wait. */
   public final class Reservation {
+    private final @Nullable Tenant tenant;
     private volatile long heldBytes;
 
-    private Reservation() {}
+    private Reservation(@Nullable Tenant tenant) {
+      this.tenant = tenant;
+    }
 
     public long getSizeBytes() {
       return heldBytes;
@@ -121,7 +162,7 @@ public final class MemoryShare {
       synchronized (MemoryShare.this) {
         long cappedBytes = capSize(sizeBytes);
         // A holder goes before the waiters, which need it to finish.
-        boolean skipsQueue = heldBytes > 0 || waiters.isEmpty() || isSmall(sizeBytes);
+        boolean skipsQueue = heldBytes > 0 || isSmall(sizeBytes) || !hasPrecedingWaiter();
         if (cappedBytes <= heldBytes || (skipsQueue && hasCapacityFor(cappedBytes))) {
           forceResize(cappedBytes);
           return true;
@@ -144,24 +185,26 @@ public final class MemoryShare {
     public CompletableFuture<Void> awaitResize(LongSupplier getSizeBytes, Executor executor) {
       synchronized (MemoryShare.this) {
         long sizeBytes = getSizeBytes.getAsLong();
-        if (mayAllocate(sizeBytes) && tryResize(sizeBytes)) {
+        if (mayAllocate(sizeBytes) && fitsInAccount(sizeBytes) && tryResize(sizeBytes)) {
           return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> grant = new CompletableFuture<>();
-        waiters.putLast(this, new Waiter(getSizeBytes, executor, grant));
-        recordSize(0);
-        grantWaiters();
-        return grant;
+        return addWaiter(getSizeBytes, executor);
+      }
+    }
+
+    /** As {@link #awaitResize}, but the waiting reservations of other tenants go first. */
+    public CompletableFuture<Void> yieldAndResize(LongSupplier getSizeBytes, Executor executor) {
+      synchronized (MemoryShare.this) {
+        return waitingCount > 0 && findWaitingAccount(findAccount()) != null
+            ? addWaiter(getSizeBytes, executor)
+            : awaitResize(getSizeBytes, executor);
       }
     }
 
     /** Changes the size even above the limit, for memory that is already allocated. */
     public void forceResize(long sizeBytes) {
       synchronized (MemoryShare.this) {
-        if (!waiters.isEmpty()) {
-          waiters.remove(this);
-        }
-        recordSize(sizeBytes);
+        recordState(sizeBytes, null);
         grantWaiters();
       }
     }
@@ -179,7 +222,55 @@ public final class MemoryShare {
               || burstLimit.hasCapacityFor(computeBurstGrowth(growthBytes)));
     }
 
-    private void recordSize(long sizeBytes) {
+    private @Nullable Account findAccount() {
+      return tenant == null ? commonAccount : accountsByTenant.get(tenant);
+    }
+
+    private boolean hasPrecedingWaiter() {
+      return waitingCount > 0
+          && (waitingAccounts.contains(findAccount()) || findWaitingAccount(null) != null);
+    }
+
+    private boolean fitsInAccount(long sizeBytes) {
+      Account account = findAccount();
+      long growthBytes = capSize(sizeBytes) - heldBytes;
+      boolean fits =
+          account == null
+              || growthBytes <= 0
+              || account.heldBytes + growthBytes <= account.limitBytes;
+      exhaustionCount += fits ? 0 : 1;
+      return fits;
+    }
+
+    private CompletableFuture<Void> addWaiter(LongSupplier getSizeBytes, Executor executor) {
+      CompletableFuture<Void> grant = new CompletableFuture<>();
+      recordState(0, new Waiter(getSizeBytes, executor, grant));
+      grantWaiters();
+      return grant;
+    }
+
+    /** Replaces the size, and the pending wait by {@code waiter}. */
+    private void recordState(long sizeBytes, @Nullable Waiter waiter) {
+      Account account =
+          tenant == null
+              ? commonAccount
+              : accountsByTenant.computeIfAbsent(
+                  tenant, _ -> new Account(limitBytes * MAX_TENANT_PERCENT / 100));
+      if (!account.waiters.isEmpty() && account.waiters.remove(this) != null) {
+        waitingCount--;
+        if (account.waiters.isEmpty()) {
+          waitingAccounts.remove(account);
+        }
+      }
+      if (waiter != null) {
+        waitingCount++;
+        account.waiters.put(this, waiter);
+        waitingAccounts.add(account);
+      }
+      account.heldBytes += sizeBytes - heldBytes;
+      if (tenant != null && account.heldBytes == 0 && account.waiters.isEmpty()) {
+        accountsByTenant.remove(tenant);
+      }
       burstLimit.addBytes(computeBurstGrowth(sizeBytes - heldBytes));
       reservedBytes += sizeBytes - heldBytes;
       heldBytes = sizeBytes;

@@ -3,8 +3,11 @@ package io.purgedb.runtime.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
+import io.purgedb.runtime.scheduler.Tenant;
 import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryShareTest {
@@ -32,6 +35,49 @@ class MemoryShareTest {
     second.release();
     assertThat(next).isDone();
     assertThat(share.getStatistics()).isEqualTo(new MemoryShare.Statistics(100, 46, 0, 2));
+  }
+
+  @Test
+  void tenantLeavesAQuarterOfTheShareToOthers() {
+    assertThat(reserveFor("first", 40)).isDone();
+    assertThat(reserveFor("first", 35)).isDone();
+    assertThat(reserveFor("first", 5)).isNotDone();
+
+    assertThat(reserveFor("second", 25)).isDone();
+  }
+
+  @Test
+  void waitingTenantsTakeTurns() {
+    first.forceResize(100);
+    List<CompletableFuture<Void>> grants =
+        Stream.of("first", "first", "first", "second").map(name -> reserveFor(name, 10)).toList();
+
+    first.forceResize(80);
+
+    assertThat(grants).map(CompletableFuture::isDone).containsExactly(true, false, false, true);
+  }
+
+  @Test
+  void holderYieldsOnlyToAnotherTenant() {
+    first.forceResize(90);
+    Reservation holder = share.createReservation(new Tenant("first", "patients"));
+    holder.forceResize(10);
+    CompletableFuture<Void> other = reserveFor("second", 10);
+
+    CompletableFuture<Void> renewal = holder.yieldAndResize(() -> 10, Runnable::run);
+
+    assertThat(other).isDone();
+    assertThat(renewal).isNotDone();
+    first.forceResize(80);
+    assertThat(renewal).isDone();
+    assertThat(reserveFor("first", 10)).isNotDone();
+    assertThat(holder.yieldAndResize(() -> 10, Runnable::run)).isDone();
+  }
+
+  private CompletableFuture<Void> reserveFor(String userName, long sizeBytes) {
+    return share
+        .createReservation(new Tenant(userName, "patients"))
+        .awaitResize(sizeBytes, Runnable::run);
   }
 
   @Test
