@@ -11,11 +11,17 @@ import java.util.List;
  */
 public record IndexDefinition(
     long id, String designDocumentId, String name, Type type, List<String> fields) {
+  /** The index that each copy of a partitioned database keeps for the feeds of its partitions. */
+  public static final IndexDefinition TOMBSTONES =
+      new IndexDefinition(-2, "", "tombstones", Type.TOMBSTONES, List.of());
+
   /** How the index derives its terms from a document. */
   public enum Type {
     TEXT,
     JSON,
     /** Has the entries of {@link #JSON}. A query applies the filter in the design document. */
-    PARTIAL_JSON
+    PARTIAL_JSON,
+    /** The ids of the deleted documents. */
+    TOMBSTONES
   }
 }

@@ -16,8 +16,15 @@ public record HttpLimits(
     int maxInFlightRequestCount,
     Duration memoryTimeout,
     Duration idleTimeout) {
+  /** An idle connection with a waiting feed takes less than a tenth of this. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 96 << 10;
+
   public static final HttpLimits DEFAULT =
-      new HttpLimits(16_384, 8_192, Duration.ofSeconds(10), Duration.ofMinutes(2));
+      new HttpLimits(
+          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 16_384, 1 << 20),
+          8_192,
+          Duration.ofSeconds(10),
+          Duration.ofMinutes(2));
 
   /** Bounds the waiting change feeds, so that they leave connections for other requests. */
   int getMaxFeedCount() {

@@ -7,6 +7,7 @@ import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.QueryMatcher;
 import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.analysis.TombstoneAnalyzer;
 import io.purgedb.index.feed.AuditReader;
 import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.feed.IndexStatus;
@@ -25,6 +26,7 @@ import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.index.segment.LocationTable;
 import io.purgedb.index.segment.PartSet;
+import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
@@ -33,6 +35,7 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,6 +136,7 @@ public final class IndexManager {
           switch (definition.type()) {
             case TEXT -> new TextAnalyzer(definition.fields());
             case JSON, PARTIAL_JSON -> new JsonAnalyzer(definition.fields());
+            case TOMBSTONES -> TombstoneAnalyzer.INSTANCE;
           });
     }
     Set<String> keptIds =
@@ -250,24 +254,37 @@ public final class IndexManager {
   /** As {@link #scanIds}, but a JSON index has the entries of {@link JsonAnalyzer} as its ids. */
   public CompletableFuture<IdPage> scanEntries(
       ShardStore copy, long indexId, IdRange range, int limit) {
+    IdScan scan = new IdScan(copy, range, limit);
+    return runScan(copy, indexId, scan::scanParts, scan::createPage);
+  }
+
+  /** Does {@link #awaitCurrent}, then returns the ordinals of {@code range}, in no order. */
+  public CompletableFuture<int[]> scanOrdinals(ShardStore copy, long indexId, IdRange range) {
+    IdScan scan = new IdScan(copy, range, Integer.MAX_VALUE);
+    return runScan(copy, indexId, scan::scanOrdinals, IntArrayList::toIntArray);
+  }
+
+  private <P, T> CompletableFuture<T> runScan(
+      ShardStore copy,
+      long indexId,
+      Function<SegmentIndex, CompletableFuture<P>> scan,
+      Function<P, T> converter) {
     FedCopy fed = findCopy(copy, indexId);
     if (fed == null) {
       return refuseMissingIndex(copy, indexId);
     }
-    IdScan scan = new IdScan(copy, range, limit);
     return fed.feeder()
         .awaitCurrent(true)
         .thenCompose(
-            _ ->
-                finishScan(
-                    fed, resources.submitQuery(() -> startScan(fed, scan)), scan::createPage));
+            _ -> finishScan(fed, resources.submitQuery(() -> startScan(fed, scan)), converter));
   }
 
-  private CompletableFuture<List<IdScan.PartResult>> startScan(FedCopy fed, IdScan scan) {
+  private <P> CompletableFuture<P> startScan(
+      FedCopy fed, Function<SegmentIndex, CompletableFuture<P>> scan) {
     if (!fed.feeder().checkIntegrity()) {
       throw fed.feeder().createRefusal();
     }
-    return scan.scanParts(fed.index().segments);
+    return scan.apply(fed.index().segments);
   }
 
   /**

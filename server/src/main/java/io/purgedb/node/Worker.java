@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,7 +211,12 @@ public final class Worker {
         if (!input.equals(consumerInputs.get(copy))) {
           ConsumerCheckpoints.updateCopy(copy, database);
         }
-        copies.put(copy, database.indexes());
+        copies.put(
+            copy,
+            database.isPartitioned()
+                ? Stream.concat(database.indexes().stream(), Stream.of(IndexDefinition.TOMBSTONES))
+                    .toList()
+                : database.indexes());
         if (database.hasFirstCopyOn(copy.getShard().index(), rpc.getLocalNodeId())) {
           firstCopies.add(copy);
         }

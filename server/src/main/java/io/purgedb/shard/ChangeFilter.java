@@ -7,6 +7,7 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Selector;
 import java.util.ArrayList;
@@ -21,17 +22,31 @@ import org.jspecify.annotations.Nullable;
  * @param keys the only documents to report, distinct and in ascending order; or null for all
  * @param selector must match the winner, or with {@code testsAllLeaves} any leaf
  * @param scannedRanges if not null, a document outside them is rejected without the selector
+ * @param partition if not null, the only partition to report
  */
 public record ChangeFilter(
     @Nullable List<DocumentKey> keys,
     @Nullable Selector selector,
     boolean testsAllLeaves,
-    @Nullable ScannedRanges scannedRanges) {
+    @Nullable ScannedRanges scannedRanges,
+    @Nullable Partition partition) {
   public static final ChangeFilter NONE = new ChangeFilter(null, null, false);
 
   public ChangeFilter(
       @Nullable List<DocumentKey> keys, @Nullable Selector selector, boolean testsAllLeaves) {
     this(keys, selector, testsAllLeaves, null);
+  }
+
+  public ChangeFilter(
+      @Nullable List<DocumentKey> keys,
+      @Nullable Selector selector,
+      boolean testsAllLeaves,
+      @Nullable ScannedRanges scannedRanges) {
+    this(keys, selector, testsAllLeaves, scannedRanges, null);
+  }
+
+  public ChangeFilter withPartition(@Nullable Partition newPartition) {
+    return new ChangeFilter(keys, selector, testsAllLeaves, scannedRanges, newPartition);
   }
 
   public static ChangeFilter createForKeys(List<DocumentKey> keys) {
@@ -40,6 +55,9 @@ public record ChangeFilter(
 
   /** Returns the shards that can have a row. */
   public BitSet getShards(DatabaseInfo database) {
+    if (partition != null) {
+      return ShardQuery.getShardOf(database, partition);
+    }
     if (keys == null) {
       return ShardQuery.getAllShards(database);
     }
@@ -54,7 +72,7 @@ public record ChangeFilter(
     }
     List<DocumentKey> selectedKeys = new ArrayList<>();
     shards.stream().forEach(shard -> selectedKeys.addAll(findKeys(shard, shardCount)));
-    return new ChangeFilter(selectedKeys, selector, testsAllLeaves, scannedRanges);
+    return new ChangeFilter(selectedKeys, selector, testsAllLeaves, scannedRanges, partition);
   }
 
   /** Returns the keys of {@code shard}, or null if the filter accepts all keys. */
@@ -72,7 +90,8 @@ public record ChangeFilter(
 
   /** The document has no row if the result has all of its leaves. */
   List<Revision> findRejectedLeaves(Document document) {
-    if (scannedRanges != null && scannedRanges.findEntry(document) == null) {
+    if ((partition != null && !partition.containsId(document.id()))
+        || (scannedRanges != null && scannedRanges.findEntry(document) == null)) {
       return document.leaves().stream().map(Leaf::revision).toList();
     }
     Leaf winner = document.getWinner();
@@ -99,6 +118,8 @@ public record ChangeFilter(
     buffer.writeBoolean(selector != null && selector.isExact());
     buffer.writeBoolean(testsAllLeaves);
     Encoding.writeNullable(buffer, scannedRanges, ScannedRanges::writeRanges);
+    Encoding.writeNullable(
+        buffer, partition, (output, value) -> Encoding.writeString(output, value.name()));
   }
 
   static ChangeFilter read(ByteBuf buffer) {
@@ -110,6 +131,7 @@ public record ChangeFilter(
         keys,
         json.length > 0 ? Selector.parseLazily(json, isExact) : null,
         buffer.readBoolean(),
-        Encoding.readNullable(buffer, ScannedRanges::readRanges));
+        Encoding.readNullable(buffer, ScannedRanges::readRanges),
+        Encoding.readNullable(buffer, input -> new Partition(Encoding.readString(input))));
   }
 }

@@ -13,8 +13,11 @@ import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,7 @@ final class ChangeScan {
   private final int copyIndex;
   private final ShardRange range;
   private final @Nullable List<DocumentKey> keys;
+  private final @Nullable PartitionOrdinals partition;
   private final List<Target> targets;
   private final int firstTargetIndex;
   private final LongArrayList candidateCursors = new LongArrayList(0);
@@ -60,7 +64,9 @@ final class ChangeScan {
       int copyIndex,
       ShardRange range,
       @Nullable List<DocumentKey> keys,
+      @Nullable PartitionOrdinals partition,
       List<Target> targets) {
+    this.partition = partition;
     this.copy = copy;
     this.copyIndex = copyIndex;
     this.range = range;
@@ -70,13 +76,17 @@ final class ChangeScan {
     this.firstTargetIndex = targets.size();
   }
 
+  /** Returns the sequence of {@code copy} after which a reader at {@code start} resumes. */
+  static long getStartSequence(
+      ChangeCursors cursors, ShardStore copy, int copyIndex, ShardPosition start) {
+    long sequence = cursors.clampSequence(copy.getShard(), start.getSequence(copyIndex));
+    // If the copy has no such change, only a restart is certain to skip nothing.
+    return sequence > copy.getUpdateSequence() ? 0 : sequence;
+  }
+
   void run(ChangeCursors cursors, int maxHiddenCount) {
     remainingHiddenCount = maxHiddenCount;
-    startSequence = cursors.clampSequence(copy.getShard(), start.getSequence(copyIndex));
-    if (startSequence > copy.getUpdateSequence()) {
-      // This copy has no such change, so only a restart is certain to skip nothing.
-      startSequence = 0;
-    }
+    startSequence = getStartSequence(cursors, copy, copyIndex, start);
     ShardPosition head = start.advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()));
     Sweep requested = range.sweep();
     if (requested != null) {
@@ -86,11 +96,19 @@ final class ChangeScan {
     }
     startCursor = startSequence;
     lastCursor = startSequence;
-    boolean reachesHead =
-        (keys != null && keys.size() < estimateScanLength(keys.size()))
-            ? scanKeys(keys)
-            : copy.scanChanges(startSequence, this::visitKey);
-    end = reachesHead ? head : null;
+    end = scanAscending() ? head : null;
+  }
+
+  /** Returns whether the scan reached the head. */
+  private boolean scanAscending() {
+    if (partition != null) {
+      return scanOrdinals(partition.streamCandidates());
+    }
+    if (keys != null && keys.size() < estimateScanLength(keys.size())) {
+      return scanOrdinals(
+          keys.stream().mapToInt(copy::findOrdinal).filter(ordinal -> ordinal >= 0));
+    }
+    return copy.scanChanges(startSequence, this::visitKey);
   }
 
   /**
@@ -122,8 +140,10 @@ final class ChangeScan {
     nextSweep = requested;
     startCursor = start.getIssuerSequence();
     lastCursor = startCursor;
-    if (copy.scanChangesDescending(
-        startCursor, (sequence, ordinal) -> visitKey(sequence - 1, ordinal))) {
+    if (partition != null
+        ? scanOrdinals(partition.streamCandidates())
+        : copy.scanChangesDescending(
+            startCursor, (sequence, ordinal) -> visitKey(sequence - 1, ordinal))) {
       lastCursor = 0;
       boolean hasLaterChanges = copy.getUpdateSequence() > requested.end().getIssuerSequence();
       end = hasLaterChanges ? null : start.advanceTo(copyIndex, 0);
@@ -134,7 +154,19 @@ final class ChangeScan {
     sweep = current;
     startCursor = current.nextOrdinal() - 1L;
     lastCursor = startCursor;
-    for (int ordinal = current.nextOrdinal(); ordinal < current.endOrdinal(); ordinal++) {
+    PrimitiveIterator.OfInt ordinals =
+        (partition == null
+                ? IntStream.range(current.nextOrdinal(), current.endOrdinal())
+                : partition
+                    .streamCandidates()
+                    .filter(
+                        ordinal ->
+                            ordinal >= current.nextOrdinal() && ordinal < current.endOrdinal())
+                    .sorted()
+                    .distinct())
+            .iterator();
+    while (ordinals.hasNext()) {
+      int ordinal = ordinals.nextInt();
       if (!(copy.getUpdateSequence(ordinal) > startSequence
           ? visitKey(ordinal, ordinal)
           : skipKey(ordinal))) {
@@ -153,24 +185,36 @@ final class ChangeScan {
         changeCount, changeCount * (range.maxCandidateCount() + 1) / Math.max(1, keyCount));
   }
 
-  private boolean scanKeys(List<DocumentKey> selectedKeys) {
-    int[] ordinals =
-        selectedKeys.stream()
-            .mapToInt(copy::findOrdinal)
-            .filter(ordinal -> ordinal >= 0 && copy.getUpdateSequence(ordinal) > startSequence)
-            .toArray();
+  /** Visits the changes of {@code selected} after the start, in scan order, and each once. */
+  private boolean scanOrdinals(IntStream selected) {
+    int[] ordinals = selected.filter(ordinal -> isAfterCursor(ordinal, startCursor)).toArray();
+    long[] sequences = new long[ordinals.length];
+    Arrays.setAll(sequences, index -> copy.getUpdateSequence(ordinals[index]));
+    int direction = isDescending ? -1 : 1;
     IntPriorityQueue queue =
         new IntHeapPriorityQueue(
-            ordinals,
-            (left, right) ->
-                Long.compare(copy.getUpdateSequence(left), copy.getUpdateSequence(right)));
+            IntStream.range(0, ordinals.length).toArray(),
+            (left, right) -> direction * Long.compare(sequences[left], sequences[right]));
     while (!queue.isEmpty()) {
-      int ordinal = queue.dequeueInt();
-      if (!visitKey(copy.getUpdateSequence(ordinal), ordinal)) {
+      int index = queue.dequeueInt();
+      long cursor = sequences[index] - (isDescending ? 1 : 0);
+      if (cursor != lastCursor && !visitKey(cursor, ordinals[index])) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code ordinal} has a row that a scan from {@code cursor} reaches. */
+  private boolean isAfterCursor(int ordinal, long cursor) {
+    return (copy.getUpdateSequence(ordinal) > cursor) != isDescending && !isHidden(copy, ordinal);
+  }
+
+  /** The count of a partition must not depend on the other partitions of the shard. */
+  private long countPendingRows(long cursor, int minShardCount) {
+    return partition != null
+        ? partition.streamIndexed().filter(ordinal -> isAfterCursor(ordinal, cursor)).count()
+        : Math.max(minShardCount, copy.estimateChangeCount(isDescending ? 0 : cursor));
   }
 
   /** Returns whether the scan continues. */
@@ -217,7 +261,7 @@ final class ChangeScan {
       lastCursor = scannedCount == 0 ? startCursor : candidateCursors.getLong(scannedCount - 1);
     } else if (end != null) {
       long pendingCount =
-          sweep == null || isDescending ? 0 : copy.estimateChangeCount(end.getIssuerSequence());
+          sweep == null || isDescending ? 0 : countPendingRows(end.getIssuerSequence(), 0);
       return new ShardChanges(range.shard(), changes, end, pendingCount, scannedCount, true, null);
     }
     long sequence = sweep == null ? lastCursor : sweepSequence;
@@ -225,7 +269,7 @@ final class ChangeScan {
         range.shard(),
         changes,
         start.advanceTo(copyIndex, sequence),
-        Math.max(1, copy.estimateChangeCount(isDescending ? 0 : sequence)),
+        countPendingRows(sequence, 1),
         scannedCount,
         false,
         sweep == null ? nextSweep : sweep.resumeAt((int) lastCursor + 1));

@@ -21,7 +21,7 @@ import java.util.Arrays;
  * <p>Shards are encoded independently, so the text for the next row of a feed costs the encoding of
  * one shard and a copy.
  */
-public final class ChangeToken {
+public final class ChangeToken implements FeedToken {
   private static final int VERSION = 1;
   private static final int MAX_COPY_COUNT = 4;
   private static final int MAX_SHARD_LENGTH = 1 + MAX_COPY_COUNT * 14;
@@ -99,18 +99,27 @@ public final class ChangeToken {
     return text.startsWith(prefix, text.indexOf('-'));
   }
 
+  @Override
+  public int getFirstShard() {
+    return 0;
+  }
+
+  @Override
   public ShardPosition getPosition(int shard) {
     return positions[shard];
   }
 
+  @Override
   public ShardPosition[] copyPositions() {
     return positions.clone();
   }
 
+  @Override
   public long getCounterSum() {
     return counterSum;
   }
 
+  @Override
   public void setPosition(int shard, ShardPosition position) {
     counterSum +=
         getCounter(position.getIssuerSequence()) - getCounter(positions[shard].getIssuerSequence());
@@ -129,7 +138,7 @@ public final class ChangeToken {
     System.arraycopy(scratch, 0, text, offsets[shard], scratchLength);
   }
 
-  /** Returns the text as ASCII bytes that need no escape in JSON or in a URL. */
+  @Override
   public byte[] format() {
     byte[] prefix = (counterSum + "-").getBytes(StandardCharsets.US_ASCII);
     int length = offsets[positions.length];
@@ -210,7 +219,7 @@ public final class ChangeToken {
     return database.computeKey(input).low() >>> 34;
   }
 
-  private static DatabaseException createFormatError() {
+  static DatabaseException createFormatError() {
     return DatabaseException.createBadRequest("Malformed sequence supplied in 'since' parameter.");
   }
 

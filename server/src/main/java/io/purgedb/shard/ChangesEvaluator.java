@@ -1,9 +1,11 @@
 package io.purgedb.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.index.IndexManager;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.shard.DocumentLoader.Target;
@@ -131,10 +133,16 @@ public final class ChangesEvaluator
   /** Bounds the purged and local keys that one request passes over, and so its event loop time. */
   private static final int MAX_HIDDEN_KEY_COUNT = 1 << 17;
 
+  /** Loading this many documents is faster than waiting for the indexes of their partitions. */
+  private static final int MAX_UNINDEXED_CHANGE_COUNT = 32;
+
+  private final IndexManager indexes;
   private final ChangeCursors cursors;
   private final PeerPositions peerPositions;
 
-  public ChangesEvaluator(ChangeCursors cursors, PeerPositions peerPositions) {
+  public ChangesEvaluator(
+      IndexManager indexes, ChangeCursors cursors, PeerPositions peerPositions) {
+    this.indexes = indexes;
     this.peerPositions = peerPositions;
     this.cursors = cursors;
   }
@@ -147,6 +155,27 @@ public final class ChangesEvaluator
   @Override
   public CompletableFuture<List<ShardChanges>> evaluate(
       Evaluation evaluation, Parameters parameters) {
+    Partition partition = parameters.filter().partition();
+    if (partition == null) {
+      return scanCopies(evaluation, parameters, null);
+    }
+    ShardStore copy = evaluation.getCopies().getFirst();
+    ShardRange range = parameters.ranges().getFirst();
+    long sequence =
+        ChangeScan.getStartSequence(cursors, copy, evaluation.getCopyIndex(copy), range.start());
+    if (!parameters.isDescending()
+        && copy.estimateChangeCount(sequence)
+            <= Math.min(MAX_UNINDEXED_CHANGE_COUNT, range.maxRowCount())) {
+      return scanCopies(
+          evaluation, parameters, PartitionOrdinals.fromRecentChanges(copy, sequence));
+    }
+    return PartitionOrdinals.read(indexes, copy, partition)
+        .thenCompose(ordinals -> scanCopies(evaluation, parameters, ordinals));
+  }
+
+  /** Scans the first copy in the current task, in which {@code partition} is complete. */
+  private CompletableFuture<List<ShardChanges>> scanCopies(
+      Evaluation evaluation, Parameters parameters, @Nullable PartitionOrdinals partition) {
     List<ShardStore> copies = evaluation.getCopies();
     Int2ObjectMap<ShardRange> ranges = new Int2ObjectOpenHashMap<>(parameters.ranges().size());
     parameters.ranges().forEach(range -> ranges.put(range.shard(), range));
@@ -163,6 +192,7 @@ public final class ChangesEvaluator
                       evaluation.getCopyIndex(copy),
                       ranges.get(shard),
                       filter.findKeys(shard, evaluation.getDatabase().getShardCount()),
+                      partition,
                       targets);
               int maxHiddenCount = MAX_HIDDEN_KEY_COUNT / copies.size() + 1;
               if (parameters.isDescending()) {
@@ -187,7 +217,7 @@ public final class ChangesEvaluator
         .thenApply(candidates -> scans.stream().map(scan -> scan.finish(candidates)).toList())
         .thenCompose(
             results ->
-                parameters.isDescending()
+                parameters.isDescending() || partition != null
                     ? CompletableFuture.completedFuture(results)
                     : peerPositions.advancePositions(evaluation, results));
   }

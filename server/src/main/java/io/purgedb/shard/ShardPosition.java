@@ -2,6 +2,7 @@ package io.purgedb.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
+import io.purgedb.storage.Sequences;
 import java.util.Arrays;
 
 /**
@@ -28,6 +29,17 @@ public record ShardPosition(int issuer, long[] sequences) {
 
   public long getIssuerSequence() {
     return getSequence(issuer);
+  }
+
+  /** Returns whether the reader has seen the changes of the issuer of {@code other} through it. */
+  public boolean includes(ShardPosition other) {
+    return includesChange(other.issuer, other.getIssuerSequence());
+  }
+
+  /** Returns false across incarnations, because only the copy knows which of them it has lost. */
+  public boolean includesChange(int copyIndex, long sequence) {
+    long own = getSequence(copyIndex);
+    return own >= sequence && Sequences.getIncarnation(own) == Sequences.getIncarnation(sequence);
   }
 
   /** Returns the copy that can resume without repeating a row. */

@@ -23,6 +23,9 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
   Map<Long, String> getIndexNames() {
     Map<Long, String> names = new LinkedHashMap<>();
     names.put(IndexManager.ID_INDEX, "ids");
+    if (database.isPartitioned()) {
+      names.put(IndexDefinition.TOMBSTONES.id(), IndexDefinition.TOMBSTONES.name());
+    }
     for (IndexDefinition index : database.indexes()) {
       names.put(index.id(), truncateName(index.designDocumentId() + "/" + index.name()));
     }

@@ -3,16 +3,16 @@ package io.purgedb.coordinator.changes;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.model.Document;
+import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.ChangeFilter;
-import io.purgedb.shard.ChangeToken;
 import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.shard.ChangesEvaluator.Change;
 import io.purgedb.shard.ChangesEvaluator.ShardChanges;
 import io.purgedb.shard.ChangesEvaluator.ShardRange;
+import io.purgedb.shard.FeedToken;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
-import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.shard.Sweep;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,8 +63,20 @@ public final class ChangeFeed {
    */
   public record Row(Document document, byte @Nullable [] token, List<Revision> rejectedLeaves) {}
 
-  /** The shards that have changes after a feed's position, and their current placement. */
-  public record Wakeup(DatabaseInfo database, BitSet shards) {}
+  /**
+   * The end of a wait.
+   *
+   * @param shards those that have changes after the feed's position
+   * @param version the {@link ChangeWatcher} version through which the other shards have none
+   * @param changes the rows of a complete pass, or null if the feed must read them
+   */
+  public record Wakeup(
+      DatabaseInfo database, BitSet shards, long version, @Nullable ShardChanges changes) {
+    /** Makes a feed read {@code shards} without a wait. */
+    public Wakeup(DatabaseInfo database, BitSet shards) {
+      this(database, shards, 0, null);
+    }
+  }
 
   private static final int MAX_BATCH_SIZE = 1024;
   private static final int MAX_CANDIDATE_COUNT = 4096;
@@ -73,7 +85,11 @@ public final class ChangeFeed {
   private final FanOut fanOut;
   private final ChangeWatcher watcher;
   private final Options options;
-  private final ChangeToken token;
+  private final FeedToken token;
+
+  /** The shard at index 0 of the arrays. */
+  private final int firstShard;
+
   private final long[] pendingCounts;
   private final BitSet unfinishedShards;
   private final BitSet filteredShards;
@@ -91,24 +107,32 @@ public final class ChangeFeed {
   private boolean hasStarted;
   private long rowCount;
 
+  /** The {@link ChangeWatcher} version whose changes the feed has seen at the end of its pass. */
+  private long seenVersion;
+
+  /** Whether the feed has read nothing since {@link #skipPassIfCurrent}. */
+  private boolean hasSkippedPass;
+
   /** If {@code isAtHead}, the feed is finished at once. */
   public ChangeFeed(
       FanOut fanOut,
       ChangeWatcher watcher,
       DatabaseInfo database,
       Options options,
-      ChangeToken token,
+      FeedToken token,
       boolean isAtHead) {
     this.watcher = watcher;
     this.fanOut = fanOut;
     this.database = database;
     this.options = options;
     this.token = token;
-    this.pendingCounts = new long[database.getShardCount()];
-    this.scanBudgets = new long[database.getShardCount()];
+    this.firstShard = token.getFirstShard();
+    this.pendingCounts = new long[token.copyPositions().length];
+    this.scanBudgets = new long[pendingCounts.length];
     this.filteredShards = options.filter().getShards(database);
     this.unfinishedShards = new BitSet();
     if (!isAtHead) {
+      seenVersion = watcher.getVersion();
       startPass(filteredShards);
     }
   }
@@ -118,18 +142,68 @@ public final class ChangeFeed {
    * stop waiting. It fails with status 404 if the database is deleted, or 503 if it is unreadable.
    */
   public CompletableFuture<Wakeup> awaitChanges() {
-    return watcher.awaitChanges(database, token.copyPositions(), filteredShards);
+    Partition partition = options.filter().partition();
+    return partition == null
+        ? watcher.awaitDatabaseChanges(
+            database,
+            new DatabaseSubscription.Waiter(token.copyPositions(), filteredShards, seenVersion))
+        : watcher.awaitPartitionChanges(database, firstShard, createReader(partition));
   }
 
-  /** Starts the next pass. The row limit covers all passes. */
-  public void resume(Wakeup wakeup) {
+  /**
+   * Starts the next pass, and returns the rows that {@code wakeup} has. The row limit covers all
+   * passes.
+   */
+  public List<Row> resume(Wakeup wakeup) {
     database = wakeup.database();
+    seenVersion = Math.max(seenVersion, wakeup.version());
     startPass(wakeup.shards());
+    return wakeup.changes() == null ? List.of() : applyResults(List.of(wakeup.changes()));
+  }
+
+  /**
+   * Omits the first pass of a partition feed that is about to wait, if the node knows of no row for
+   * it. Such a feed must call {@link #startSkippedPass} before it ends.
+   */
+  public void skipPassIfCurrent() {
+    Partition partition = options.filter().partition();
+    if (partition == null || isFinished()) {
+      return;
+    }
+    long passVersion = seenVersion;
+    seenVersion = 0;
+    hasSkippedPass = watcher.isCurrent(database, firstShard, createReader(partition));
+    if (hasSkippedPass) {
+      unfinishedShards.clear();
+    } else {
+      seenVersion = passVersion;
+    }
+  }
+
+  /** Starts a pass and returns true if no barrier has followed the opening of the feed. */
+  public boolean startSkippedPass() {
+    if (!hasSkippedPass) {
+      return false;
+    }
+    startPass(filteredShards);
+    return true;
+  }
+
+  /** A subscription does not apply a filter, so a filtered feed takes none of its rows. */
+  private ShardSubscription.Reader createReader(Partition partition) {
+    boolean isFiltered = options.filter().keys() != null || options.filter().selector() != null;
+    return new ShardSubscription.Reader(
+        partition,
+        token.getPosition(firstShard),
+        seenVersion,
+        options.includesBodies() && !isFiltered,
+        isFiltered ? 0 : options.limit() - rowCount);
   }
 
   private void startPass(BitSet shards) {
     unfinishedShards.or(shards);
-    shards.stream().forEach(shard -> pendingCounts[shard] = UNKNOWN_COUNT);
+    shards.stream().forEach(shard -> pendingCounts[shard - firstShard] = UNKNOWN_COUNT);
+    hasSkippedPass = false;
     candidatesPerRow = 1;
     hasStarted = false;
   }
@@ -157,7 +231,7 @@ public final class ChangeFeed {
     // The first batch asks every shard, to learn its pending count.
     BitSet shards = new BitSet();
     unfinishedShards.stream()
-        .filter(shard -> !hasStarted || rowLimits[shard] > 0)
+        .filter(shard -> !hasStarted || rowLimits[shard - firstShard] > 0)
         .forEach(shards::set);
     hasStarted = true;
     ShardPosition[] starts = token.copyPositions();
@@ -182,16 +256,26 @@ public final class ChangeFeed {
                                 shard ->
                                     new ShardRange(
                                         shard,
-                                        starts[shard],
-                                        rowLimits[shard],
-                                        rowLimits[shard] * candidateFactor,
+                                        starts[shard - firstShard],
+                                        rowLimits[shard - firstShard],
+                                        rowLimits[shard - firstShard] * candidateFactor,
                                         startSweeps.get(shard)))
                             .toList(),
                         options.includesBodies(),
                         options.filter().restrictTo(subset, shardCount),
                         options.isDescending()),
-                shard -> starts[shard].getPreferredCopy()))
-        .thenApply(this::applyAnswers);
+                shard -> selectCopy(starts[shard - firstShard])))
+        .thenApply(
+            answers ->
+                applyResults(
+                    answers.stream().flatMap(answer -> answer.result().stream()).toList()));
+  }
+
+  private int selectCopy(ShardPosition start) {
+    int issuer = start.getPreferredCopy();
+    return issuer == ShardQuery.ANY_COPY && options.filter().partition() != null
+        ? ShardSubscription.PREFERRED_COPY
+        : issuer;
   }
 
   /** Returns the token after every row that was read. */
@@ -210,8 +294,8 @@ public final class ChangeFeed {
    * varies with the position, so that a small limit starves none.
    */
   private int[] allocateRows(int batchSize) {
-    int[] shards = unfinishedShards.stream().toArray();
-    int[] rowLimits = new int[database.getShardCount()];
+    int[] shards = unfinishedShards.stream().map(shard -> shard - firstShard).toArray();
+    int[] rowLimits = new int[pendingCounts.length];
     int offset = (int) (((token.getCounterSum() * 0x9E3779B97F4A7C15L) >>> 33) % shards.length);
     int remainingCount = batchSize;
     for (int pass = 0; pass < 2; pass++) {
@@ -226,17 +310,17 @@ public final class ChangeFeed {
     return rowLimits;
   }
 
-  private List<Row> applyAnswers(List<Answer<List<ShardChanges>>> answers) {
+  private List<Row> applyResults(List<ShardChanges> results) {
     // Shards without rows advance first, so that the last row carries the final token.
     List<ShardChanges> resultsWithRows = new ArrayList<>();
-    for (Answer<List<ShardChanges>> answer : answers) {
-      for (ShardChanges result : answer.result()) {
-        updateProgress(result);
-        if (result.changes().isEmpty()) {
-          token.setPosition(result.shard(), result.end());
-        } else {
-          resultsWithRows.add(result);
-        }
+    for (ShardChanges result : results) {
+      updateProgress(result);
+      if (!result.changes().isEmpty()) {
+        resultsWithRows.add(result);
+      } else if (options.filter().selector() == null) {
+        token.skipToPosition(result.shard(), result.end());
+      } else {
+        token.setPosition(result.shard(), result.end());
       }
     }
     List<Row> rows = new ArrayList<>();
@@ -247,11 +331,12 @@ public final class ChangeFeed {
   /** A shard whose backlog doubles during the pass may never reach its head, so it is swept. */
   private void updateProgress(ShardChanges result) {
     int shard = result.shard();
-    scanBudgets[shard] =
-        pendingCounts[shard] == UNKNOWN_COUNT
+    int index = shard - firstShard;
+    scanBudgets[index] =
+        pendingCounts[index] == UNKNOWN_COUNT
             ? 2 * result.pendingCount() + MAX_BATCH_SIZE
-            : scanBudgets[shard] - result.scannedCount();
-    pendingCounts[shard] = result.pendingCount();
+            : scanBudgets[index] - result.scannedCount();
+    pendingCounts[index] = result.pendingCount();
     unfinishedShards.set(shard, !result.isComplete());
     if (result.isComplete()) {
       sweeps.remove(shard);

@@ -3,173 +3,151 @@ package io.purgedb.coordinator.changes;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.changes.ChangeFeed.Wakeup;
-import io.purgedb.model.DatabaseException;
+import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.shard.ChangeNotifier;
 import io.purgedb.shard.ShardPosition;
+import io.purgedb.shard.ShardQuery;
+import io.purgedb.shard.SummaryEvaluator;
 import io.purgedb.shard.SummaryEvaluator.ShardSummary;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the waiting feeds of one node when to read again. All feeds of a database share one poll of
- * its shards' heads, so an idle feed sends nothing and a write does no extra work. Thread-safe: the
- * state belongs to one event loop.
+ * The subscriptions of one node: one for each database with a waiting feed, and one for each shard
+ * with a waiting partition feed. Thread-safe.
+ *
+ * <p>Each result of a subscription gets the next <em>version</em>. It has only saved changes, so a
+ * feed that starts to read at that version or later sees them, whichever copy answers.
  */
 public final class ChangeWatcher {
-  private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** The polls of all databases together are at least this far apart on average. */
-  private static final long POLL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  /** Bounds the queries that one write causes at once. The feeds that waited longest go first. */
-  private static final int MAX_WAKEUP_COUNT = 128;
-
-  private static final int MAX_FAILURE_COUNT = 3;
-
-  private final EventLoop loop;
+  private final FanOut fanOut;
   private final MetadataService metadata;
-  private final Function<DatabaseInfo, CompletableFuture<List<ShardSummary>>> readSummaries;
-  private final Map<Long, DatabaseWatch> watchesByDatabaseId = new HashMap<>();
+  private final AtomicLong version = new AtomicLong();
+  private final Map<ShardId, DatabaseSubscription> databaseSubscriptions =
+      new ConcurrentHashMap<>();
+  private final Map<ShardId, ShardSubscription> shardSubscriptions = new ConcurrentHashMap<>();
 
-  public ChangeWatcher(
-      EventLoop loop,
-      MetadataService metadata,
-      Function<DatabaseInfo, CompletableFuture<List<ShardSummary>>> readSummaries) {
-    this.loop = loop;
+  public ChangeWatcher(FanOut fanOut, MetadataService metadata) {
+    this.fanOut = fanOut;
     this.metadata = metadata;
-    this.readSummaries = readSummaries;
   }
 
-  /** Completes once the head of one of {@code shards} is after its element of {@code positions}. */
-  CompletableFuture<Wakeup> awaitChanges(
-      DatabaseInfo database, ShardPosition[] positions, BitSet shards) {
-    Waiter waiter = new Waiter(positions, shards);
-    loop.execute(
-        () ->
-            watchesByDatabaseId
-                .computeIfAbsent(database.id(), _ -> startWatch(database))
-                .waiters
-                .add(waiter));
+  /** {@code preferredCopy} is a copy index or {@link ShardQuery#ANY_COPY}. */
+  public CompletableFuture<List<ShardSummary>> readSummaries(
+      DatabaseInfo database, BitSet shards, int preferredCopy) {
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                SummaryEvaluator.METHOD,
+                shards,
+                _ -> new SummaryEvaluator.Parameters(),
+                _ -> preferredCopy))
+        .thenApply(
+            answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList());
+  }
+
+  /**
+   * Returns the head of the only shard in {@code shard}, from the copy that its partition feeds
+   * prefer.
+   */
+  public CompletableFuture<ShardPosition> readHead(DatabaseInfo database, BitSet shard) {
+    return readSummaries(database, shard, ShardSubscription.PREFERRED_COPY)
+        .thenApply(summaries -> summaries.getFirst().head());
+  }
+
+  FanOut getFanOut() {
+    return fanOut;
+  }
+
+  long getVersion() {
+    return version.get();
+  }
+
+  long incrementVersion() {
+    return version.incrementAndGet();
+  }
+
+  @Nullable DatabaseInfo findCurrentDatabase(DatabaseInfo database) {
+    DatabaseInfo current = metadata.getCurrent().databases().get(database.name());
+    return current != null && current.id() == database.id() ? current : null;
+  }
+
+  CompletableFuture<Wakeup> awaitDatabaseChanges(
+      DatabaseInfo database, DatabaseSubscription.Waiter waiter) {
+    subscribe(
+        databaseSubscriptions,
+        database,
+        0,
+        loop -> new DatabaseSubscription(this, loop, database),
+        subscription -> subscription.tryAddWaiter(waiter));
     return waiter.result;
   }
 
-  private DatabaseWatch startWatch(DatabaseInfo database) {
-    DatabaseWatch watch = new DatabaseWatch(database);
-    watch.schedulePoll();
-    return watch;
+  CompletableFuture<Wakeup> awaitPartitionChanges(
+      DatabaseInfo database, int shard, ShardSubscription.Reader reader) {
+    CompletableFuture<Wakeup> result = new CompletableFuture<>();
+    subscribe(
+        shardSubscriptions,
+        database,
+        shard,
+        loop -> new ShardSubscription(this, loop, database, shard),
+        subscription -> subscription.tryAddWaiter(reader, result));
+    return result;
   }
 
-  private static final class Waiter {
-    final ShardPosition[] positions;
-    final BitSet shards;
-    final CompletableFuture<Wakeup> result = new CompletableFuture<>();
-
-    /** Whether no head of the previous poll was after its position. */
-    boolean wasCurrent;
-
-    Waiter(ShardPosition[] positions, BitSet shards) {
-      this.positions = positions;
-      this.shards = shards;
-    }
-
-    /** A saved change is at or before the head of any copy that has passed a barrier. */
-    BitSet findLaggingShards(List<ShardSummary> summaries) {
-      BitSet lagging = new BitSet(0);
-      for (ShardSummary summary : summaries) {
-        ShardPosition head = summary.head();
-        if (shards.get(summary.shard())
-            && positions[summary.shard()].getSequence(head.issuer()) < head.getIssuerSequence()) {
-          lagging.set(summary.shard());
-        }
-      }
-      return lagging;
-    }
+  /** Returns whether a subscription knows of no change that {@code reader} lacks. */
+  boolean isCurrent(DatabaseInfo database, int shard, ShardSubscription.Reader reader) {
+    ShardSubscription subscription = shardSubscriptions.get(new ShardId(database.id(), shard));
+    return subscription != null && subscription.isCurrent(reader);
   }
 
-  private final class DatabaseWatch {
-    final List<Waiter> waiters = new ArrayList<>();
-    private final ShardPosition[] heads;
-    private DatabaseInfo database;
-    private long lastWakeupNanos = loop.getNanos();
-    private int failureCount;
+  /** See {@link ChangeNotifier#awaitChange}. */
+  CompletableFuture<?> awaitCopyChange(
+      DatabaseInfo database, BitSet shards, IntFunction<ShardPosition> heads) {
+    return CompletableFuture.anyOf(
+        fanOut
+            .mapWorkers(
+                database,
+                shards,
+                (worker, workerShards) -> worker.awaitChange(database, workerShards, heads))
+            .toArray(CompletableFuture<?>[]::new));
+  }
 
-    DatabaseWatch(DatabaseInfo database) {
-      this.database = database;
-      this.heads = new ShardPosition[database.getShardCount()];
-      Arrays.fill(heads, ShardPosition.INITIAL);
-    }
-
-    void schedulePoll() {
-      long idleNanos = loop.getNanos() - lastWakeupNanos;
-      long intervalNanos =
-          Math.clamp(idleNanos / 8, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
-      loop.schedule(
-          Math.max(intervalNanos, watchesByDatabaseId.size() * POLL_SPACING_NANOS),
-          this::pollHeads);
-    }
-
-    private void pollHeads() {
-      waiters.removeIf(waiter -> waiter.result.isDone());
-      DatabaseInfo current = metadata.getCurrent().databases().get(database.name());
-      if (current == null || current.id() != database.id()) {
-        failWaiters(DatabaseException.createDatabaseNotFound());
-      } else {
-        database = current;
-      }
-      if (waiters.isEmpty()) {
-        watchesByDatabaseId.remove(database.id());
-        return;
-      }
-      readSummaries.apply(database).whenCompleteAsync(this::finishPoll, loop);
-    }
-
-    private void finishPoll(List<ShardSummary> summaries, @Nullable Throwable failure) {
-      failureCount = failure == null ? 0 : failureCount + 1;
-      if (failure == null) {
-        wakeWaiters(summaries);
-      } else if (failureCount >= MAX_FAILURE_COUNT) {
-        failWaiters(failure);
-      }
-      schedulePoll();
-    }
-
-    private void wakeWaiters(List<ShardSummary> summaries) {
-      List<ShardSummary> changed = new ArrayList<>();
-      for (ShardSummary summary : summaries) {
-        ShardPosition previous = heads[summary.shard()];
-        heads[summary.shard()] = summary.head();
-        if (previous.issuer() != summary.head().issuer()
-            || previous.getIssuerSequence() != summary.head().getIssuerSequence()) {
-          changed.add(summary);
-        }
-      }
-      int wakeupCount = 0;
-      for (Waiter waiter : waiters) {
-        if (wakeupCount == MAX_WAKEUP_COUNT) {
-          waiter.wasCurrent = false;
-          continue;
-        }
-        BitSet lagging = waiter.findLaggingShards(waiter.wasCurrent ? changed : summaries);
-        waiter.wasCurrent = lagging.isEmpty();
-        if (!lagging.isEmpty() && waiter.result.complete(new Wakeup(database, lagging))) {
-          wakeupCount++;
-          lastWakeupNanos = loop.getNanos();
-        }
-      }
-    }
-
-    private void failWaiters(Throwable failure) {
-      waiters.forEach(waiter -> waiter.result.completeExceptionally(failure));
-      waiters.clear();
-    }
+  /** Applies {@code tryJoin} to a running subscription, which uses the loop of {@code shard}. */
+  private <S extends Subscription<?>> void subscribe(
+      Map<ShardId, S> subscriptions,
+      DatabaseInfo database,
+      int shard,
+      Function<EventLoop, S> create,
+      Predicate<S> tryJoin) {
+    ShardId key = new ShardId(database.id(), shard);
+    S subscription;
+    do {
+      subscription =
+          subscriptions.computeIfAbsent(
+              key,
+              _ -> {
+                BitSet shards = new BitSet();
+                shards.set(shard);
+                S created =
+                    create.apply(
+                        fanOut
+                            .mapWorkers(database, shards, (worker, _) -> worker.getLoop())
+                            .getFirst());
+                created.start(() -> subscriptions.remove(key, created));
+                return created;
+              });
+    } while (!tryJoin.test(subscription));
   }
 }

@@ -9,17 +9,21 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.shard.ChangeNotifier;
 import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.shard.FetchEvaluator;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.IdScanEvaluator;
 import io.purgedb.shard.IndexInfoEvaluator;
+import io.purgedb.shard.PartitionSummaryEvaluator;
 import io.purgedb.shard.PeerPositions;
+import io.purgedb.shard.PurgeCandidatesEvaluator;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.RuleScan;
 import io.purgedb.shard.RuleScanProtocol;
 import io.purgedb.shard.SearchCancellations;
 import io.purgedb.shard.SearchEvaluator;
+import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.shard.ShardResponder;
@@ -33,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -46,6 +51,7 @@ public final class QueryWorker {
   private final ShardResponder responder;
   private final CompactionService compactions;
   private final IndexArbiter indexArbiter;
+  private final ChangeNotifier changeNotifier;
 
   public QueryWorker(
       EventLoop loop,
@@ -67,8 +73,10 @@ public final class QueryWorker {
     this.compactions = new CompactionService(loop, rpc, store, barrier, indexes);
     this.indexArbiter = new IndexArbiter(loop, rpc, metadata);
     this.responder = new ShardResponder(loop, rpc, store, replication, metadata);
+    this.changeNotifier = new ChangeNotifier(loop, rpc, store, replication);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
+    responder.register(PurgeCandidatesEvaluator.METHOD, new PurgeCandidatesEvaluator());
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     Barrier servingCheck =
         shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards));
@@ -78,7 +86,10 @@ public final class QueryWorker {
     PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);
     // A listing needs no barrier: a change that the copy still lacks gets a later sequence.
     responder.register(PeerPositions.METHOD, peerPositions, servingCheck);
-    responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors, peerPositions));
+    responder.register(
+        ChangesEvaluator.METHOD, new ChangesEvaluator(indexes, cursors, peerPositions));
+    responder.register(
+        PartitionSummaryEvaluator.METHOD, new PartitionSummaryEvaluator(indexes, cursors));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));
@@ -127,6 +138,12 @@ public final class QueryWorker {
 
   <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query) {
     return runOnLoop(() -> router.route(query));
+  }
+
+  /** See {@link ChangeNotifier#awaitChange}. */
+  public CompletableFuture<?> awaitChange(
+      DatabaseInfo database, BitSet shards, IntFunction<ShardPosition> heads) {
+    return runOnLoop(() -> changeNotifier.awaitChange(database, shards, heads));
   }
 
   public CompletableFuture<Boolean> callCompactors(

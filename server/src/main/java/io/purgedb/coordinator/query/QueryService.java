@@ -22,25 +22,33 @@ import io.purgedb.index.analysis.PartitionTerms;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.Bookmark;
+import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.ChangeToken;
 import io.purgedb.shard.IndexInfo;
 import io.purgedb.shard.IndexInfoEvaluator;
+import io.purgedb.shard.PartitionSummaryEvaluator;
+import io.purgedb.shard.PartitionSummaryEvaluator.PartitionSummary;
+import io.purgedb.shard.PartitionToken;
+import io.purgedb.shard.PurgeCandidatesEvaluator;
 import io.purgedb.shard.PurgeInfo;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.StateScan;
-import io.purgedb.shard.SummaryEvaluator;
 import io.purgedb.shard.SummaryEvaluator.ShardSummary;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +74,7 @@ public final class QueryService {
         new IndexSynchronizer(documents, metadata, workers.getFirst().getIndexArbiter());
     QueryWorker worker = workers.getFirst();
     this.bulkThrottle = new BulkThrottle(worker.getLoop(), this::hasIndexBacklog);
-    this.watcher = new ChangeWatcher(worker.getLoop(), metadata, this::readShardSummaries);
+    this.watcher = new ChangeWatcher(fanOut, metadata);
     IndexAuditor auditor =
         new IndexAuditor(worker.getLoop(), worker.getLocalNodeId(), fanOut, metadata, synchronizer);
     worker.getLoop().execute(auditor::scheduleAudit);
@@ -102,6 +110,10 @@ public final class QueryService {
 
   public CompletableFuture<ChangeFeed> openChanges(
       DatabaseInfo database, ChangeFeed.Options options) {
+    Partition partition = options.filter().partition();
+    if (partition != null) {
+      return openPartitionChanges(database, partition, options);
+    }
     if (options.since().equals("now")) {
       return readShardSummaries(database)
           .thenApply(
@@ -117,6 +129,38 @@ public final class QueryService {
     ChangeToken token = ChangeToken.parse(database, options.since());
     return CompletableFuture.completedFuture(
         new ChangeFeed(fanOut, watcher, database, options, token, false));
+  }
+
+  private CompletableFuture<ChangeFeed> openPartitionChanges(
+      DatabaseInfo database, Partition partition, ChangeFeed.Options options) {
+    boolean isAtHead = options.since().equals("now");
+    CompletableFuture<PartitionToken> token =
+        isAtHead
+            ? readPartitionHead(database, partition)
+            : CompletableFuture.completedFuture(
+                PartitionToken.parse(database, partition, options.since()));
+    return token.thenApply(
+        start -> new ChangeFeed(fanOut, watcher, database, options, start, isAtHead));
+  }
+
+  /** Returns the token after every saved change of {@code partition}. */
+  public CompletableFuture<PartitionToken> readPartitionHead(
+      DatabaseInfo database, Partition partition) {
+    return watcher
+        .readHead(database, ShardQuery.getShardOf(database, partition))
+        .thenApply(head -> new PartitionToken(database, partition, head));
+  }
+
+  public CompletableFuture<PartitionSummary> readPartitionSummary(
+      DatabaseInfo database, Partition partition) {
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                PartitionSummaryEvaluator.METHOD,
+                ShardQuery.getShardOf(database, partition),
+                _ -> partition))
+        .thenApply(answers -> answers.getFirst().result().getFirst());
   }
 
   /** Fails with status 404 unless the design document {@code designId} defines the index. */
@@ -244,6 +288,26 @@ public final class QueryService {
                 answers.stream().flatMap(answer -> answer.result().stream()).limit(limit).toList());
   }
 
+  /** Returns a subset of {@code keys} that has every one with a saved purge. */
+  public CompletableFuture<Set<DocumentKey>> selectPurgeCandidates(
+      DatabaseInfo database, List<DocumentKey> keys) {
+    ChangeFilter filter = ChangeFilter.createForKeys(keys);
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                PurgeCandidatesEvaluator.METHOD,
+                filter.getShards(database),
+                shards ->
+                    Objects.requireNonNull(
+                        filter.restrictTo(shards, database.getShardCount()).keys())))
+        .thenApply(
+            answers ->
+                answers.stream()
+                    .flatMap(answer -> answer.result().stream())
+                    .collect(Collectors.toSet()));
+  }
+
   /** Returns the next page of the stored states of one shard. */
   public CompletableFuture<StateScan.Page> readStates(
       DatabaseInfo database, int shard, StateScan.Request request) {
@@ -297,15 +361,7 @@ public final class QueryService {
   }
 
   private CompletableFuture<List<ShardSummary>> readShardSummaries(DatabaseInfo database) {
-    return fanOut
-        .run(
-            new ShardQuery<>(
-                database,
-                SummaryEvaluator.METHOD,
-                ShardQuery.getAllShards(database),
-                _ -> new SummaryEvaluator.Parameters()))
-        .thenApply(
-            answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList());
+    return watcher.readSummaries(database, ShardQuery.getAllShards(database), ShardQuery.ANY_COPY);
   }
 
   private static ChangeToken createHeadToken(DatabaseInfo database, List<ShardSummary> summaries) {

@@ -2,6 +2,7 @@ package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
@@ -10,6 +11,7 @@ import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.KeyBounds;
 import io.purgedb.http.Parameters;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteParameters;
@@ -20,6 +22,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.shard.IdRanges;
+import io.purgedb.shard.PartitionToken;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -52,19 +55,17 @@ final class AllDocsHandler implements Handler {
       throw Parameters.createError(
           "partition", "no value, because these documents have no partition");
     }
+    DatabaseInfo database = request.getDatabase();
+    if (!parameters.getBoolean("update_seq", false)) {
+      return listRows(database, partition, parameters, renderer, null);
+    }
     // The token precedes the rows, so a feed from it has every change that they lack.
-    return parameters.getBoolean("update_seq", false)
-        ? queries
-            .readSummary(request.getDatabase())
-            .thenCompose(
-                summary ->
-                    listRows(
-                        request.getDatabase(),
-                        partition,
-                        parameters,
-                        renderer,
-                        summary.changeToken()))
-        : listRows(request.getDatabase(), partition, parameters, renderer, null);
+    Partition pathPartition = PartitionPaths.findPartition(request);
+    CompletableFuture<byte[]> head =
+        pathPartition == null
+            ? queries.readSummary(database).thenApply(DatabaseSummary::changeToken)
+            : queries.readPartitionHead(database, pathPartition).thenApply(PartitionToken::format);
+    return head.thenCompose(token -> listRows(database, partition, parameters, renderer, token));
   }
 
   private CompletableFuture<Response> listRows(

@@ -7,6 +7,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteParameters;
@@ -14,19 +15,21 @@ import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
-import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Projection;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
+import io.purgedb.shard.ChangeToken;
+import io.purgedb.shard.PartitionToken;
+import io.purgedb.shard.ShardPosition;
+import io.purgedb.shard.ShardQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 
-/** {@code GET} and {@code POST /{db}/_changes}. */
+/** {@code GET} and {@code POST} of {@code _changes}, for a database or a partition. */
 final class ChangesHandler implements Handler {
   private static final List<String> STYLES = List.of("main_only", "all_docs");
   private static final List<String> FEEDS = List.of("normal", "longpoll", "continuous", "live");
@@ -65,15 +68,14 @@ final class ChangesHandler implements Handler {
         new RowDocuments(request, parameters, attachments, findProjection(parameters));
     ChangesFormat format =
         new ChangesFormat(feedType.equals("continuous"), listsAllLeaves, renderer);
+    Partition partition = PartitionScope.findPartition(request, parameters.findString("partition"));
     ChangeFeed.Options options =
         new ChangeFeed.Options(
-            isDescending ? "0" : parseSince(request, parameters),
+            isDescending ? "0" : convertToken(request, partition, parseSince(request, parameters)),
             parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
             parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
             renderer.isIncluded(),
-            restrictFilter(
-                parseFilter(parameters, request.getDatabase(), listsAllLeaves),
-                PartitionScope.findPartition(request, parameters.findString("partition"))),
+            parseFilter(parameters, request.getDatabase(), listsAllLeaves).withPartition(partition),
             isDescending);
     TimedFeedStream.Policy policy =
         parsePolicy(parameters, feedType, isDescending ? 0 : options.limit());
@@ -82,6 +84,13 @@ final class ChangesHandler implements Handler {
         .setFeedStateBytes(estimateStateBytes(request.getDatabase(), options.filter(), parameters));
     return queries
         .openChanges(request.getDatabase(), options)
+        .thenApply(
+            feed -> {
+              if (policy.rowsToAwait() > 0 && policy.timeoutMillis() > 0) {
+                feed.skipPassIfCurrent();
+              }
+              return feed;
+            })
         .thenCompose(
             feed ->
                 feedType.equals("normal") && policy.heartbeatMillis() == 0
@@ -93,7 +102,8 @@ final class ChangesHandler implements Handler {
 
   private static long estimateStateBytes(
       DatabaseInfo database, ChangeFilter filter, Parameters parameters) {
-    long sizeBytes = STATE_BYTES_PER_SHARD * database.getShardCount();
+    long sizeBytes =
+        STATE_BYTES_PER_SHARD * (filter.partition() == null ? database.getShardCount() : 1);
     if (filter.keys() != null) {
       sizeBytes += STATE_BYTES_PER_KEY * filter.keys().size();
     }
@@ -150,18 +160,22 @@ final class ChangesHandler implements Handler {
         heartbeatMillis > 0 ? Long.MAX_VALUE : Math.min(timeoutMillis, MAX_SILENCE_MILLIS));
   }
 
-  private static ChangeFilter restrictFilter(ChangeFilter filter, @Nullable Partition partition) {
-    if (partition == null) {
-      return filter;
+  /**
+   * The parameter {@code partition} also accepts a token of the database. The path of a partition
+   * does not, because its caller could then measure the activity of the shard.
+   */
+  private static String convertToken(Request request, @Nullable Partition partition, String since) {
+    if (partition == null
+        || !since.contains("-")
+        || PartitionToken.hasPrefix(since)
+        || PartitionPaths.findPartition(request) != null) {
+      return since;
     }
-    JsonNode selector =
-        filter.selector() == null
-            ? JsonNodeFactory.instance.objectNode()
-            : JsonTrees.parse(filter.selector().getJson());
-    return new ChangeFilter(
-        filter.keys(),
-        Selector.parse(PartitionScope.restrictSelector(selector, partition)),
-        filter.testsAllLeaves());
+    DatabaseInfo database = request.getDatabase();
+    int shard = ShardQuery.getShardOf(database, partition).nextSetBit(0);
+    ShardPosition position = ChangeToken.parse(database, since).getPosition(shard);
+    return new String(
+        new PartitionToken(database, partition, position).format(), StandardCharsets.US_ASCII);
   }
 
   private static void requireFilter(Parameters parameters, String argumentName, String filterName) {

@@ -9,17 +9,21 @@ import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.ServerRoutes;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Partition;
+import io.purgedb.shard.PartitionToken;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
-/** The counts, sequences and settings of one database or of several. */
+/** The counts, sequences and settings of a partition, of one database or of several. */
 final class DatabaseInfoRoutes {
   /** CouchDB's default of {@code max_db_number_for_dbs_info_req}. */
   private static final int MAX_KEY_COUNT = 100;
@@ -32,6 +36,7 @@ final class DatabaseInfoRoutes {
 
   void addTo(RouteTable routes) {
     routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
+    routes.add(HttpMethod.GET, PartitionPaths.PREFIX, Access.MEMBER, this::getPartitionInfo);
     routes.add(
         HttpMethod.GET,
         "/_dbs_info",
@@ -43,6 +48,31 @@ final class DatabaseInfoRoutes {
   private CompletableFuture<Response> getDatabaseInfo(Request request) {
     return writeInfo(new JsonWriter(2048), request.getDatabase())
         .thenApply(writer -> Response.createJson(200, writer));
+  }
+
+  private CompletableFuture<Response> getPartitionInfo(Request request) {
+    DatabaseInfo database = request.getDatabase();
+    Partition partition = Objects.requireNonNull(PartitionScope.findPartition(request));
+    return queries
+        .readPartitionSummary(database, partition)
+        .thenApply(
+            summary -> {
+              JsonWriter writer = new JsonWriter().beginObject();
+              writer.writeName("db_name").writeString(database.name());
+              writer.writeName("partition").writeString(partition.name());
+              writer.writeName("doc_count").writeNumber(summary.documentCount());
+              writer.writeName("doc_del_count").writeNumber(summary.deletedCount());
+              writer
+                  .writeName("update_seq")
+                  .writeSafeString(
+                      new PartitionToken(database, partition, summary.head()).format());
+              writer.writeName("sizes").beginObject();
+              writer.writeName("active").writeNumber(summary.sizeBytes()).endObject();
+              writer
+                  .writeName("instance_start_time")
+                  .writeString(queries.computeInstanceStartTime(database));
+              return Response.createJson(200, writer.endObject());
+            });
   }
 
   private CompletableFuture<Response> listInfosByKeys(Request request) {

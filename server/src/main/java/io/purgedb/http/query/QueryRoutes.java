@@ -1,7 +1,6 @@
 package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
@@ -9,11 +8,8 @@ import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
-import io.purgedb.model.Partition;
 import io.purgedb.pipeline.EditPipeline;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The routes of database information, compaction, search, {@code _all_docs} and the feed. */
@@ -35,7 +31,7 @@ public final class QueryRoutes {
     new IndexRoutes(queries, pipeline).addTo(routes);
     new DatabaseInfoRoutes(queries).addTo(routes);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
-    routes.add(HttpMethod.GET, PartitionScope.PATH, Access.MEMBER, this::getPartitionInfo);
+
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
       routes.add(
           method,
@@ -69,23 +65,6 @@ public final class QueryRoutes {
             QueryParameters.offloadLargeRequests(new ChangesHandler(queries, attachments)));
       }
     }
-  }
-
-  private CompletableFuture<Response> getPartitionInfo(Request request) {
-    DatabaseInfo database = request.getDatabase();
-    Partition partition = Objects.requireNonNull(PartitionScope.findPartition(request));
-    return PartitionScope.countDocuments(queries, database, partition)
-        .thenApply(
-            documentCount ->
-                Response.serializeJson(
-                    200,
-                    Map.of(
-                        "db_name",
-                        database.name(),
-                        "partition",
-                        partition.name(),
-                        "doc_count",
-                        documentCount)));
   }
 
   private CompletableFuture<Response> startCompaction(Request request) {

@@ -93,6 +93,9 @@ final class TimedFeedStream implements BodySource {
     }
     if (failure != null) {
       pendingRead.completeExceptionally(failure);
+    } else if (!isComplete && operation == null && feed.isFinished() && hasAwaitedRows()) {
+      // The trailer shares a chunk with the last rows.
+      waitOrFinish();
     } else if (writer.getSizeBytes() > 0 || isComplete) {
       sendChunk(writer.takeBytes());
       if (format.isContinuous()) {
@@ -118,24 +121,33 @@ final class TimedFeedStream implements BodySource {
   }
 
   private void waitOrFinish() {
-    resources.releaseBatch();
     long remainingNanos =
         TimeUnit.MILLISECONDS.toNanos(policy.timeoutMillis()) - (System.nanoTime() - lastRowNanos);
     writeRows(List.of());
-    if (feed.getRowCount() >= policy.rowsToAwait() || remainingNanos <= 0) {
-      format.writeTrailer(writer, feed);
-      writer.endLine();
-      isComplete = true;
+    if (hasAwaitedRows() || remainingNanos <= 0) {
+      if (!feed.startSkippedPass()) {
+        format.writeTrailer(writer, feed);
+        writer.endLine();
+        isComplete = true;
+      }
     } else {
+      resources.releaseBatch();
       CompletableFuture<ChangeFeed.Wakeup> wait = feed.awaitChanges();
-      timeoutTimer = loop.schedule(() -> wait.cancel(false), remainingNanos, TimeUnit.NANOSECONDS);
-      startOperation(wait, feed::resume);
+      if (policy.timeoutMillis() < Long.MAX_VALUE) {
+        timeoutTimer =
+            loop.schedule(() -> wait.cancel(false), remainingNanos, TimeUnit.NANOSECONDS);
+      }
+      startOperation(wait, wakeup -> writeRows(feed.resume(wakeup)));
       if (!hasSentBytes && writer.getSizeBytes() == 0) {
         // The response head goes with the first chunk, and clients wait for it.
         writer.endLine();
       }
     }
     advanceFeed();
+  }
+
+  private boolean hasAwaitedRows() {
+    return feed.getRowCount() >= policy.rowsToAwait();
   }
 
   private <T> void startOperation(CompletableFuture<T> future, Consumer<T> onResult) {

@@ -1,5 +1,6 @@
 package io.purgedb.index.feed;
 
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.index.segment.IndexConsumer.Origin;
@@ -57,6 +58,9 @@ public final class IndexCheckpoint {
   }
 
   public static String formatIndexId(long indexId) {
+    if (indexId == IndexDefinition.TOMBSTONES.id()) {
+      return IndexDefinition.TOMBSTONES.name();
+    }
     return indexId == ID_INDEX ? "ids" : Long.toString(indexId);
   }
 

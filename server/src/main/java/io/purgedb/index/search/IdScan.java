@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One scan of an {@link IdRange} on the id-order index or a JSON index. */
@@ -84,6 +85,45 @@ public final class IdScan {
         (segmentIndex, segment, liveBits, reader) -> scanSegment(segment, liveBits, reader));
   }
 
+  /** As {@link #scanParts}, but returns only the ordinals, which needs no read of an id. */
+  public CompletableFuture<IntArrayList> scanOrdinals(SegmentIndex index) {
+    IntArrayList ordinals = new IntArrayList();
+    for (PostingBuffer part : index.parts.buffers) {
+      TermBuffer buffer = (TermBuffer) part;
+      int[] records = buffer.getSortedRecords();
+      int endRank = buffer.findRank(bounds[RANGE_END], 0, getBoundLength(RANGE_END));
+      for (int rank = buffer.findRank(bounds[RANGE_START], 0, getBoundLength(RANGE_START));
+          rank < endRank;
+          rank++) {
+        int number = buffer.records.getValue(records[rank]);
+        if (Bitmaps.isSet(buffer.liveBits, number)) {
+          ordinals.add(buffer.ordinals[number]);
+        }
+      }
+    }
+    return index
+        .readSegments(
+            (_, segment, liveBits, reader) -> {
+              SegmentCursor cursor = new SegmentCursor(segment, reader);
+              int endRank = findRank(cursor, segment, RANGE_END);
+              return IntStream.range(findRank(cursor, segment, RANGE_START), endRank)
+                  .filter(number -> Bitmaps.isSet(liveBits, number))
+                  .map(number -> segment.ordinals[number])
+                  .toArray();
+            })
+        .thenApply(
+            results -> {
+              results.forEach(result -> ordinals.addElements(ordinals.size(), result));
+              return ordinals;
+            });
+  }
+
+  private int findRank(SegmentCursor cursor, Segment segment, int bound) throws IOException {
+    return cursor.seekTerm(bounds[bound], getBoundLength(bound))
+        ? cursor.getTermIndex()
+        : segment.documentCount;
+  }
+
   public IdPage createPage(List<PartResult> segmentResults) {
     long[] counts = new long[bounds.length];
     List<Entry> entries = new ArrayList<>();
@@ -130,8 +170,7 @@ public final class IdScan {
     SegmentCursor cursor = new SegmentCursor(segment, reader);
     int[] ranks = new int[bounds.length];
     for (int bound = bounds.length - 1; bound >= 0; bound--) {
-      boolean hasTerm = cursor.seekTerm(bounds[bound], getBoundLength(bound));
-      ranks[bound] = hasTerm ? cursor.getTermIndex() : segment.documentCount;
+      ranks[bound] = findRank(cursor, segment, bound);
     }
     List<Entry> entries = new ArrayList<>();
     for (int number : selectRanks(ranks, candidate -> Bitmaps.isSet(liveBits, candidate))) {

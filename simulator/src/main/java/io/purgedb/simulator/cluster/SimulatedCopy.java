@@ -1,5 +1,6 @@
 package io.purgedb.simulator.cluster;
 
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.model.Document;
@@ -37,7 +38,12 @@ public record SimulatedCopy(
       return null;
     }
     String name = consumer.substring(PurgeCheckpoint.INDEX_PREFIX.length());
-    long indexId = name.equals("ids") ? IndexManager.ID_INDEX : Long.parseLong(name);
+    long indexId =
+        name.equals("ids")
+            ? IndexManager.ID_INDEX
+            : name.equals(IndexDefinition.TOMBSTONES.name())
+                ? IndexDefinition.TOMBSTONES.id()
+                : Long.parseLong(name);
     return worker.getIndexManager().findStatus(store, indexId);
   }
 

@@ -1,0 +1,76 @@
+package io.purgedb.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.index.IndexManager;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.Partition;
+import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.transport.Codec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Returns the counts and the size of one partition. */
+public final class PartitionSummaryEvaluator
+    implements ShardEvaluator<Partition, List<PartitionSummaryEvaluator.PartitionSummary>> {
+  /** {@code head} precedes the counts, so a feed from it has every change that they lack. */
+  public record PartitionSummary(
+      ShardPosition head, long documentCount, long deletedCount, long sizeBytes) {
+    static PartitionSummary read(ByteBuf buffer) {
+      return new PartitionSummary(
+          ShardPosition.read(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer));
+    }
+
+    static void write(ByteBuf buffer, PartitionSummary summary) {
+      summary.head.write(buffer);
+      Encoding.writeVarLong(buffer, summary.documentCount);
+      Encoding.writeVarLong(buffer, summary.deletedCount);
+      Encoding.writeVarLong(buffer, summary.sizeBytes);
+    }
+  }
+
+  public static final ShardMethod<Partition, List<PartitionSummary>> METHOD =
+      ShardMethod.create(
+          140,
+          new Codec<>(
+              (buffer, partition) -> Encoding.writeString(buffer, partition.name()),
+              buffer -> new Partition(Encoding.readString(buffer))),
+          Codec.createForList(PartitionSummary::write, PartitionSummary::read));
+
+  private final IndexManager indexes;
+  private final ChangeCursors cursors;
+
+  public PartitionSummaryEvaluator(IndexManager indexes, ChangeCursors cursors) {
+    this.indexes = indexes;
+    this.cursors = cursors;
+  }
+
+  @Override
+  public boolean requiresSavedState(Partition partition) {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<List<PartitionSummary>> evaluate(
+      Evaluation evaluation, Partition partition) {
+    return evaluation.mapCopies(
+        copy -> {
+          ShardPosition head =
+              ShardPosition.INITIAL.advanceToHead(
+                  evaluation.getCopyIndex(copy), cursors.getPeerCursors(copy.getShard()));
+          return PartitionOrdinals.read(indexes, copy, partition)
+              .thenApply(
+                  ordinals ->
+                      new PartitionSummary(
+                          head,
+                          ordinals.live().length,
+                          ordinals.deleted().length,
+                          ordinals
+                              .streamIndexed()
+                              .mapToLong(ordinal -> copy.getRecordSizeBytes(copy.getKey(ordinal)))
+                              .sum()));
+        });
+  }
+}
