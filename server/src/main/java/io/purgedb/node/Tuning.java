@@ -83,7 +83,8 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
         defaults.maxUnsyncedBytes(),
         defaults.compactionBytesPerSecond(),
         defaults.registryFlushCount(),
-        reader.readEnum("storage.compression", defaults.compression()));
+        reader.readEnum("storage.compression", defaults.compression()),
+        defaults.maxOpenFileCount());
   }
 
   private static int readMaxCatchUpRate(SettingReader reader, int defaultRate) {

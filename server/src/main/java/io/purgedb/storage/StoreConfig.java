@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param compactionBytesPerSecond the scan rate of a requested compaction while no client writes
  * @param registryFlushCount a copy with this many keys without leaves in memory moves them to a
  *     registry file
+ * @param maxOpenFileCount the number of log and registry files that stay open between accesses
  */
 public record StoreConfig(
     int minSegmentBytes,
@@ -28,7 +29,10 @@ public record StoreConfig(
     long maxUnsyncedBytes,
     long compactionBytesPerSecond,
     int registryFlushCount,
-    Compression compression) {
+    Compression compression,
+    int maxOpenFileCount) {
+  private static final int DEFAULT_MAX_OPEN_FILE_COUNT = 2048;
+
   public static final StoreConfig DEFAULT =
       new StoreConfig(
           1 << 20,
@@ -40,7 +44,8 @@ public record StoreConfig(
           32L << 20,
           128L << 20,
           4096,
-          Compression.COMPACTION);
+          Compression.COMPACTION,
+          DEFAULT_MAX_OPEN_FILE_COUNT);
 
   public StoreConfig {
     checkAtLeast("minSegmentBytes", minSegmentBytes, 512);
@@ -75,7 +80,8 @@ public record StoreConfig(
         maxUnsyncedBytes,
         compactionBytesPerSecond,
         registryFlushCount,
-        Compression.NONE);
+        Compression.NONE,
+        DEFAULT_MAX_OPEN_FILE_COUNT);
   }
 
   public StoreConfig withCompression(Compression newCompression) {
@@ -89,7 +95,24 @@ public record StoreConfig(
         maxUnsyncedBytes,
         compactionBytesPerSecond,
         registryFlushCount,
-        newCompression);
+        newCompression,
+        maxOpenFileCount);
+  }
+
+  /** Uses at most a quarter of {@code workerDescriptorCount}. A log file may have two. */
+  public StoreConfig withDescriptorCount(long workerDescriptorCount) {
+    return new StoreConfig(
+        minSegmentBytes,
+        maxSegmentBytes,
+        commitIntervalNanos,
+        maintenancePeriodNanos,
+        snapshotIntervalBytes,
+        minFreeBytes,
+        maxUnsyncedBytes,
+        compactionBytesPerSecond,
+        registryFlushCount,
+        compression,
+        Math.clamp(workerDescriptorCount / 8, 1, maxOpenFileCount));
   }
 
   private static void checkAtLeast(String name, long value, long minimum) {

@@ -20,6 +20,12 @@ final class MappedFileHandle extends LinuxFileHandle {
   /** Two adjacent reads also occur in a single lookup. */
   private static final int MIN_SEQUENTIAL_READ_COUNT = 3;
 
+  /** After this many cache hits in a row, a read omits {@code mincore}. */
+  private static final int MIN_UNCHECKED_HIT_COUNT = 64;
+
+  /** Only a hint, so its updates may race. */
+  private int consecutiveHitCount;
+
   private MemorySegment mapping;
   private long previousEndOffset;
   private long sequentialReadCount;
@@ -60,10 +66,18 @@ final class MappedFileHandle extends LinuxFileHandle {
     if (offset + length > mapping.byteSize()) {
       return super.tryReadCached(target, length, offset);
     }
-    // On a miss, preadv2 would reclaim memory and submit the disk read on the calling thread.
+    // On a miss, preadv2 reclaims memory and submits the disk read on the calling thread.
+    if (consecutiveHitCount >= MIN_UNCHECKED_HIT_COUNT) {
+      if (super.tryReadCached(target, length, offset)) {
+        return true;
+      }
+      consecutiveHitCount = 0;
+    }
     if (!Libc.isResident(mapping.asSlice(offset, length))) {
+      consecutiveHitCount = 0;
       return false;
     }
+    consecutiveHitCount++;
     try {
       fillBuffer(ByteBuffer.wrap(target, 0, length), offset);
       return true;

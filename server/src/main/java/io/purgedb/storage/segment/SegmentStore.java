@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.io.BadBlocks;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
+import io.purgedb.runtime.io.ReopeningFileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.AppliedMetadata;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +61,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   final Snapshotter snapshotter;
   final RegistryMaintenance registries;
   private final Scrubber scrubber;
+  private final BadBlocks badBlocks;
   private final Eraser eraser;
   private final SyncMarker marker;
   private final Marker stampMarker;
@@ -86,8 +90,10 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       Log log,
       SyncMarker marker,
       Marker stampMarker,
-      StoreRecovery recovery) {
+      StoreRecovery recovery,
+      BadBlocks badBlocks) {
     this.loop = loop;
+    this.badBlocks = badBlocks;
     this.log = log;
     this.marker = marker;
     this.stampMarker = stampMarker;
@@ -106,13 +112,29 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     this.eraser = new Eraser(loop, log, this, config.maintenancePeriodNanos());
   }
 
-  /**
-   * Opens or creates the store in {@code directory}. It blocks, and reads the clock and the random
-   * source of {@code loop}, so it runs on that loop or while the loop is idle.
-   */
+  /** Opens a store whose copies have no peers. */
   public static Store open(
       EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
       throws IOException {
+    return open(loop, fileSystem, directory, config, () -> false);
+  }
+
+  /**
+   * Opens or creates the store in {@code directory}. It blocks, and reads the clock and the random
+   * source of {@code loop}, so it runs on that loop or while the loop is idle.
+   *
+   * @param hasIntactPeers whether peers can replace the records of an unreadable block
+   */
+  public static Store open(
+      EventLoop loop,
+      FileSystem deviceFileSystem,
+      Path directory,
+      StoreConfig config,
+      BooleanSupplier hasIntactPeers)
+      throws IOException {
+    BadBlocks badBlocks = new BadBlocks(hasIntactPeers);
+    FileSystem fileSystem =
+        new ReopeningFileSystem(deviceFileSystem, config.maxOpenFileCount(), badBlocks);
     LogSegmentFiles files = new LogSegmentFiles(loop, fileSystem, directory, config);
     Marker stampMarker = fileSystem.openMarker(directory.resolve("stamps"));
     SyncMarker marker = new SyncMarker(fileSystem.openMarker(directory));
@@ -135,7 +157,8 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     }
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
     SegmentStore store =
-        new SegmentStore(loop, fileSystem, directory, config, log, marker, stampMarker, recovery);
+        new SegmentStore(
+            loop, fileSystem, directory, config, log, marker, stampMarker, recovery, badBlocks);
     store.restoreShards();
     store.registries.openFiles();
     if (!isCurrent) {
@@ -308,7 +331,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
 
   @Override
   public int getScrubReadErrorCount() {
-    return scrubber.getReadErrorCount();
+    return scrubber.getReadErrorCount() + badBlocks.getBlockCount();
   }
 
   @Override
@@ -542,6 +565,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       return;
     }
     log.haltOnFailure(log.refreshFreeSpace());
+    badBlocks.refreshPermission();
     eraser.startPeriod();
     if (compactor.needsFreeSpace()) {
       snapshotter.releaseSpace();

@@ -8,29 +8,34 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.ShardStore;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The file descriptors of an idle store. */
+/** The file descriptors of a store. */
 class OpenStoreFileTest {
   private static final int FILE_COUNT = 256;
 
   @Test
-  void expectedFailureLogFilesDoNotAllStayOpen() {
+  void logFilesDoNotAllStayOpen() {
     StoreFixture fixture = StoreFixture.createWithShard(1, 4096);
+    fixture.fileSystem.setMaxOpenHandleCount(StoreFixture.DESCRIPTOR_COUNT / 4);
     for (int index = 0; fixture.listSegments().size() < FILE_COUNT; index++) {
       fixture.write("id" + index, "x".repeat(8000));
       fixture.sync();
     }
+    fixture.restart();
+    for (int index = 1; index < FILE_COUNT; index += 2) {
+      fixture.purge("id" + index);
+    }
     fixture.runMaintenance();
 
+    assertThat(fixture.load("id0").leaves()).hasSize(1);
     assertThat(fixture.listSegments()).hasSizeGreaterThanOrEqualTo(FILE_COUNT);
     assertFewOpenFiles(fixture);
   }
 
   @Test
-  void expectedFailureRegistryFilesDoNotAllStayOpen() {
+  void registryFilesDoNotAllStayOpen() {
     StoreFixture fixture =
         new StoreFixture(1, StoreFixture.createConfig(1 << 20, Long.MAX_VALUE, 64 << 20, 1));
     byte[] id = "a".getBytes(UTF_8);
@@ -52,6 +57,6 @@ class OpenStoreFileTest {
 
   private static void assertFewOpenFiles(StoreFixture fixture) {
     int openCount = fixture.fileSystem.getOpenHandleCount();
-    KnownBugs.expectFailure("H12", () -> assertThat(openCount).isLessThan(FILE_COUNT));
+    assertThat(openCount).isLessThan(StoreFixture.DESCRIPTOR_COUNT / 4);
   }
 }

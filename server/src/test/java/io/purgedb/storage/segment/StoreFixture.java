@@ -38,12 +38,14 @@ final class StoreFixture {
   static final ShardId SHARD = new ShardId(1, 0);
   static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(20);
   static final int REVS_LIMIT = 6;
+  static final int DESCRIPTOR_COUNT = 64;
 
   final Scheduler scheduler;
   final SimulatedFileSystem fileSystem;
   StoreConfig config;
   SimulatedProcess process;
   Store store;
+  boolean hasIntactPeers;
 
   StoreFixture(long seed, StoreConfig config) {
     this.scheduler = new Scheduler(seed);
@@ -79,15 +81,16 @@ final class StoreFixture {
       long compactionBytesPerSecond,
       int registryFlushCount) {
     return new StoreConfig(
-        segmentBytes,
-        segmentBytes * 4,
-        1_000_000,
-        MAINTENANCE_PERIOD.toNanos(),
-        snapshotIntervalBytes,
-        segmentBytes,
-        1 << 20,
-        compactionBytesPerSecond,
-        registryFlushCount);
+            segmentBytes,
+            segmentBytes * 4,
+            1_000_000,
+            MAINTENANCE_PERIOD.toNanos(),
+            snapshotIntervalBytes,
+            segmentBytes,
+            1 << 20,
+            compactionBytesPerSecond,
+            registryFlushCount)
+        .withDescriptorCount(DESCRIPTOR_COUNT);
   }
 
   static DocumentKey toKey(String id) {
@@ -119,7 +122,9 @@ final class StoreFixture {
   void open() {
     process = scheduler.createProcess("store");
     try {
-      store = SegmentStore.open(process.createLoop(), fileSystem, DIRECTORY, config);
+      store =
+          SegmentStore.open(
+              process.createLoop(), fileSystem, DIRECTORY, config, () -> hasIntactPeers);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.purgedb.testing.KnownBugs;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +29,7 @@ class UnreadableSectorTest {
   }
 
   @Test
-  void failedReadDiscardsNoRecord() {
+  void failedReadDiscardsNoRecordWithoutIntactPeers() {
     long integrityId = fixture.getShard().getIntegrityId();
     injectReadError("body-a");
 
@@ -38,7 +37,7 @@ class UnreadableSectorTest {
 
     assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
     assertThat(fixture.fileSystem.findFilesContaining("body-a")).isNotEmpty();
-    KnownBugs.expectFailure("N123", () -> assertThat(haltCauses).isEmpty());
+    assertThat(haltCauses).hasSize(1);
   }
 
   @Test
@@ -50,7 +49,63 @@ class UnreadableSectorTest {
     Throwable failure = catchThrowableOfType(UncheckedIOException.class, fixture::open);
 
     assertThat(fixture.fileSystem.findFilesContaining("body-c")).isNotEmpty();
-    KnownBugs.expectFailure("N123", () -> assertThat(failure).isNull());
+    assertThat(failure).isNotNull();
+  }
+
+  @Test
+  void failedReadLosesOnlyItsRecordWithIntactPeers() {
+    long integrityId = fixture.getShard().getIntegrityId();
+    connectPeers();
+    injectReadError("body-a");
+
+    assertThatThrownBy(() -> fixture.load("a")).hasMessageContaining("damaged");
+    fixture.runMaintenance();
+
+    assertThat(haltCauses).isEmpty();
+    assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
+    assertThat(fixture.load("b").leaves()).hasSize(1);
+    assertThat(fixture.fileSystem.findFilesContaining("body-a")).isEmpty();
+    assertThat(fixture.store.getScrubReadErrorCount()).isEqualTo(1);
+  }
+
+  @Test
+  void storeWithAnUnreadableLastBatchStartsAndRecoversFromIntactPeers() {
+    long continuityId = fixture.getShard().getContinuityId();
+    injectReadError("body-c");
+    fixture.kill();
+    fixture.fileSystem.losePower(0);
+    fixture.hasIntactPeers = true;
+
+    fixture.open();
+
+    assertThat(fixture.getShard().getContinuityId()).isNotEqualTo(continuityId);
+    assertThat(fixture.load("b").leaves()).hasSize(1);
+    assertThat(fixture.fileSystem.findFilesContaining("body-c")).isEmpty();
+  }
+
+  @Test
+  void deviceWithManyUnreadableBlocksStopsTheNode() {
+    connectPeers();
+    fixture.write("large", "x".repeat(600_000));
+    fixture.sync();
+    for (Path path : fixture.listSegments()) {
+      for (int offset = fixture.fileSystem.readAllBytes(path).length - 1;
+          offset > 0;
+          offset -= 4096) {
+        fixture.fileSystem.injectReadError(path, offset);
+      }
+    }
+    long integrityId = fixture.getShard().getIntegrityId();
+
+    assertThatThrownBy(() -> fixture.load("large"));
+
+    assertThat(haltCauses).hasSize(1);
+    assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
+  }
+
+  private void connectPeers() {
+    fixture.hasIntactPeers = true;
+    fixture.runMaintenance();
   }
 
   @Test

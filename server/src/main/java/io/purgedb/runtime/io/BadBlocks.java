@@ -1,0 +1,125 @@
+package io.purgedb.runtime.io;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Presents the unreadable blocks of a working device as blocks with invalid content, so that
+ * checksums report them as damage. That discards their records, so it happens only while the owner
+ * permits it. Thread-safe.
+ */
+public final class BadBlocks {
+  private record Block(Path path, long offset) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BadBlocks.class);
+  private static final int BLOCK_BYTES = 4096;
+
+  /** A device with more has failed. */
+  private static final int MAX_BLOCK_COUNT = 64;
+
+  /** Not zero, or recovery would not overwrite the block when it clears the end of a log. */
+  private static final byte INVALID_BYTE = 0x5A;
+
+  private final Set<Block> blocks = new HashSet<>();
+  private final BooleanSupplier permitsMasking;
+  private volatile boolean isMaskingEnabled;
+
+  /** Only the constructor and {@link #refreshPermission} call {@code permitsMasking}. */
+  public BadBlocks(BooleanSupplier permitsMasking) {
+    this.permitsMasking = permitsMasking;
+    refreshPermission();
+  }
+
+  public void refreshPermission() {
+    isMaskingEnabled = permitsMasking.getAsBoolean();
+  }
+
+  /** Returns the number of blocks that were ever masked. */
+  public synchronized int getBlockCount() {
+    return blocks.size();
+  }
+
+  /** See {@link FileHandle#read}. */
+  void readRange(FileHandle file, Path path, ByteBuffer target, long offset) throws IOException {
+    try {
+      file.read(target, offset);
+    } catch (IOException failure) {
+      checkMaskable(file, failure);
+      for (long position = offset; target.hasRemaining(); ) {
+        byte[] bytes =
+            new byte[(int) Math.min(target.remaining(), BLOCK_BYTES - position % BLOCK_BYTES)];
+        if (!tryReadInBlock(file, path, bytes, position)) {
+          Arrays.fill(bytes, INVALID_BYTE);
+        }
+        target.put(bytes);
+        position += bytes.length;
+      }
+    }
+  }
+
+  /** See {@link FileHandle#write}. The kernel reads each block that a write covers in part. */
+  void writeRange(FileHandle file, Path path, ByteBuffer source, long offset) throws IOException {
+    int startPosition = source.position();
+    long lastOffset = offset + source.remaining() - 1;
+    try {
+      file.write(source, offset);
+    } catch (IOException failure) {
+      checkMaskable(file, failure);
+      boolean wasFirstCleared = clearIfUnreadable(file, path, offset);
+      if (!clearIfUnreadable(file, path, lastOffset) && !wasFirstCleared) {
+        throw failure;
+      }
+      file.write(source.position(startPosition), offset);
+    }
+  }
+
+  private void checkMaskable(FileHandle file, IOException failure) throws IOException {
+    if (!isMaskingEnabled
+        || failure instanceof EOFException
+        || failure instanceof DiskFullException) {
+      throw failure;
+    }
+    // Fails during an outage of the whole device.
+    file.sync();
+  }
+
+  private boolean clearIfUnreadable(FileHandle file, Path path, long offset) throws IOException {
+    long sizeBytes = file.getSize();
+    if (offset >= sizeBytes || tryReadInBlock(file, path, new byte[1], offset)) {
+      return false;
+    }
+    long blockOffset = offset - offset % BLOCK_BYTES;
+    file.write(
+        ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, sizeBytes - blockOffset)), blockOffset);
+    return true;
+  }
+
+  private boolean tryReadInBlock(FileHandle file, Path path, byte[] target, long offset)
+      throws IOException {
+    try {
+      file.read(ByteBuffer.wrap(target), offset);
+      return true;
+    } catch (IOException failure) {
+      if (failure instanceof EOFException
+          || !tryAddBlock(new Block(path, offset - offset % BLOCK_BYTES))) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private synchronized boolean tryAddBlock(Block block) {
+    if (blocks.size() < MAX_BLOCK_COUNT && blocks.add(block)) {
+      LOGGER.error("Cannot read offset {} of {}; check the disk", block.offset, block.path);
+    }
+    return blocks.contains(block);
+  }
+}

@@ -1,0 +1,140 @@
+package io.purgedb.runtime.io;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the descriptors of its open files. It closes those of files that were not used recently
+ * and have no unsynced write, and a later blocking call opens them again. An open file may be
+ * renamed only through this instance, and only if it has one handle.
+ */
+public final class ReopeningFileSystem implements FileSystem {
+  final FileSystem delegate;
+  final BadBlocks badBlocks;
+  private final int maxOpenCount;
+  private final Map<Path, ReopeningFileHandle> filesByPath = new HashMap<>();
+
+  /** The files with a descriptor, in the order of second-chance replacement. */
+  private final SequencedSet<ReopeningFileHandle> openFiles = new LinkedHashSet<>();
+
+  public ReopeningFileSystem(FileSystem delegate, int maxOpenCount, BadBlocks badBlocks) {
+    this.delegate = delegate;
+    this.maxOpenCount = maxOpenCount;
+    this.badBlocks = badBlocks;
+  }
+
+  @Override
+  public FileHandle open(Path path) throws IOException {
+    return openMapped(path, ReopeningFileHandle.NOT_MAPPED);
+  }
+
+  @Override
+  public FileHandle openMapped(Path path, long sizeBytes) throws IOException {
+    ReopeningFileHandle file = new ReopeningFileHandle(this, path, sizeBytes);
+    closeSurplusDescriptors();
+    file.openDescriptor();
+    synchronized (this) {
+      filesByPath.putIfAbsent(path, file);
+    }
+    return file;
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    ReopeningFileHandle file;
+    synchronized (this) {
+      file = filesByPath.get(source);
+    }
+    if (file == null) {
+      delegate.rename(source, target);
+      return;
+    }
+    file.renameFile(target);
+    synchronized (this) {
+      filesByPath.remove(source);
+      filesByPath.put(target, file);
+    }
+  }
+
+  synchronized void addDescriptor(ReopeningFileHandle file) {
+    openFiles.add(file);
+  }
+
+  synchronized void removeDescriptor(ReopeningFileHandle file) {
+    openFiles.remove(file);
+  }
+
+  synchronized void removeFile(Path path, ReopeningFileHandle file) {
+    filesByPath.remove(path, file);
+  }
+
+  synchronized boolean exceedsLimit() {
+    return openFiles.size() > maxOpenCount;
+  }
+
+  /** Closes descriptors until one more fits the limit, unless all are in use. Blocks. */
+  void closeSurplusDescriptors() throws IOException {
+    for (long attemptCount = 0; ; attemptCount++) {
+      ReopeningFileHandle candidate;
+      synchronized (this) {
+        if (openFiles.size() < maxOpenCount || attemptCount > 2L * openFiles.size()) {
+          return;
+        }
+        candidate = openFiles.getFirst();
+        openFiles.addLast(candidate);
+      }
+      candidate.closeDescriptorIfIdle();
+    }
+  }
+
+  @Override
+  public boolean exists(Path path) throws IOException {
+    return delegate.exists(path);
+  }
+
+  @Override
+  public long getFileId(Path path) throws IOException {
+    return delegate.getFileId(path);
+  }
+
+  @Override
+  public List<Path> list(Path directory) throws IOException {
+    return delegate.list(directory);
+  }
+
+  @Override
+  public void createDirectories(Path directory) throws IOException {
+    delegate.createDirectories(directory);
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    delegate.delete(path);
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    delegate.syncDirectory(directory);
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) throws IOException {
+    return delegate.getFreeBytes(directory);
+  }
+
+  @Override
+  public @Nullable String findOverwriteLimitation(Path directory) throws IOException {
+    return delegate.findOverwriteLimitation(directory);
+  }
+
+  @Override
+  public Marker openMarker(Path directory) throws IOException {
+    return delegate.openMarker(directory);
+  }
+}
