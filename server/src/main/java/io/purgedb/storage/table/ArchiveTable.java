@@ -8,15 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The archive records, or the page records, of each ordinal. Few documents have any. */
 public final class ArchiveTable {
-  private static final int CHUNK_BITS = 8;
-  private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
-
   /** An element of the immutable list of one document's archive records. */
   public record Entry(long archiveId, long position, int sizeBytes, @Nullable Entry next) {}
 
-  private static final Entry[] NO_ENTRIES = {};
-
-  private @Nullable Entry[][] chunks = {};
+  private final OrdinalMap<Entry> firstEntries = new OrdinalMap<>();
   private long recordCount;
   private long sizeBytes;
   private int maxRecordBytes;
@@ -57,7 +52,8 @@ public final class ArchiveTable {
   /** Adds an archive, or points it at a new record. */
   public void setEntry(int ordinal, long archiveId, long position, int recordSizeBytes) {
     removeEntries(ordinal, id -> id == archiveId);
-    setFirst(ordinal, new Entry(archiveId, position, recordSizeBytes, findFirst(ordinal)));
+    firstEntries.setValue(
+        ordinal, new Entry(archiveId, position, recordSizeBytes, findFirst(ordinal)));
     recordCount++;
     sizeBytes += recordSizeBytes;
     maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
@@ -85,25 +81,10 @@ public final class ArchiveTable {
         first = new Entry(entry.archiveId, entry.position, entry.sizeBytes, first);
       }
     }
-    setFirst(ordinal, first);
+    firstEntries.setValue(ordinal, first);
   }
 
   public @Nullable Entry findFirst(int ordinal) {
-    int chunkIndex = ordinal >>> CHUNK_BITS;
-    Entry[] chunk = chunkIndex < chunks.length ? chunks[chunkIndex] : NO_ENTRIES;
-    return chunk.length == 0 ? null : chunk[ordinal & CHUNK_MASK];
-  }
-
-  private void setFirst(int ordinal, @Nullable Entry first) {
-    int chunkIndex = ordinal >>> CHUNK_BITS;
-    int oldLength = chunks.length;
-    if (chunkIndex >= oldLength) {
-      chunks = Arrays.copyOf(chunks, chunkIndex * 2 + 1);
-      Arrays.fill(chunks, oldLength, chunks.length, NO_ENTRIES);
-    }
-    if (chunks[chunkIndex].length == 0) {
-      chunks[chunkIndex] = new Entry[1 << CHUNK_BITS];
-    }
-    chunks[chunkIndex][ordinal & CHUNK_MASK] = first;
+    return firstEntries.findValue(ordinal);
   }
 }

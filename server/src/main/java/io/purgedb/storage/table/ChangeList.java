@@ -8,55 +8,61 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The ordinals in the order of their latest update sequence, at about 9 bytes each. A removal marks
+ * The ordinals in the order of their latest update sequence, at about 7 bytes each. A removal marks
  * its entry, and a block is rewritten once a quarter of it is marked.
  */
 public final class ChangeList {
   private static final int BLOCK_CAPACITY = 1024;
   private static final int REMOVED = -1;
 
-  /** An entry is the distance from the block's base sequence above a 32-bit ordinal. */
+  /** An entry is an ordinal and the distance of its sequence from the block's base sequence. */
   private static final class Block {
-    long[] entries = new long[16];
+    char[] distances = {};
+    int[] ordinals = {};
     int entryCount;
     int liveCount;
     long lastDistance;
 
+    void setCapacity(int capacity) {
+      distances = Arrays.copyOf(distances, capacity);
+      ordinals = Arrays.copyOf(ordinals, capacity);
+    }
+
     void add(long distance, int ordinal) {
-      if (entryCount == entries.length) {
-        entries = Arrays.copyOf(entries, Math.clamp(entryCount * 2L, 16, BLOCK_CAPACITY));
+      if (entryCount == ordinals.length) {
+        setCapacity(Math.clamp(entryCount * 2L, 16, BLOCK_CAPACITY));
       }
-      entries[entryCount++] = distance << 32 | ordinal;
+      distances[entryCount] = (char) distance;
+      ordinals[entryCount++] = ordinal;
       liveCount++;
       lastDistance = distance;
     }
 
     /** Returns the index of the first entry whose distance is at least {@code distance}. */
     int findIndex(long distance) {
-      if (distance > Integer.MAX_VALUE) {
+      if (distance > Character.MAX_VALUE) {
         return entryCount;
       }
       // Interpolation is exact in a block without gaps, and saves most cache misses in the others.
-      long bound = Math.max(0, distance) << 32;
-      int low = (int) Math.min(entryCount, (bound >>> 32) * entryCount / (lastDistance + 1));
+      char bound = (char) Math.max(0, distance);
+      int low = (int) Math.min(entryCount, (long) bound * entryCount / (lastDistance + 1));
       int high = low;
-      for (int step = 1; low > 0 && entries[low - 1] >= bound; step *= 2) {
+      for (int step = 1; low > 0 && distances[low - 1] >= bound; step *= 2) {
         high = low - 1;
         low = Math.max(0, low - step);
       }
-      for (int step = 1; high < entryCount && entries[high] < bound; step *= 2) {
+      for (int step = 1; high < entryCount && distances[high] < bound; step *= 2) {
         low = high + 1;
         high = Math.min(entryCount, high + step);
       }
-      int index = Arrays.binarySearch(entries, low, high, bound);
+      int index = Arrays.binarySearch(distances, low, high, bound);
       return index >= 0 ? index : -index - 1;
     }
 
     void addLiveEntries(Block source, long extraDistance) {
       for (int index = 0; index < source.entryCount; index++) {
-        long entry = source.entries[index];
-        if ((int) entry != REMOVED) {
-          add((entry >>> 32) + extraDistance, (int) entry);
+        if (source.ordinals[index] != REMOVED) {
+          add(source.distances[index] + extraDistance, source.ordinals[index]);
         }
       }
     }
@@ -92,7 +98,7 @@ public final class ChangeList {
     int lastIndex = blocks.size() - 1;
     if (lastIndex < 0
         || blocks.get(lastIndex).entryCount == BLOCK_CAPACITY
-        || sequence - baseSequences.getLong(lastIndex) > Integer.MAX_VALUE) {
+        || sequence - baseSequences.getLong(lastIndex) > Character.MAX_VALUE) {
       blocks.add(new Block());
       baseSequences.add(sequence);
       lastIndex++;
@@ -104,7 +110,7 @@ public final class ChangeList {
   public void remove(long sequence) {
     int blockIndex = findBlockIndex(sequence);
     Block block = blocks.get(blockIndex);
-    block.entries[block.findIndex(sequence - baseSequences.getLong(blockIndex))] |= 0xFFFFFFFFL;
+    block.ordinals[block.findIndex(sequence - baseSequences.getLong(blockIndex))] = REMOVED;
     block.liveCount--;
     // The last block waits until it is full, or each update of a hot key would rewrite it.
     if (blockIndex < blocks.size() - 1) {
@@ -120,8 +126,8 @@ public final class ChangeList {
       for (int index = block.findIndex(afterSequence - baseSequence + 1);
           index < block.entryCount;
           index++) {
-        long entry = block.entries[index];
-        if ((int) entry != REMOVED && !visitor.visit(baseSequence + (entry >>> 32), (int) entry)) {
+        int ordinal = block.ordinals[index];
+        if (ordinal != REMOVED && !visitor.visit(baseSequence + block.distances[index], ordinal)) {
           return false;
         }
       }
@@ -137,8 +143,8 @@ public final class ChangeList {
       Block block = blocks.get(blockIndex);
       long baseSequence = baseSequences.getLong(blockIndex);
       for (int index = block.findIndex(maxSequence - baseSequence + 1) - 1; index >= 0; index--) {
-        long entry = block.entries[index];
-        if ((int) entry != REMOVED && !visitor.visit(baseSequence + (entry >>> 32), (int) entry)) {
+        int ordinal = block.ordinals[index];
+        if (ordinal != REMOVED && !visitor.visit(baseSequence + block.distances[index], ordinal)) {
           return false;
         }
       }
@@ -170,9 +176,9 @@ public final class ChangeList {
     boolean isMerged =
         blockIndex > 0
             && previous.liveCount + block.liveCount <= BLOCK_CAPACITY
-            && distance + block.lastDistance <= Integer.MAX_VALUE;
+            && distance + block.lastDistance <= Character.MAX_VALUE;
     Block rewritten = new Block();
-    rewritten.entries = new long[block.liveCount + (isMerged ? previous.liveCount : 0)];
+    rewritten.setCapacity(block.liveCount + (isMerged ? previous.liveCount : 0));
     if (isMerged) {
       rewritten.addLiveEntries(previous, 0);
       blocks.set(previousIndex, rewritten);

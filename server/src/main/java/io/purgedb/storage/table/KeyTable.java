@@ -3,31 +3,19 @@ package io.purgedb.storage.table;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 
 /**
- * The current record of each key: 48 bytes by ordinal, and a hash table of ordinals. The hash table
- * of a large copy consists of 256 partitions that grow separately, which keeps each resize short.
+ * The current record of each key: {@link KeyEntries} by ordinal, and a hash table of ordinals. The
+ * hash table of a large copy consists of 256 partitions that grow separately, which keeps each
+ * resize short.
  *
- * <p>A removed entry's ordinal is reused, lowest first, and a chunk without entries takes no
- * memory.
+ * <p>A removed entry's ordinal is reused, lowest first.
  *
  * <p>Recovery addresses entries by ordinal only, and then calls {@link #buildHashTable}.
  */
 public final class KeyTable {
-  private static final int CHUNK_BITS = 8;
-  private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
   private static final int PARTITION_BITS = 8;
-
-  private static final int KEY_HIGH = 0;
-  private static final int KEY_LOW = 1;
-  private static final int DIGEST = 2;
-  private static final int SEQUENCE = 3;
-  private static final int POSITION = 4;
-  private static final int SIZE_AND_FLAGS = 5;
-  private static final int FIELD_COUNT = 6;
-
-  private static final float MAX_LOAD_FACTOR = 0.7f;
+  private static final float MAX_LOAD_FACTOR = 0.8f;
 
   /** A smaller table has one partition, which saves a cache miss in each lookup. */
   private static final int MIN_PARTITIONED_ORDINAL_COUNT = 1 << 14;
@@ -36,9 +24,6 @@ public final class KeyTable {
 
   /** A partition with this many slots for each entry shrinks. */
   private static final int SPARSE_SLOTS_PER_ENTRY = 8;
-
-  /** Shared by all chunks without entries, and never written. */
-  private static final long[] EMPTY_CHUNK = new long[FIELD_COUNT << CHUNK_BITS];
 
   /**
    * Linear probing. A slot holds 0, or an ordinal plus 1 in the bits of {@link #getOrdinalMask} and
@@ -53,8 +38,7 @@ public final class KeyTable {
 
   private int[] partitionCounts = {};
   private int partitionMask;
-  private long[][] chunks = {};
-  private short[] chunkEntryCounts = {};
+  private final KeyEntries entries = new KeyEntries();
 
   /** No lower ordinal is free. */
   private int lowestFreeOrdinal;
@@ -82,7 +66,7 @@ public final class KeyTable {
     slotMasks = new int[partitionCount];
     partitionCounts = new int[partitionCount];
     for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
-      if (getPosition(ordinal) != 0) {
+      if (!entries.isFree(ordinal)) {
         partitionCounts[getPartitionIndex(computeHash(ordinal))]++;
       }
     }
@@ -90,7 +74,7 @@ public final class KeyTable {
       allocatePartition(index);
     }
     for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
-      if (getPosition(ordinal) != 0) {
+      if (!entries.isFree(ordinal)) {
         fillSlot(ordinal);
       }
     }
@@ -104,21 +88,21 @@ public final class KeyTable {
 
   /** Adds free ordinals until there are {@code minCount}. */
   public void ensureOrdinalCount(int minCount) {
-    while (ordinalCount < minCount) {
-      addOrdinal();
+    if (ordinalCount < minCount) {
+      entries.ensureCapacity(minCount);
+      ordinalCount = minCount;
     }
   }
 
   /** Returns whether {@code ordinal} has no entry. All its fields are then 0. */
   public boolean isFree(int ordinal) {
-    return ordinal >= ordinalCount || getPosition(ordinal) == 0;
+    return ordinal >= ordinalCount || entries.isFree(ordinal);
   }
 
   /** Returns the lowest free ordinal, which may equal {@link #getOrdinalCount}. */
   public int findFreeOrdinal() {
     while (!isFree(lowestFreeOrdinal)) {
-      boolean isChunkFull = chunkEntryCounts[lowestFreeOrdinal >>> CHUNK_BITS] > CHUNK_MASK;
-      lowestFreeOrdinal = (isChunkFull ? lowestFreeOrdinal | CHUNK_MASK : lowestFreeOrdinal) + 1;
+      lowestFreeOrdinal = entries.findNextCandidate(lowestFreeOrdinal);
     }
     return lowestFreeOrdinal;
   }
@@ -139,8 +123,8 @@ public final class KeyTable {
     for (int slot = (int) hash & slotMask; slots[slot] != 0; slot = (slot + 1) & slotMask) {
       int ordinal = (slots[slot] & ordinalMask) - 1;
       if ((slots[slot] & ~ordinalMask) == tag
-          && getField(ordinal, KEY_LOW) == key.low()
-          && getField(ordinal, KEY_HIGH) == key.high()) {
+          && entries.getKeyLow(ordinal) == key.low()
+          && entries.getKeyHigh(ordinal) == key.high()) {
         return ordinal;
       }
     }
@@ -150,28 +134,28 @@ public final class KeyTable {
   /** Starts to load an entry into the CPU cache. The misses of consecutive calls overlap. */
   public void prefetchEntry(int ordinal) {
     if (ordinal < ordinalCount) {
-      prefetchedWord += getField(ordinal, KEY_HIGH) + getField(ordinal, SIZE_AND_FLAGS);
+      prefetchedWord += entries.getKeyHigh(ordinal) + entries.getFlags(ordinal);
     }
   }
 
   public DocumentKey getKey(int ordinal) {
-    return new DocumentKey(getField(ordinal, KEY_HIGH), getField(ordinal, KEY_LOW));
+    return new DocumentKey(entries.getKeyHigh(ordinal), entries.getKeyLow(ordinal));
   }
 
   public long getDigest(int ordinal) {
-    return getField(ordinal, DIGEST);
+    return entries.getDigest(ordinal);
   }
 
   public long getSequence(int ordinal) {
-    return getField(ordinal, SEQUENCE);
+    return entries.getSequence(ordinal);
   }
 
   public long getPosition(int ordinal) {
-    return getField(ordinal, POSITION);
+    return entries.getPosition(ordinal);
   }
 
   public int getSizeBytes(int ordinal) {
-    return (int) (getField(ordinal, SIZE_AND_FLAGS) >>> 32);
+    return entries.getSizeBytes(ordinal);
   }
 
   /** Returns the size of the largest record that the table has held. */
@@ -180,7 +164,7 @@ public final class KeyTable {
   }
 
   public int getFlags(int ordinal) {
-    return (int) getField(ordinal, SIZE_AND_FLAGS);
+    return entries.getFlags(ordinal);
   }
 
   /** Returns the counts and the total size of the current records, plus the arguments. */
@@ -202,25 +186,16 @@ public final class KeyTable {
       long position,
       int recordSizeBytes) {
     ensureOrdinalCount(ordinal + 1);
-    int chunkIndex = ordinal >>> CHUNK_BITS;
     boolean isNew = isFree(ordinal);
     if (!isNew) {
       countFlags(getFlags(ordinal), -1);
-    } else if (chunkEntryCounts[chunkIndex]++ == 0) {
-      chunks[chunkIndex] = new long[EMPTY_CHUNK.length];
     }
-    long[] chunk = chunks[chunkIndex];
-    int offset = (ordinal & CHUNK_MASK) * FIELD_COUNT;
-    chunk[offset + KEY_HIGH] = key.high();
-    chunk[offset + KEY_LOW] = key.low();
-    chunk[offset + POSITION] = position;
+    countFlags(flags, 1);
+    entries.setState(ordinal, key, digest);
+    replaceRecord(ordinal, sequence, flags, position, recordSizeBytes);
     if (isNew && hasHashTable) {
       insertOrdinal(ordinal);
     }
-    countFlags(flags, 1);
-    chunk[offset + DIGEST] = digest;
-    chunk[offset + SEQUENCE] = sequence;
-    setRecord(ordinal, flags, position, recordSizeBytes);
   }
 
   /** Frees {@code ordinal}, which has an entry. */
@@ -230,12 +205,7 @@ public final class KeyTable {
     }
     countFlags(getFlags(ordinal), -1);
     sizeBytes -= getSizeBytes(ordinal);
-    int chunkIndex = ordinal >>> CHUNK_BITS;
-    int offset = (ordinal & CHUNK_MASK) * FIELD_COUNT;
-    Arrays.fill(chunks[chunkIndex], offset, offset + FIELD_COUNT, 0);
-    if (--chunkEntryCounts[chunkIndex] == 0) {
-      chunks[chunkIndex] = EMPTY_CHUNK;
-    }
+    entries.removeEntry(ordinal);
     lowestFreeOrdinal = Math.min(lowestFreeOrdinal, ordinal);
   }
 
@@ -246,28 +216,14 @@ public final class KeyTable {
 
   /** As {@link #moveEntry}. {@code flags} may differ in the bits that no statistic counts. */
   public void setRecord(int ordinal, int flags, long position, int recordSizeBytes) {
+    replaceRecord(ordinal, getSequence(ordinal), flags, position, recordSizeBytes);
+  }
+
+  private void replaceRecord(
+      int ordinal, long sequence, int flags, long position, int recordSizeBytes) {
     sizeBytes += recordSizeBytes - getSizeBytes(ordinal);
     maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
-    long[] chunk = chunks[ordinal >>> CHUNK_BITS];
-    int offset = (ordinal & CHUNK_MASK) * FIELD_COUNT;
-    chunk[offset + POSITION] = position;
-    chunk[offset + SIZE_AND_FLAGS] = (long) recordSizeBytes << 32 | flags;
-  }
-
-  private long getField(int ordinal, int field) {
-    return chunks[ordinal >>> CHUNK_BITS][(ordinal & CHUNK_MASK) * FIELD_COUNT + field];
-  }
-
-  private void addOrdinal() {
-    if ((ordinalCount & CHUNK_MASK) == 0) {
-      int chunkIndex = ordinalCount >>> CHUNK_BITS;
-      if (chunkIndex == chunks.length) {
-        chunks = Arrays.copyOf(chunks, chunkIndex * 2 + 1);
-        chunkEntryCounts = Arrays.copyOf(chunkEntryCounts, chunks.length);
-      }
-      chunks[chunkIndex] = EMPTY_CHUNK;
-    }
-    ordinalCount++;
+    entries.setRecord(ordinal, sequence, flags, position, recordSizeBytes);
   }
 
   private void countFlags(int flags, int increment) {
@@ -375,7 +331,7 @@ public final class KeyTable {
   }
 
   private long computeHash(int ordinal) {
-    return computeHash(getField(ordinal, KEY_HIGH), getField(ordinal, KEY_LOW));
+    return computeHash(entries.getKeyHigh(ordinal), entries.getKeyLow(ordinal));
   }
 
   private static long computeHash(long keyHigh, long keyLow) {

@@ -67,6 +67,38 @@ class TablesTest {
   }
 
   @Test
+  void keyTableRetainsValuesThatExceedItsPackedFields() {
+    KeyTable table = new KeyTable();
+    Map<Integer, long[]> expected = new HashMap<>();
+    for (int step = 0; step < 600_000; step++) {
+      int ordinal = random.nextInt(200_000);
+      if (random.nextInt(8) == 0 && expected.remove(ordinal) != null) {
+        table.removeEntry(ordinal);
+        continue;
+      }
+      // The first half fills the dictionaries, and the second half releases their prefixes.
+      long bound = 1L << random.nextInt(10, step < 300_000 ? 63 : 34);
+      long sequence = random.nextLong(1, bound);
+      long position = random.nextLong(1, bound);
+      int sizeBytes = random.nextInt(1, 17_000);
+      int flags = random.nextInt(256);
+      table.setEntry(ordinal, new DocumentKey(1, ordinal), 1, sequence, flags, position, sizeBytes);
+      expected.put(ordinal, new long[] {sequence, flags, position, sizeBytes});
+    }
+
+    expected.forEach(
+        (ordinal, values) ->
+            assertThat(
+                    new long[] {
+                      table.getSequence(ordinal),
+                      table.getFlags(ordinal),
+                      table.getPosition(ordinal),
+                      table.getSizeBytes(ordinal)
+                    })
+                .isEqualTo(values));
+  }
+
+  @Test
   void changeListScansLatestChangesInOrder() {
     ChangeList changes = new ChangeList();
     TreeMap<Long, Integer> expected = new TreeMap<>();
