@@ -62,7 +62,9 @@ public final class Worker {
           ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
               .getMaxFileDescriptorCount();
       return new Config(
-          store, replication, index.withDescriptorCount(descriptorCount / workerCount));
+          store.withDescriptorCount(descriptorCount / workerCount),
+          replication,
+          index.withDescriptorCount(descriptorCount / workerCount));
     }
   }
 
@@ -107,7 +109,9 @@ public final class Worker {
     long directoryId =
         DataDirectory.checkWorkerDirectory(
             fileSystem, directory, network.getLocalNodeId(), workerIndex);
-    store = SegmentStore.open(loop, fileSystem, directory.resolve("store"), config.store());
+    store =
+        SegmentStore.open(
+            loop, fileSystem, directory.resolve("store"), config.store(), this::hasIntactPeers);
     ReplacedDirectory.checkDirectoryId(store, fileSystem.openMarker(directory), directoryId);
     rpc = new Rpc(loop, network, workerIndex, workerCount);
     indexManager = new IndexManager(loop, fileSystem, indexDirectory, config.index());
@@ -129,6 +133,18 @@ public final class Worker {
             new StoreIdentity(
                 rpc.getLocalNodeId(), workerIndex, ReplacedDirectory.computeInstanceId(store)));
     replication.start(witnessFile, this::updateCopies);
+  }
+
+  /** While the store opens, the state of the peers is unknown, and their existence suffices. */
+  private boolean hasIntactPeers() {
+    if (replication != null) {
+      return replication.hasIntactPeers();
+    }
+    ClusterMetadata metadata = metadataService.getCurrent();
+    return metadata.version() > 0
+        && metadata.databases().values().stream()
+            .flatMap(database -> database.placement().stream())
+            .allMatch(nodeIds -> nodeIds.size() > 2);
   }
 
   public EventLoop getLoop() {

@@ -296,6 +296,20 @@ public final class Replication implements ChangeCursors {
     return copies.countShardsWithoutQuorum();
   }
 
+  /** Returns whether two reachable peers of each local copy serve. */
+  public boolean hasIntactPeers() {
+    return appliedVersion > 0
+        && copies.getCopies().stream()
+            .allMatch(
+                copy ->
+                    copy.links.stream()
+                            .filter(
+                                link ->
+                                    link.isPeerServing() && context.rpc().isReachable(link.nodeId))
+                            .count()
+                        >= 2);
+  }
+
   /** Returns why a local copy refuses service or a shard has no quorum, if that is so. */
   public Optional<String> findUnavailabilityReason() {
     return appliedVersion == 0

@@ -235,9 +235,10 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Makes each read of the byte at {@code offset} fail until that byte is written. */
   public void injectReadError(Path path, int offset) {
     ((FileInode) requireNonNull(tree.find(path))).unreadableOffsets.set(offset);
+    hasFlippedBit = true;
   }
 
-  /** Returns whether {@link #flipBit} was ever called, or a block was torn. */
+  /** Returns whether {@link #flipBit} was ever called, or a block was torn or unreadable. */
   public boolean hasFlippedBit() {
     return hasFlippedBit;
   }

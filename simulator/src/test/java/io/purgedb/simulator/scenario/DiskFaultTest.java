@@ -77,6 +77,26 @@ class DiskFaultTest {
   }
 
   @SeededTest
+  void unreadableSectorIsRepairedFromThePeers(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.third, null);
+    scenario.awaitEqualCopies();
+    scenario.runForSeconds(3);
+    long integrityId = getCopy(scenario.third).store().getIntegrityId();
+    String marker = KnownRevision.getMarker(revision.content);
+    SimulatedFileSystem disk = scenario.third.disk;
+    for (Path path : disk.findFilesContaining(marker)) {
+      disk.injectReadError(
+          path, new String(disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
+    }
+
+    scenario.simulation.scheduler.await(getCopy(scenario.third).worker().getStore().compact());
+
+    assertThat(getCopy(scenario.third).store().getIntegrityId()).isNotEqualTo(integrityId);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
   void oldDiskDoesNotRestoreAPurgedDocument(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.third, null);
