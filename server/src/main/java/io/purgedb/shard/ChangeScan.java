@@ -213,7 +213,7 @@ final class ChangeScan {
   /** The count of a partition must not depend on the other partitions of the shard. */
   private long countPendingRows(long cursor, int minShardCount) {
     return partition != null
-        ? partition.streamIndexed().filter(ordinal -> isAfterCursor(ordinal, cursor)).count()
+        ? partition.streamMembers().filter(ordinal -> isAfterCursor(ordinal, cursor)).count()
         : Math.max(minShardCount, copy.estimateChangeCount(isDescending ? 0 : cursor));
   }
 

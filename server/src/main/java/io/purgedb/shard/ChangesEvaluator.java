@@ -169,7 +169,7 @@ public final class ChangesEvaluator
       return scanCopies(
           evaluation, parameters, PartitionOrdinals.fromRecentChanges(copy, sequence));
     }
-    return PartitionOrdinals.read(indexes, copy, partition)
+    return PartitionOrdinals.read(indexes, evaluation.getLoader(), copy, partition)
         .thenCompose(ordinals -> scanCopies(evaluation, parameters, ordinals));
   }
 

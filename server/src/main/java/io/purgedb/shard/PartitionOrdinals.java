@@ -6,9 +6,12 @@ import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Partition;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The documents of one partition in one copy. Each of them is in at least one of the arrays when
@@ -16,43 +19,74 @@ import java.util.stream.IntStream;
  *
  * @param live from the id index
  * @param deleted from the tombstone index
- * @param recent the documents, of any partition, that changed while the indexes were read
+ * @param changed those that changed while the indexes were read, so that both may lack them
+ * @param untested the documents, of any partition, that changed even later
  */
-record PartitionOrdinals(int[] live, int[] deleted, int[] recent) {
+record PartitionOrdinals(int[] live, int[] deleted, int[] changed, int[] untested) {
   private static final int[] NO_ORDINALS = {};
 
   /** Fails with status 503 if an index of {@code copy} cannot answer. */
   static CompletableFuture<PartitionOrdinals> read(
-      IndexManager indexes, ShardStore copy, Partition partition) {
+      IndexManager indexes, DocumentLoader loader, ShardStore copy, Partition partition) {
     long indexedSequence = copy.getUpdateSequence();
     IdRange range =
         IdRange.ALL.restrictToScope(
             new IdRange.Scope(partition.getLowerBound(), partition.getUpperBound()), false);
-    return indexes
-        .scanOrdinals(copy, IndexManager.ID_INDEX, range)
-        .thenCombine(
-            indexes.scanOrdinals(copy, IndexDefinition.TOMBSTONES.id(), range),
-            (live, deleted) ->
-                new PartitionOrdinals(live, deleted, listChanges(copy, indexedSequence)));
+    CompletableFuture<int[]> live = indexes.scanOrdinals(copy, IndexManager.ID_INDEX, range);
+    CompletableFuture<int[]> deleted =
+        indexes.scanOrdinals(copy, IndexDefinition.TOMBSTONES.id(), range);
+    return CompletableFuture.allOf(live, deleted)
+        .thenCompose(
+            _ -> {
+              long testedSequence = copy.getUpdateSequence();
+              return selectMembers(loader, copy, partition, listChanges(copy, indexedSequence))
+                  .thenApply(
+                      changed ->
+                          new PartitionOrdinals(
+                              live.resultNow(),
+                              deleted.resultNow(),
+                              changed,
+                              listChanges(copy, testedSequence)));
+            });
   }
 
   /** Returns a superset of the partition's changes after {@code sequence}, without an index. */
   static PartitionOrdinals fromRecentChanges(ShardStore copy, long sequence) {
-    return new PartitionOrdinals(NO_ORDINALS, NO_ORDINALS, listChanges(copy, sequence));
+    return new PartitionOrdinals(
+        NO_ORDINALS, NO_ORDINALS, NO_ORDINALS, listChanges(copy, sequence));
   }
 
   /** May repeat an ordinal. */
   IntStream streamCandidates() {
-    return IntStream.concat(streamIndexed(), Arrays.stream(recent));
+    return IntStream.concat(streamMembers(), Arrays.stream(untested));
   }
 
-  IntStream streamIndexed() {
-    return IntStream.concat(Arrays.stream(live), Arrays.stream(deleted));
+  /** Includes every document that existed when {@link #read} was called. May repeat an ordinal. */
+  IntStream streamMembers() {
+    return Stream.of(live, deleted, changed).flatMapToInt(Arrays::stream);
+  }
+
+  private static CompletableFuture<int[]> selectMembers(
+      DocumentLoader loader, ShardStore copy, Partition partition, int[] ordinals) {
+    IntArrayList members = new IntArrayList();
+    IntIterator remaining = IntIterators.wrap(ordinals);
+    return loader
+        .visitDocuments(
+            Arrays.stream(ordinals)
+                .mapToObj(ordinal -> new DocumentLoader.Target(copy, copy.getKey(ordinal)))
+                .toList(),
+            null,
+            document -> {
+              int ordinal = remaining.nextInt();
+              return !partition.containsId(document.id()) || members.add(ordinal);
+            })
+        .thenApply(_ -> members.toIntArray());
   }
 
   private static int[] listChanges(ShardStore copy, long afterSequence) {
     IntArrayList ordinals = new IntArrayList();
-    copy.scanChanges(afterSequence, (_, ordinal) -> ordinals.add(ordinal));
+    copy.scanChanges(
+        afterSequence, (_, ordinal) -> ChangeScan.isHidden(copy, ordinal) || ordinals.add(ordinal));
     return ordinals.toIntArray();
   }
 }

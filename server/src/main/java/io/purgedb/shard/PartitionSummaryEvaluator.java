@@ -60,7 +60,7 @@ public final class PartitionSummaryEvaluator
           ShardPosition head =
               ShardPosition.INITIAL.advanceToHead(
                   evaluation.getCopyIndex(copy), cursors.getPeerCursors(copy.getShard()));
-          return PartitionOrdinals.read(indexes, copy, partition)
+          return PartitionOrdinals.read(indexes, evaluation.getLoader(), copy, partition)
               .thenApply(
                   ordinals ->
                       new PartitionSummary(
@@ -68,7 +68,7 @@ public final class PartitionSummaryEvaluator
                           ordinals.live().length,
                           ordinals.deleted().length,
                           ordinals
-                              .streamIndexed()
+                              .streamMembers()
                               .mapToLong(ordinal -> copy.getRecordSizeBytes(copy.getKey(ordinal)))
                               .sum()));
         });

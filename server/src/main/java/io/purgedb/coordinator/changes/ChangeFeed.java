@@ -340,7 +340,7 @@ public final class ChangeFeed {
     unfinishedShards.set(shard, !result.isComplete());
     if (result.isComplete()) {
       sweeps.remove(shard);
-    } else if (scanBudgets[shard] < 0 || options.isDescending()) {
+    } else if (scanBudgets[index] < 0 || options.isDescending()) {
       sweeps.put(shard, Objects.requireNonNullElse(result.sweep(), Sweep.UNSTARTED));
     }
   }

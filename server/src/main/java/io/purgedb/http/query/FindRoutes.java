@@ -9,6 +9,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -74,7 +75,10 @@ final class FindRoutes {
 
   private CompletableFuture<Response> findDocuments(Request request) {
     MangoOptions options = MangoOptions.readBody(request, OPTION_NAMES);
-    ResultRenderer renderer = new ResultRenderer(options);
+    ResultRenderer renderer =
+        new ResultRenderer(
+            options,
+            request.getEditCaller().isAdmin() || PartitionPaths.findPartition(request) == null);
     return queries
         .openFind(request.getDatabase(), parseRequest(request, options))
         .thenCompose(
@@ -169,10 +173,15 @@ final class FindRoutes {
     private final DocumentRenderer renderer;
     private final @Nullable Projection projection;
     private final boolean includesStatistics;
+
+    /** A JSON index is not ordered by partition, so its scan counts the documents of others. */
+    private final boolean mayCountOtherPartitions;
+
     private boolean isStarted;
     private long resultCount;
 
-    ResultRenderer(MangoOptions options) {
+    ResultRenderer(MangoOptions options, boolean mayCountOtherPartitions) {
+      this.mayCountOtherPartitions = mayCountOtherPartitions;
       renderer =
           new DocumentRenderer(false, false, options.getBoolean("conflicts", false), false, 0);
       projection = MangoOptions.parseProjection(options.object().path("fields"));
@@ -202,8 +211,10 @@ final class FindRoutes {
       writer.writeName("bookmark").writeString(Bookmark.format(reader.getBookmark()));
       if (includesStatistics) {
         writer.writeName("execution_stats").beginObject();
-        writer.writeName("total_keys_examined").writeNumber(reader.getExaminedCount());
-        writer.writeName("total_docs_examined").writeNumber(reader.getExaminedCount());
+        if (mayCountOtherPartitions || reader.getPlan().index() == null) {
+          writer.writeName("total_keys_examined").writeNumber(reader.getExaminedCount());
+          writer.writeName("total_docs_examined").writeNumber(reader.getExaminedCount());
+        }
         writer.writeName("total_quorum_docs_examined").writeNumber(0);
         writer.writeName("results_returned").writeNumber(resultCount);
         writer.writeName("execution_time_ms");

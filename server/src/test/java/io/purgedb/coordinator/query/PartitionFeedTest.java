@@ -32,8 +32,10 @@ class PartitionFeedTest {
 
   private QueryCluster cluster = new QueryCluster(3, 1, true);
 
-  @Test
-  void pagesListAndCountOnlyThePartition() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void pagesListAndCountOnlyThePartition(int shardCount) {
+    cluster = new QueryCluster(3, shardCount, true);
     List<String> ids = createIds("b:", 25);
     cluster.write(createIds("a:", 100), "{}");
     ids.forEach(id -> cluster.write(id, "{}"));
