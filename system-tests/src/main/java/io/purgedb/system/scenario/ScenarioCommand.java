@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       OverloadScenario.class,
       LimitsScenario.class,
       HotDocumentScenario.class,
+      ClinicsScenario.class,
       TopologyScenario.class,
       UpgradeScenario.class,
       RecordCommand.class,
