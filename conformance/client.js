@@ -12,10 +12,15 @@ class Database {
   /** @param {string} serverUrl @param {string} name */
   constructor(serverUrl, name) {
     const { origin, username, password } = new URL(serverUrl);
+    this.serverUrl = serverUrl;
     this.name = name;
     this.url = `${origin}/${name}`;
     this.urlWithCredentials = `${serverUrl}/${name}`;
     this.authorization = `Basic ${btoa(`${username}:${password}`)}`;
+  }
+
+  getPartition(partitionName) {
+    return new Database(this.serverUrl, `${this.name}/_partition/${partitionName}`);
   }
 
   /** Resolves once the response head arrives. `path` is relative to the database. */
@@ -41,9 +46,9 @@ class Database {
 }
 
 /** Creates a database that is deleted after the test of `context`. */
-async function createDatabase(context, serverUrl) {
+async function createDatabase(context, serverUrl, query = '') {
   const database = new Database(serverUrl, `conformance_${crypto.randomBytes(8).toString('hex')}`);
-  await database.fetchJson('PUT', '');
+  await database.fetchJson('PUT', query);
   context.after(() => database.sendRequest('DELETE', ''));
   return database;
 }

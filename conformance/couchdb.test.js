@@ -287,3 +287,20 @@ defineTest('expected failure: a pull skips a document that is purged after its c
 
   await assert.rejects(runReplicator(source, couch), /missing_doc/);
 });
+
+defineTest('a partition is a source and a target', async ({ context, couch }) => {
+  const clinics = await createDatabase(context, process.env.COUCH_URL, '?partitioned=true&q=1');
+  const returned = await createDatabase(context, couchUrl);
+  await clinics.fetchJson('PUT', '/c2:other', {});
+  const docs = [createLeaf('c1:conflict', 'ba'), createLeaf('c1:conflict', 'ca'), createLeaf('c1:deleted', 'ba', { _deleted: true }), createLeaf('c1:scans', 'a', { _attachments: createAttachments() })];
+  await couch.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs });
+  const expectedContents = await readContents(couch);
+  await couch.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: '_design/app' }, { _id: 'c2:foreign' }, { _id: 'c2:scans', _attachments: createAttachments() }] });
+
+  const push = await runReplicator(couch, clinics.getPartition('c1'));
+  await runReplicator(clinics.getPartition('c1'), returned);
+
+  assert.equal(push.history[0].doc_write_failures, 3);
+  assert.deepEqual(await readContents(returned), expectedContents);
+  assert.equal((await runReplicator(clinics.getPartition('c1'), returned)).no_changes, true);
+});

@@ -1,11 +1,12 @@
 'use strict';
 
-// Partitioned databases, through nano.
+// Partitioned databases, through nano and PouchDB.
 
 const assert = require('node:assert/strict');
 const { randomBytes } = require('node:crypto');
 const { test } = require('node:test');
 const nano = require('nano');
+const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
 const { Database, getSortedIds } = require('./client');
 
 /** With one shard, all partitions share it. */
@@ -18,7 +19,7 @@ function defineTest(name, runTest) {
       const db = nano(database.urlWithCredentials);
       const docs = ['a', 'b', 'b1', 'ü'].flatMap((clinic) => [1, 2, 3].map((rank) => ({ _id: `${clinic}:${rank}`, rank, notes: rank > 1 ? 'severe asthma' : 'healthy' })));
       await db.bulk({ docs: [...docs, { _id: '_design/search', nouveau: { text: { fields: ['notes'] } } }] });
-      await runTest({ database, db });
+      await runTest({ context, database, db });
     });
   }
 }
@@ -63,4 +64,65 @@ defineTest('search pages through one partition and omits a purged document', asy
 
   assert.deepEqual(getSortedIds((await search({ q: '*:*' })).hits), ['b:1', 'b:3']);
   assert.equal((await database.fetchJson('GET', '/_design/search/_nouveau/text?q=asthma')).total_hits, 7);
+});
+
+defineTest('PouchDB syncs with one partition, and gets a refusal for each other id', async ({ context, database, db }) => {
+  const device = new PouchDB(database.name, { adapter: 'memory' });
+  context.after(() => device.destroy());
+  const remote = new PouchDB(database.getPartition('b').urlWithCredentials);
+  const [serverScan, deviceScan] = [randomBytes(300000), randomBytes(300000)];
+  await db.attachment.insert('b:scan', 'pages/1', serverScan, 'image/png');
+  await db.destroy('b:3', (await db.get('b:3'))._rev);
+  await device.bulkDocs([{ _id: 'b:photo', _attachments: { photo: { content_type: 'image/png', data: deviceScan } } }, { _id: 'a:1' }, { _id: '_design/app' }]);
+
+  const { push } = await device.sync(remote, { batch_size: 2 });
+
+  assert.deepEqual(push.errors.map((error) => `${error.id} ${error.name}`).sort(), ['_design/app forbidden', 'a:1 forbidden']);
+  assert.deepEqual(getSortedIds((await device.changes()).results), ['_design/app', 'a:1', 'b:1', 'b:2', 'b:3', 'b:photo', 'b:scan']);
+  assert.deepEqual([await device.getAttachment('b:scan', 'pages/1'), await db.attachment.get('b:photo', 'photo')].map((bytes) => Buffer.from(bytes)), [serverScan, deviceScan]);
+  assert.equal((await db.get('a:1', { conflicts: true }))._conflicts, undefined);
+  const info = await remote.info();
+  assert.deepEqual([info.doc_count, info.doc_del_count, info.sizes.active > 0], [4, 1, true]);
+  assert.equal(await remote.id(), await new PouchDB(`${process.env.SECOND_NODE_URL}/${database.name}/_partition/b`).id());
+
+  const pull = device.replicate.from(remote, { live: true });
+  await new Promise((resolve) => pull.once('paused', resolve));
+  const change = new Promise((resolve) => pull.once('change', resolve));
+  await db.insert({ _id: 'b1:live' });
+  await db.insert({ _id: 'b:live' });
+  assert.deepEqual((await change).docs.map((doc) => doc._id), ['b:live']);
+  pull.cancel();
+  await pull;
+});
+
+defineTest('each partition has its own local documents', async ({ database }) => {
+  const endpoints = [database, database.getPartition('a'), database.getPartition('b')];
+  for (const [index, endpoint] of endpoints.entries()) await endpoint.fetchJson('PUT', '/_local/checkpoint', { index });
+
+  await endpoints[1].fetchJson('DELETE', '/_local/checkpoint');
+  await endpoints[2].fetchJson('POST', '/_bulk_docs', { docs: [{ _id: '_local/checkpoint', index: 3 }] });
+
+  const replies = await Promise.all(endpoints.map((endpoint) => endpoint.sendRequest('GET', '/_local/checkpoint')));
+  assert.deepEqual(replies.map(({ json }) => json.error ?? `${json._id} ${json.index}`), ['_local/checkpoint 0', 'not_found', '_local/checkpoint 3']);
+});
+
+defineTest('the answer for an id of another partition does not depend on that document', async ({ database, db }) => {
+  const partition = database.getPartition('b');
+  const { _rev } = await db.get('a:1');
+  await database.fetchJson('POST', '/_purge', { 'a:2': '*' });
+
+  assert.deepEqual(await partition.fetchJson('POST', '/_revs_diff', { 'a:1': [_rev] }), { 'a:1': { missing: [_rev] } });
+  assert.deepEqual(await partition.fetchJson('POST', '/_purge_diff', { 'a:2': [] }), {});
+  for (const path of ['/a:1', '/a:absent', '/a:1/scan', '/_design/search']) assert.equal((await partition.sendRequest('GET', path)).status, 403);
+});
+
+defineTest('only the parameter `partition` accepts a token of the database', async ({ database, db }) => {
+  const { update_seq: since } = await db.info();
+  await db.bulk({ docs: [{ _id: 'a:4' }, { _id: 'b:4' }] });
+
+  const feed = await database.fetchJson('GET', `/_changes?partition=b&since=${since}`);
+
+  assert.deepEqual(getSortedIds(feed.results), ['b:4']);
+  assert.deepEqual((await database.fetchJson('GET', `/_partition/b/_changes?since=${feed.last_seq}`)).results, []);
+  assert.equal((await database.sendRequest('GET', `/_partition/b/_changes?since=${since}`)).status, 400);
 });

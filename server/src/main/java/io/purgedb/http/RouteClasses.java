@@ -16,7 +16,12 @@ final class RouteClasses {
   static final Set<String> PURGE_PATTERNS = Set.of("/{db}/_purge", "/{db}/_erasures");
 
   private static final Set<String> BULK_PATTERNS =
-      Set.of("/{db}/_bulk_docs", "/{db}/_bulk_get", "/{db}/_revs_diff", "/{db}/_changes");
+      Set.of(
+          "/{db}/_bulk_docs",
+          "/{db}/_bulk_get",
+          "/{db}/_revs_diff",
+          "/{db}/_purge_diff",
+          "/{db}/_changes");
 
   private static final int DOCUMENT_EXPANSION_FACTOR = 2;
 

@@ -21,11 +21,14 @@ final class RoutePermissions {
           "/_bulk_get",
           "/_changes",
           "/_design_docs",
+          "/_devices/{device}/check",
+          "/_devices/{device}/confirmation",
           "/_ensure_full_commit",
           "/_explain",
           "/_find",
           "/_local_docs",
           "/_nouveau/{index}",
+          "/_purge_diff",
           "/_revs_diff");
 
   private RoutePermissions() {}

@@ -26,6 +26,8 @@ import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.TokenVerifier;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.backup.BackupRoutes;
+import io.purgedb.http.device.DeviceRegistry;
+import io.purgedb.http.device.DeviceRoutes;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.erasure.ErasureRoutes;
 import io.purgedb.http.erasure.PurgeFeedRoutes;
@@ -89,7 +91,10 @@ final class HttpApi {
     ErasureService erasures =
         new ErasureService(
             workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries);
-    new ErasureRoutes(erasures, new ReceiptExporter(config.cluster().secret(), loops.getFirst()))
+    DeviceRegistry devices = new DeviceRegistry(queries, pipeline);
+    new DeviceRoutes(devices, queries, pipeline.getDocuments()).addTo(routes);
+    new ErasureRoutes(
+            erasures, new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()))
         .addTo(routes);
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);

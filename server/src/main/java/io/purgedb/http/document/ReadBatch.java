@@ -14,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * Renders a response with one row for each of many ids. It reads them from a quorum in concurrent
  * groups, and a group only when the client can take its rows.
  */
-final class ReadBatch implements RowStream.BatchRenderer {
+public final class ReadBatch implements RowStream.BatchRenderer {
   /** The format of one response. */
-  interface Format {
+  public interface Format {
     void writeHeader(JsonWriter writer);
 
     /** {@code document} is that of the id at {@code index}; a local one has no leaves. */
@@ -36,7 +36,7 @@ final class ReadBatch implements RowStream.BatchRenderer {
   private final ReadWindow window = new ReadWindow(this::readDocument);
   private int rowCount;
 
-  ReadBatch(
+  public ReadBatch(
       DocumentService documents,
       DatabaseInfo database,
       List<byte[]> ids,

@@ -7,17 +7,21 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.proof.ReceiptSigner;
+import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.runtime.EventLoop;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Signs a receipt when it is read, so no key and no signature is stored. Thread-safe. */
 public final class ReceiptExporter {
+  private final DeviceRegistry devices;
   private final EventLoop loop;
   private final ReceiptSigner signer;
 
   /** Signatures are computed on the background threads of {@code loop}. */
-  public ReceiptExporter(String clusterSecret, EventLoop loop) {
+  public ReceiptExporter(DeviceRegistry devices, String clusterSecret, EventLoop loop) {
+    this.devices = devices;
     this.loop = loop;
     signer = new ReceiptSigner(clusterSecret);
   }
@@ -32,7 +36,18 @@ public final class ReceiptExporter {
         .put(
             ReceiptSigner.DIGEST_KEY_MEMBER,
             DigestKey.deriveForOrder(database.hashKey(), receipt.id()).formatHex());
-    return completedFuture(json)
+    return addDeviceCount(json, database, receipt)
         .thenComposeAsync(_ -> loop.offload(() -> signer.signReceipt(json)), loop);
+  }
+
+  /** The count is null while it cannot be read, because the receipt needs fewer shards. */
+  private CompletableFuture<ObjectNode> addDeviceCount(
+      ObjectNode json, DatabaseInfo database, Receipt receipt) {
+    if (!database.isPartitioned() || receipt.savedAt() == null) {
+      return completedFuture(json);
+    }
+    return devices
+        .countUnconfirmed(database, receipt.shards(), _ -> true, Instant.parse(receipt.savedAt()))
+        .handle((count, _) -> json.put("unconfirmed_device_count", count));
   }
 }

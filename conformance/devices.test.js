@@ -1,0 +1,172 @@
+'use strict';
+
+// Purges reach devices: PouchDB on IndexedDB in Chromium, and RxDB.
+
+const assert = require('node:assert/strict');
+const { test } = require('node:test');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { createRxDatabase } = require('rxdb');
+const { replicateCouchDB } = require('rxdb/plugins/replication-couchdb');
+const { getRxStorageMemory } = require('rxdb/plugins/storage-memory');
+const { followRxDbPurges } = require('../clients/node/rxdb');
+const { hasChromium, runInBrowser } = require('./browser');
+const { createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
+
+function defineTest(name, runTest, options) {
+  test(`devices: ${name}`, { timeout: 120000, ...options }, async (context) => {
+    const database = await createDatabase(context, process.env.COUCH_URL, '?partitioned=true&q=1');
+    await runTest({ context, database, clinic: database.getPartition('c1') });
+  });
+}
+
+async function waitUntil(condition) {
+  const deadlineMs = Date.now() + 100000;
+  while (!(await condition())) {
+    assert.ok(Date.now() < deadlineMs, `timeout while waiting for ${condition}`);
+    await sleep(50);
+  }
+}
+
+/** Returns a function that reads the receipt, once the order is saved. */
+async function saveOrder(endpoint, ids) {
+  const { id } = await endpoint.fetchJson('POST', '/_erasures', { ids, reference: 'case 1' });
+  const readReceipt = () => endpoint.fetchJson('GET', `/_erasures/${id}`);
+  await waitUntil(async () => (await readReceipt()).state !== 'running');
+  return readReceipt;
+}
+
+/** Returns a collection, and a function that starts its replication. */
+async function createRxDbDevice(context, clinic) {
+  const device = await createRxDatabase({ name: clinic.name, storage: getRxStorageMemory(), multiInstance: false });
+  context.after(() => device.close());
+  const schema = { version: 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } } };
+  const { records } = await device.addCollections({ records: { schema } });
+  const startReplication = () => replicateCouchDB({
+    replicationIdentifier: 'clinic', collection: records, url: `${clinic.url}/`, live: true, pull: {}, push: {},
+    fetch: (url, init) => fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } }),
+  });
+  return { records, startReplication };
+}
+
+defineTest('_purge_diff names the purged revisions, their ancestors and their edits', async ({ database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:kept', 'ba'), createLeaf('c1:whole', 'ba'), createLeaf('c1:part', 'ba'), createLeaf('c1:part', 'ca')] });
+  await database.fetchJson('POST', '/_purge', { 'c1:whole': '*', 'c1:part': [createRevision(2, 'b')] });
+  const histories = ['a', 'ba', 'dba', 'ca', 'eca'].map((digits) => createLeaf('', digits)._revisions);
+  const [a, b, d, c, e] = histories.map(({ start, ids }) => `${start}-${ids[0]}`);
+
+  for (const endpoint of [database, clinic]) {
+    assert.deepEqual(await endpoint.fetchJson('POST', '/_purge_diff', { 'c1:kept': histories, 'c1:new': histories, 'c1:whole': histories, 'c1:part': histories }), {
+      'c1:whole': { purged: [a, b, d, c, e], leaves: [] },
+      'c1:part': { purged: [b, d], leaves: [c] },
+    });
+  }
+  assert.equal((await clinic.sendRequest('POST', '/_purge_diff', { 'c1:part': [b] })).status, 400);
+});
+
+defineTest('a receipt counts the devices without a later check, and still becomes erased', async ({ database, clinic }) => {
+  const earlyCheck = await clinic.fetchJson('POST', '/_devices/tablet/check', {});
+  await clinic.fetchJson('POST', '/_devices/lost/check', {});
+  const readReceipt = await saveOrder(database, ['c1:patient']);
+  await clinic.fetchJson('POST', '/_devices/tablet/confirmation', earlyCheck);
+  await waitUntil(async () => (await readReceipt()).state === 'erased');
+  assert.equal((await readReceipt()).unconfirmed_device_count, 2);
+
+  await waitUntil(async () => {
+    await clinic.fetchJson('POST', '/_devices/tablet/confirmation', await clinic.fetchJson('POST', '/_devices/tablet/check', {}));
+    return (await readReceipt()).unconfirmed_device_count === 1;
+  });
+
+  assert.deepEqual((await clinic.fetchJson('GET', '/_devices')).devices.map((device) => [device.name, device.confirmed_at === null]), [['lost', true], ['tablet', false]]);
+  assert.equal((await clinic.sendRequest('POST', '/_devices/lost/confirmation', { started_at: '2999-01-01T00:00:00Z' })).status, 409);
+  await clinic.fetchJson('DELETE', '/_devices/lost');
+  assert.equal((await readReceipt()).unconfirmed_device_count, 0);
+});
+
+/* global PouchDB, followPouchDbPurges, indexedDB */
+async function syncAndPurgeInBrowser({ databasePath, purge }) {
+  const url = `${location.origin}${databasePath}/_partition/c1`;
+  const device = new PouchDB('clinic', { adapter: 'indexeddb' });
+  await device.replicate.from(url);
+  await device.put({ ...await device.get('c1:edited'), note: 'secret edit' });
+  await device.put({ _id: 'c1:unsent', note: 'retained' });
+  await fetch(`${databasePath}/_purge`, { method: 'POST', headers: { 'content-type': 'application/json' }, body: JSON.stringify(purge) });
+  await fetch(`${url}/c1:recreated`, { method: 'PUT', body: '{"note":"retained"}' });
+  await device.replicate.from(url);
+
+  const follower = followPouchDbPurges(device, { url, deviceName: 'tablet 1' });
+  await follower.checkPurges();
+  follower.cancel();
+
+  const getResult = (request) => new Promise((resolve) => { request.onsuccess = () => resolve(request.result); });
+  const storage = await getResult(indexedDB.open('_pouch_clinic'));
+  const records = await getResult(storage.transaction('docs').objectStore('docs').getAll());
+  return {
+    storedText: JSON.stringify(records),
+    attachmentCount: records.flatMap((record) => Object.keys(record.attachments ?? {})).length,
+    docs: (await device.allDocs({ include_docs: true })).rows.map(({ doc }) => `${doc._id} ${doc.note}`),
+    failureCount: (await device.replicate.to(url)).doc_write_failures,
+  };
+}
+
+defineTest('PouchDB removes purged revisions from IndexedDB, and keeps all others', async ({ context, database, clinic }) => {
+  const secret = { note: 'secret', _attachments: { scan: { content_type: 'image/png', data: btoa('scan') } } };
+  const retained = { note: 'retained' };
+  await clinic.fetchJson('POST', '/_bulk_docs', {
+    new_edits: false,
+    docs: [
+      ...['whole', 'edited', 'recreated', 'winner', 'resolved'].map((name) => createLeaf(`c1:${name}`, 'ca', secret)),
+      createLeaf('c1:deleted', 'ca', { note: 'secret', _deleted: true }), createLeaf('c1:resolved', 'dba', { _deleted: true }),
+      createLeaf('c1:winner', 'ba', retained), createLeaf('c1:kept', 'a', retained),
+    ],
+  });
+  const leaf = [createRevision(2, 'c')];
+  const purge = { 'c1:whole': '*', 'c1:edited': leaf, 'c1:recreated': '*', 'c1:winner': leaf, 'c1:resolved': leaf, 'c1:deleted': '*' };
+
+  const { storedText, ...result } = await runInBrowser(context, database, syncAndPurgeInBrowser, { databasePath: `/${database.name}`, purge });
+
+  assert.match(storedText, /retained/);
+  assert.doesNotMatch(storedText, /secret/);
+  assert.deepEqual(result, { attachmentCount: 0, failureCount: 0, docs: ['kept', 'recreated', 'unsent', 'winner'].map((name) => `c1:${name} retained`) });
+  const [device] = (await clinic.fetchJson('GET', '/_devices')).devices;
+  assert.deepEqual([device.name, typeof device.confirmed_at], ['tablet 1', 'string']);
+}, { skip: !hasChromium && 'chromium is not installed' });
+
+defineTest('an unmodified RxDB syncs with a partition', async ({ context, database, clinic }) => {
+  await database.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:1', note: 'first' }, { _id: 'c2:1' }] });
+  const { records, startReplication } = await createRxDbDevice(context, clinic);
+  const replication = startReplication();
+  await replication.awaitInSync();
+
+  await (await records.findOne('c1:1').exec()).patch({ note: 'second' });
+  await clinic.fetchJson('PUT', '/c1:2', {});
+
+  await waitUntil(async () => (await clinic.fetchJson('GET', '/c1:1')).note === 'second' && await records.findOne('c1:2').exec());
+  assert.deepEqual(getSortedIds(await records.find().exec()), ['c1:1', 'c1:2']);
+  await replication.cancel();
+});
+
+defineTest('RxDB removes purged documents, writes none back, and continues after a refusal', async ({ context, database, clinic }) => {
+  const purgedIds = ['c1:erased', 'c1:purged', 'c1:unedited'];
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: [...purgedIds, 'c1:kept', 'c1:removed'].map((_id) => ({ _id })) });
+  const { records, startReplication } = await createRxDbDevice(context, clinic);
+  const firstReplication = startReplication();
+  await firstReplication.awaitInSync();
+  await firstReplication.cancel();
+  await records.bulkUpsert(['c1:erased', 'c1:purged', 'c2:foreign', 'c1:kept', 'c1:reused'].map((id) => ({ id, note: 'offline' })));
+  await records.bulkRemove(['c1:removed']);
+  await saveOrder(database, ['c1:erased']);
+  await database.fetchJson('POST', '/_purge', { 'c1:purged': '*', 'c1:unedited': '*', 'c1:reused': '*' });
+
+  const deniedIds = [];
+  const replication = startReplication();
+  await followRxDbPurges(replication, { onDenied: (row) => deniedIds.push(row.id) }).checkPurges();
+
+  const { rows } = await clinic.fetchJson('GET', '/_all_docs?include_docs=true');
+  assert.deepEqual(rows.map(({ doc }) => `${doc._id} ${doc.note}`), ['c1:kept offline', 'c1:reused offline']);
+  assert.deepEqual(deniedIds, ['c2:foreign']);
+  assert.deepEqual(getSortedIds(await records.find().exec()), ['c1:kept', 'c1:reused', 'c2:foreign']);
+  assert.deepEqual(await records.storageInstance.findDocumentsById(purgedIds, true), []);
+  const serverStates = await replication.metaInstance.findDocumentsById([...purgedIds, 'c1:kept'].map((id) => `${id}|0`), true);
+  assert.deepEqual(serverStates.map((state) => state.itemId), ['c1:kept']);
+  await replication.cancel();
+});
