@@ -60,6 +60,9 @@ final class VerifyReceiptCommand implements Callable<Integer> {
       description = "The expected selector, as JSON.")
   @Nullable Path selectorFile;
 
+  @Option(names = "--partition", paramLabel = "NAME", description = "The partition of the orders.")
+  @Nullable String partitionName;
+
   @Option(
       names = "--disks-destroyed",
       description = "Confirm that the disks in unerased_disks were destroyed.")
@@ -76,6 +79,9 @@ final class VerifyReceiptCommand implements Callable<Integer> {
     }
     List<ObjectNode> receipts = readObjects(receiptFile);
     receipts.forEach(receipt -> checkReceipt(receipt, publicKey));
+    if (partitionName != null || selectorFile != null) {
+      receipts.forEach(this::checkPartition);
+    }
     if (idFile != null) {
       checkIds(receipts, idFile);
     }
@@ -113,6 +119,19 @@ final class VerifyReceiptCommand implements Callable<Integer> {
       throw createError(
           receipt,
           "is authentic, but its order matched no document; check its selector or ids, and pass --allow-no-match if that is expected");
+    }
+  }
+
+  /** The selector of an order for one partition proves nothing about the others. */
+  private void checkPartition(ObjectNode receipt) {
+    if (partitionName == null && receipt.has("partition_digest")) {
+      throw createError(receipt, "is for one partition; name it with --partition");
+    }
+    if (partitionName != null
+        && !getDigestKey(receipt)
+            .digestPartition(partitionName)
+            .equals(getString(receipt, "partition_digest"))) {
+      throw createError(receipt, "is for another partition than " + partitionName);
     }
   }
 
@@ -214,6 +233,7 @@ final class VerifyReceiptCommand implements Callable<Integer> {
     }
     Stream.of(
             "database",
+            "partition_digest",
             "reference",
             "user",
             "created_at",

@@ -8,10 +8,17 @@ public final class RegistryRecords {
   public static final String SUPPRESSION_PREFIX = "suppression/";
   public static final String RECEIPT_PREFIX = "erasure/receipt/";
 
+  /**
+   * With the hash of a partition and the id of an order: an empty document that lists that receipt.
+   */
+  public static final String PARTITION_ENTRY_PREFIX = "erasure/partition/";
+
   private static final byte[] JOB_ID_PREFIX = HiddenIds.createId("job/");
   private static final byte[] SUPPRESSION_ID_PREFIX = HiddenIds.createId(SUPPRESSION_PREFIX);
   private static final byte[] RECEIPT_ID_PREFIX = HiddenIds.createId(RECEIPT_PREFIX);
 
+  private static final byte[] PARTITION_ENTRY_ID_PREFIX =
+      HiddenIds.createId(PARTITION_ENTRY_PREFIX);
   private static final byte[] ERASURE_ID_PREFIX = HiddenIds.createId("erasure/");
 
   private RegistryRecords() {}
@@ -27,7 +34,9 @@ public final class RegistryRecords {
   }
 
   public static boolean isPermanent(Document document) {
-    return isSuppressionRecord(document) || isReceipt(document);
+    return isSuppressionRecord(document)
+        || isReceipt(document)
+        || Document.hasPrefix(document.id(), PARTITION_ENTRY_ID_PREFIX);
   }
 
   public static boolean isSuppressionRecord(Document document) {

@@ -2,6 +2,7 @@ package io.purgedb.rule;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Partition;
 import io.purgedb.selector.Condition;
 import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.NfcTrees;
@@ -33,14 +34,35 @@ public record JsonHasher(byte[] hashKey) {
   /** No document id starts with this byte, so no hash equals a document key. */
   private static final byte DOMAIN_TAG = (byte) 0xFE;
 
+  private static final byte PARTITION_TAG = (byte) 0xFD;
+
   /** Returns whether {@code name} may index an array, and is therefore not hashed. */
   public static boolean isArrayIndex(String name) {
     return name.length() <= MAX_INDEX_LENGTH && FieldPath.isArrayIndex(name);
   }
 
+  /**
+   * Returns false for a long array index, and for {@code _conflicts}, which depends on other
+   * leaves.
+   */
+  static boolean isHashable(String name) {
+    return !name.equals("_conflicts") && FieldPath.isArrayIndex(name) == isArrayIndex(name);
+  }
+
   /** Returns the first 64 bits of a hashed name. */
   public static long decodePrefix(String hashedName) {
     return ByteBuffer.wrap(Base64.getUrlDecoder().decode(hashedName)).getLong();
+  }
+
+  /**
+   * Returns a hash of the partition that starts {@code id}, which is never {@link
+   * Rule#ALL_PARTITIONS}.
+   */
+  public long hashPartition(byte[] id) {
+    int nameLength = Partition.findNameLength(id);
+    byte[] input =
+        ByteBuffer.allocate(1 + nameLength).put(PARTITION_TAG).put(id, 0, nameLength).array();
+    return DocumentKey.compute(hashKey, input).high() | 1;
   }
 
   /** Hashes those top-level members of {@code revision} whose hashed name is included. */
@@ -104,7 +126,7 @@ public record JsonHasher(byte[] hashKey) {
     return path.names().stream().map(this::hashName).collect(Collectors.joining("."));
   }
 
-  private JsonNode hashValue(JsonNode value) {
+  JsonNode hashValue(JsonNode value) {
     return new TreeMapping(this::hashName, this::hashScalar).mapTree(value);
   }
 

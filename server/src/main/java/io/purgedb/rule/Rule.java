@@ -3,16 +3,33 @@ package io.purgedb.rule;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 
-/** The state of one erasure order in one shard. It never matches a design or local document. */
-public record Rule(RuleId id, RulePhase phase, RuleSelector selector) {
+/**
+ * The state of one erasure order in one shard. It never matches a design or local document.
+ *
+ * @param partitionHash the {@link JsonHasher#hashPartition} of the only documents that {@code
+ *     selector} applies to, or {@link #ALL_PARTITIONS}
+ */
+public record Rule(RuleId id, RulePhase phase, RuleSelector selector, long partitionHash) {
+  public static final long ALL_PARTITIONS = 0;
+
   public Rule {
-    if (phase == RulePhase.CANCELLED) {
+    if (phase == RulePhase.CANCELLED || selector instanceof RuleSelector.None) {
       selector = new RuleSelector.None();
+      partitionHash = ALL_PARTITIONS;
     }
   }
 
+  public Rule(RuleId id, RulePhase phase, RuleSelector selector) {
+    this(id, phase, selector, ALL_PARTITIONS);
+  }
+
   public Rule withPhase(RulePhase newPhase) {
-    return new Rule(id, newPhase, selector);
+    return new Rule(id, newPhase, selector, partitionHash);
+  }
+
+  /** Returns whether only the shard of one partition has the rule. */
+  public boolean hasPartition() {
+    return partitionHash != ALL_PARTITIONS;
   }
 
   /** Returns the least state that includes this one and {@code other}, which has the same id. */
@@ -20,6 +37,7 @@ public record Rule(RuleId id, RulePhase phase, RuleSelector selector) {
     return new Rule(
         id,
         phase.compareTo(other.phase) >= 0 ? phase : other.phase,
-        selector.getKind().compareTo(other.selector.getKind()) >= 0 ? selector : other.selector);
+        selector.getKind().compareTo(other.selector.getKind()) >= 0 ? selector : other.selector,
+        hasPartition() ? partitionHash : other.partitionHash);
   }
 }

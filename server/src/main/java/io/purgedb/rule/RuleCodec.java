@@ -11,25 +11,37 @@ import io.purgedb.model.RuleRecords;
 
 /**
  * The binary form of a rule in messages, data files and backups: the id, one byte each for the
- * ordinals of the phase and of the selector's kind, and the selector's JSON with its length.
+ * ordinals of the phase and of the selector's kind, the selector's JSON with its length, and the
+ * partition hash if the kind has the flag {@link #HAS_PARTITION}.
  */
 @SuppressWarnings("EnumOrdinal") // The declaration order is the merge order, and is stored.
 public final class RuleCodec {
+  private static final int HAS_PARTITION = 0x80;
+
   private RuleCodec() {}
 
   public static void writeRule(ByteBuf buffer, Rule rule) {
     RuleId.writeId(buffer, rule.id());
-    buffer.writeByte(rule.phase().ordinal()).writeByte(rule.selector().getKind().ordinal());
+    buffer
+        .writeByte(rule.phase().ordinal())
+        .writeByte(rule.selector().getKind().ordinal() | (rule.hasPartition() ? HAS_PARTITION : 0));
     Encoding.writeBytes(buffer, rule.selector().json());
+    if (rule.hasPartition()) {
+      buffer.writeLong(rule.partitionHash());
+    }
   }
 
   /** Throws {@link IndexOutOfBoundsException} for truncated input, or an unknown phase or kind. */
   public static Rule readRule(ByteBuf buffer) {
+    RuleId id = RuleId.readId(buffer);
+    RulePhase phase = RulePhase.values()[buffer.readUnsignedByte()];
+    int kindByte = buffer.readUnsignedByte();
     return new Rule(
-        RuleId.readId(buffer),
-        RulePhase.values()[buffer.readUnsignedByte()],
+        id,
+        phase,
         RuleSelector.createSelector(
-            RuleSelector.Kind.values()[buffer.readUnsignedByte()], Encoding.readBytes(buffer)));
+            RuleSelector.Kind.values()[kindByte & ~HAS_PARTITION], Encoding.readBytes(buffer)),
+        (kindByte & HAS_PARTITION) != 0 ? buffer.readLong() : Rule.ALL_PARTITIONS);
   }
 
   /** Returns the {@link RuleRecords record} of {@code rule}. */

@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -39,6 +41,8 @@ public final class RuleIndex {
 
   /** A plain selector. The index holds it weakly, so it leaves the heap after its last rule set. */
   record PlainEntry(RuleSelector.Plain source, Selector selector) {}
+
+  private record SelectorKey(RuleSelector.Hashed selector, long partitionHash) {}
 
   /** A hashed selector, which is parsed only for a revision that has its terms. */
   private static final class HashedEntry {
@@ -70,6 +74,7 @@ public final class RuleIndex {
 
   private static final class Slot {
     final RuleId id;
+    long partitionHash;
     @Nullable HashedEntry hashed;
     @Nullable WeakReference<PlainEntry> plain;
 
@@ -82,10 +87,15 @@ public final class RuleIndex {
   private final TermScanner scanner;
   private final List<Slot> slots = new ArrayList<>();
   private final Object2IntMap<RuleId> ordinalsById = new Object2IntOpenHashMap<>();
-  private final Map<RuleSelector.Hashed, HashedEntry> entriesBySelector = new HashMap<>();
+  private final Map<SelectorKey, HashedEntry> entriesBySelector = new HashMap<>();
 
-  /** A required term that indexes no selector has an empty array. */
+  /**
+   * A key is that of a term plus the partition hash of the rule. A required term that indexes no
+   * selector has an empty array.
+   */
   private final Long2ObjectMap<HashedEntry[]> entriesByTermKey = new Long2ObjectOpenHashMap<>();
+
+  private boolean hasPartitionRule;
 
   public RuleIndex(byte[] hashKey) {
     hasher = new JsonHasher(hashKey);
@@ -95,6 +105,19 @@ public final class RuleIndex {
   /** Returns the dense number of {@code id}, or -1 if no rule set has added it. */
   int findOrdinal(RuleId id) {
     return ordinalsById.getOrDefault(id, -1);
+  }
+
+  public JsonHasher getHasher() {
+    return hasher;
+  }
+
+  long getPartitionHash(int ordinal) {
+    return slots.get(ordinal).partitionHash;
+  }
+
+  /** Returns {@link Rule#ALL_PARTITIONS} if no rule depends on the partition of {@code id}. */
+  long hashPartition(byte[] id) {
+    return hasPartitionRule ? hasher.hashPartition(id) : Rule.ALL_PARTITIONS;
   }
 
   RuleId getId(int ordinal) {
@@ -121,8 +144,14 @@ public final class RuleIndex {
     }
     int ordinal = findOrdinal(rule.id());
     Slot slot = slots.get(ordinal);
+    if (rule.hasPartition()) {
+      slot.partitionHash = rule.partitionHash();
+      hasPartitionRule = true;
+    }
     if (slot.hashed == null && rule.selector() instanceof RuleSelector.Hashed hashed) {
-      slot.hashed = entriesBySelector.computeIfAbsent(hashed, this::indexSelector);
+      slot.hashed =
+          entriesBySelector.computeIfAbsent(
+              new SelectorKey(hashed, rule.partitionHash()), this::indexSelector);
       slot.hashed.ruleIds.add(slot.id);
     }
     return ordinal;
@@ -139,23 +168,32 @@ public final class RuleIndex {
     return entry;
   }
 
-  private HashedEntry indexSelector(RuleSelector.Hashed source) {
-    JsonNode tree = source.selector();
+  private HashedEntry indexSelector(SelectorKey key) {
+    JsonNode tree = key.selector.selector();
     Condition condition = Selector.parse(tree).getCondition();
     List<Term> requiredTerms = listRequiredTerms(condition);
     HashedEntry entry =
-        new HashedEntry(source, requiredTerms.stream().mapToLong(Term::computeKey).toArray());
-    List<Term> indexTerms = Term.selectTerms(0, condition, term -> getEntries(term).length);
+        new HashedEntry(
+            key.selector,
+            requiredTerms.stream()
+                .mapToLong(term -> term.computeKey() + key.partitionHash)
+                .toArray());
+    List<Term> indexTerms = selectTerms(condition, key.partitionHash);
     for (Term term : indexTerms) {
-      HashedEntry[] entries = Arrays.copyOf(getEntries(term), getEntries(term).length + 1);
-      entries[entries.length - 1] = entry;
-      entriesByTermKey.put(term.computeKey(), entries);
+      HashedEntry[] earlier = getEntries(term, key.partitionHash);
+      HashedEntry[] entries = Arrays.copyOf(earlier, earlier.length + 1);
+      entries[earlier.length] = entry;
+      entriesByTermKey.put(term.computeKey() + key.partitionHash, entries);
     }
-    requiredTerms.forEach(term -> entriesByTermKey.putIfAbsent(term.computeKey(), NO_ENTRIES));
-    Set<Term> terms = new HashSet<>(indexTerms);
-    terms.addAll(requiredTerms);
-    scanner.addPaths(tree, terms);
+    Arrays.stream(entry.requiredKeys)
+        .forEach(termKey -> entriesByTermKey.putIfAbsent(termKey, NO_ENTRIES));
+    scanner.addFields(
+        FieldSet.fromTerms(tree, Stream.concat(indexTerms.stream(), requiredTerms.stream())));
     return entry;
+  }
+
+  private List<Term> selectTerms(Condition condition, long partitionHash) {
+    return Term.selectTerms(0, condition, term -> getEntries(term, partitionHash).length);
   }
 
   /** The first selector with a common value is indexed by it, so its other values filter it. */
@@ -170,39 +208,51 @@ public final class RuleIndex {
         : List.of();
   }
 
-  private HashedEntry[] getEntries(Term term) {
-    return entriesByTermKey.getOrDefault(term.computeKey(), NO_ENTRIES);
+  private HashedEntry[] getEntries(Term term, long partitionHash) {
+    return entriesByTermKey.getOrDefault(term.computeKey() + partitionHash, NO_ENTRIES);
   }
 
   /**
    * Returns the most selectors under a term that would index {@code selector}, or 0 if it is
    * indexed. A selector counts if {@code isCounted} accepts one of its rules.
    */
-  long countSharingSelectors(RuleSelector.Hashed selector, Predicate<RuleId> isCounted) {
+  long countSharingSelectors(
+      RuleSelector.Hashed selector, long partitionHash, Predicate<RuleId> isCounted) {
     Predicate<HashedEntry> hasCountedRule = entry -> entry.ruleIds.stream().anyMatch(isCounted);
-    HashedEntry equalEntry = entriesBySelector.get(selector);
+    HashedEntry equalEntry = entriesBySelector.get(new SelectorKey(selector, partitionHash));
     if (equalEntry != null && hasCountedRule.test(equalEntry)) {
       return 0;
     }
     Condition condition = Selector.parse(selector.json()).getCondition();
-    return Term.selectTerms(0, condition, term -> getEntries(term).length).stream()
-        .mapToLong(term -> Arrays.stream(getEntries(term)).filter(hasCountedRule).count())
+    return selectTerms(condition, partitionHash).stream()
+        .mapToLong(
+            term -> Arrays.stream(getEntries(term, partitionHash)).filter(hasCountedRule).count())
         .max()
         .orElse(0);
   }
 
   /** Returns the rules that {@code isTested} accepts and whose hashed selector matches. */
   List<RuleId> findMatches(
-      IncomingRevision revision, Predicate<RuleId> isTested, RuleSet.EvaluationListener listener) {
+      IncomingRevision revision,
+      long partitionHash,
+      Predicate<RuleId> isTested,
+      RuleSet.EvaluationListener listener) {
     LongSet termKeys = new LongLinkedOpenHashSet(2);
-    termKeys.add(Term.UNIVERSAL.computeKey());
-    scanner.visitTerms(
-        revision,
+    Consumer<Term> addIfIndexed =
         term -> {
-          if (entriesByTermKey.containsKey(term.computeKey())) {
-            termKeys.add(term.computeKey());
+          long termKey = term.computeKey();
+          if (entriesByTermKey.containsKey(termKey)) {
+            termKeys.add(termKey);
           }
-        });
+          if (entriesByTermKey.containsKey(termKey + partitionHash)) {
+            termKeys.add(termKey + partitionHash);
+          }
+        };
+    addIfIndexed.accept(Term.UNIVERSAL);
+    scanner.visitTerms(revision, addIfIndexed);
+    if (termKeys.isEmpty()) {
+      return List.of();
+    }
     Map<HashedEntry, Selector> candidates = new LinkedHashMap<>();
     for (long termKey : termKeys) {
       for (HashedEntry entry : entriesByTermKey.getOrDefault(termKey, NO_ENTRIES)) {

@@ -154,7 +154,8 @@ public final class RuleSet {
           case ERASED -> new RuleSelector.Erased();
           case HASHED -> index.getHashedSelector(ordinal);
         };
-    return new Rule(id, Objects.requireNonNull(findPhase(id)), selector);
+    return new Rule(
+        id, Objects.requireNonNull(findPhase(id)), selector, index.getPartitionHash(ordinal));
   }
 
   /** Returns a hash of the ids of the ENFORCED and RELEASED selector rules, or 0 for none. */
@@ -189,10 +190,10 @@ public final class RuleSet {
     return hashedCount > 0 || !plainEntries.isEmpty();
   }
 
-  /** Throws status 400 if adding {@code selector} would make the test of some leaves too slow. */
-  public void checkCapacity(RuleSelector selector) {
-    if (selector instanceof RuleSelector.Hashed hashed
-        && index.countSharingSelectors(hashed, this::hasHashedSelector)
+  /** Throws status 400 if adding {@code rule} would make the test of some leaves too slow. */
+  public void checkCapacity(Rule rule) {
+    if (rule.selector() instanceof RuleSelector.Hashed hashed
+        && index.countSharingSelectors(hashed, rule.partitionHash(), this::hasHashedSelector)
             >= RuleIndex.MAX_SELECTOR_COUNT_PER_TERM) {
       throw JsonHasher.createInexpressibleError(
           "only values that " + RuleIndex.MAX_SELECTOR_COUNT_PER_TERM + " earlier selectors share");
@@ -235,9 +236,10 @@ public final class RuleSet {
         new ArrayList<>(
             findViolatedRules(
                 new IncomingRevision(document, leaf), leaf.exemptions(), failureHandler, listener));
-    if (IncomingRevision.isSelectable(document.id())) {
+    if (!plainEntries.isEmpty() && IncomingRevision.isSelectable(document.id())) {
       ruleIds.addAll(
           findPlainMatches(
+              selectPlainEntries(index.hashPartition(document.id())),
               selector -> readsConflicts(selector) && selector.matches(document, leaf),
               leaf.exemptions(),
               failureHandler));
@@ -262,18 +264,24 @@ public final class RuleSet {
       return List.of();
     }
     List<RuleId> ruleIds = new ArrayList<>(0);
+    long partitionHash = index.hashPartition(revision.id());
     if (hashedCount > 0) {
       ruleIds.addAll(
           index.findMatches(
-              revision, id -> hasHashedSelector(id) && !isExempt(exemptions, id), listener));
+              revision,
+              partitionHash,
+              id -> hasHashedSelector(id) && !isExempt(exemptions, id),
+              listener));
     }
-    if (!plainEntries.isEmpty()) {
+    Map<RuleId, RuleIndex.PlainEntry> entries = selectPlainEntries(partitionHash);
+    if (!entries.isEmpty()) {
       JsonNode tree =
           RevisionTrees.createTree(
               revision.id(), revision.revision(), revision.content(), this::isReadByPlainSelector);
-      plainEntries.forEach((id, entry) -> listener.onEvaluation(id, entry.selector(), tree));
+      entries.forEach((id, entry) -> listener.onEvaluation(id, entry.selector(), tree));
       ruleIds.addAll(
           findPlainMatches(
+              entries,
               selector -> !readsConflicts(selector) && selector.matches(tree),
               exemptions,
               failureHandler));
@@ -300,12 +308,28 @@ public final class RuleSet {
                     : index.readsMember(index.findOrdinal(id), name));
   }
 
-  private List<RuleId> findPlainMatches(
+  private Map<RuleId, RuleIndex.PlainEntry> selectPlainEntries(long partitionHash) {
+    if (plainEntries.isEmpty()) {
+      return Map.of();
+    }
+    Map<RuleId, RuleIndex.PlainEntry> entries = new LinkedHashMap<>(plainEntries);
+    entries
+        .keySet()
+        .removeIf(
+            id -> {
+              long ruleHash = index.getPartitionHash(index.findOrdinal(id));
+              return ruleHash != Rule.ALL_PARTITIONS && ruleHash != partitionHash;
+            });
+    return entries;
+  }
+
+  private static List<RuleId> findPlainMatches(
+      Map<RuleId, RuleIndex.PlainEntry> entries,
       Predicate<Selector> isMatch,
       List<Exemption> exemptions,
       BiConsumer<RuleId, DatabaseException> failureHandler) {
     List<RuleId> ruleIds = new ArrayList<>(0);
-    plainEntries.forEach(
+    entries.forEach(
         (id, entry) -> {
           try {
             if (!isExempt(exemptions, id) && isMatch.test(entry.selector())) {

@@ -1,14 +1,12 @@
 package io.purgedb.rule;
 
 import io.purgedb.selector.Condition;
-import java.util.ArrayList;
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -22,12 +20,25 @@ public record Term(long pathHash, String value) {
   public static long extendPath(long pathHash, String hashedName) {
     return JsonHasher.isArrayIndex(hashedName)
         ? pathHash
-        : 31 * pathHash + JsonHasher.decodePrefix(hashedName);
+        : extendPath(pathHash, JsonHasher.decodePrefix(hashedName));
   }
 
-  /** Returns a hash of this term. A collision only adds a selector to those that are evaluated. */
-  long computeKey() {
-    return pathHash + value.hashCode();
+  static long extendPath(long pathHash, long namePrefix) {
+    return 31 * pathHash + namePrefix;
+  }
+
+  /** Returns the term that all documents of a partition have. */
+  static Term createForPartition(long partitionHash) {
+    return new Term(partitionHash, "");
+  }
+
+  /** Returns a hash of this term, which index files hold. A collision only adds a candidate. */
+  public long computeKey() {
+    long key = pathHash;
+    for (int index = 0; index < value.length(); index++) {
+      key = HashCommon.mix(key + value.charAt(index));
+    }
+    return key;
   }
 
   /** Returns every term that {@link #selectTerms} may return for the hashed {@code condition}. */
@@ -53,59 +64,9 @@ public record Term(long pathHash, String value) {
     }
   }
 
-  /**
-   * Returns terms of which every match of the hashed {@code condition} has one. A conjunction takes
-   * the operand whose terms index the fewest entries, so a common value such as a document type
-   * does not collect the entries of all patients.
-   */
+  /** See {@link TermCondition#selectTerms}. {@code condition} is hashed. */
   public static List<Term> selectTerms(
       long pathHash, Condition condition, ToIntFunction<Term> entryCounts) {
-    return switch (condition) {
-      case Condition.And and ->
-          selectRarest(
-              and.conditions().stream().map(each -> selectTerms(pathHash, each, entryCounts)),
-              entryCounts);
-      case Condition.Or or ->
-          computeUnion(
-              or.conditions().stream().map(each -> selectTerms(pathHash, each, entryCounts)));
-      case Condition.Field field -> {
-        long fieldHash = pathHash;
-        for (String name : field.path().names()) {
-          fieldHash = extendPath(fieldHash, name);
-        }
-        yield selectTerms(fieldHash, field.condition(), entryCounts);
-      }
-      case Condition.ElementMatch match -> selectTerms(pathHash, match.condition(), entryCounts);
-      case Condition.AllMatch match -> selectTerms(pathHash, match.condition(), entryCounts);
-      case Condition.Comparison test when test.operator() == Condition.Operator.EQ ->
-          selectValueTerm(pathHash, test.operand(), entryCounts);
-      case Condition.In in ->
-          computeUnion(
-              in.operands().stream().map(each -> selectValueTerm(pathHash, each, entryCounts)));
-      case Condition.All all ->
-          selectRarest(
-              all.operands().stream().map(each -> selectValueTerm(pathHash, each, entryCounts)),
-              entryCounts);
-      default -> List.of(UNIVERSAL);
-    };
-  }
-
-  private static List<Term> selectValueTerm(
-      long pathHash, JsonNode value, ToIntFunction<Term> entryCounts) {
-    List<List<Term>> alternatives = new ArrayList<>();
-    visitTerms(pathHash, value, term -> alternatives.add(List.of(term)));
-    return selectRarest(alternatives.stream(), entryCounts);
-  }
-
-  private static List<Term> selectRarest(
-      Stream<List<Term>> alternatives, ToIntFunction<Term> entryCounts) {
-    return alternatives
-        .filter(terms -> !terms.contains(UNIVERSAL))
-        .min(Comparator.comparingInt(terms -> terms.stream().mapToInt(entryCounts).max().orElse(0)))
-        .orElse(List.of(UNIVERSAL));
-  }
-
-  private static List<Term> computeUnion(Stream<List<Term>> termLists) {
-    return termLists.flatMap(List::stream).distinct().toList();
+    return TermCondition.fromCondition(pathHash, condition, null).selectTerms(entryCounts);
   }
 }

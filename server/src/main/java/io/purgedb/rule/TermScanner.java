@@ -1,96 +1,139 @@
 package io.purgedb.rule;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.model.Content;
+import io.purgedb.selector.JsonOffsets;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.RevisionTrees;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Finds the {@link Term terms} that a revision has at the paths of some hashed selectors. It builds
  * no tree, skips the members that no selector names, and hashes only the values at those paths.
  */
 final class TermScanner {
+  /** The hash of a member name, and a cheaper hash of its bytes. Neither retains the name. */
+  private record HashedName(long fingerprint, boolean isArrayIndex, long prefix) {}
+
+  private static final int NAME_CACHE_SIZE = 1024;
+
   private static final List<String> RESERVED_NAMES =
       List.of("_id", "_rev", "_deleted", "_attachments");
 
   private final JsonHasher hasher;
   private final LongSet namePrefixes = new LongOpenHashSet();
   private final LongSet pathHashes = new LongOpenHashSet();
+  private final long fingerprintSeed;
+
+  /** Direct-mapped. Threads may race for a slot. */
+  private @Nullable HashedName[] nameCache = new HashedName[1];
+
   private boolean readsReservedMember;
 
   TermScanner(JsonHasher hasher) {
     this.hasher = hasher;
+    fingerprintSeed = JsonHasher.decodePrefix(hasher.hashName(""));
   }
 
-  /** Adds the paths of {@code terms}, which are those of the hashed {@code selector}. */
-  void addPaths(JsonNode selector, Set<Term> terms) {
-    addNames(selector);
-    terms.forEach(term -> pathHashes.add(term.pathHash()));
-    readsReservedMember = RESERVED_NAMES.stream().map(hasher::hashName).anyMatch(this::isNamed);
-  }
-
-  private void addNames(JsonNode node) {
-    for (String path : node.propertyNames()) {
-      for (String name : path.split("\\.", -1)) {
-        if (!name.startsWith("$") && !JsonHasher.isArrayIndex(name)) {
-          namePrefixes.add(JsonHasher.decodePrefix(name));
-        }
-      }
+  void addFields(FieldSet fields) {
+    pathHashes.addAll(fields.pathHashes());
+    if (namePrefixes.addAll(fields.namePrefixes())) {
+      nameCache = Arrays.copyOf(nameCache, NAME_CACHE_SIZE);
+      readsReservedMember =
+          RESERVED_NAMES.stream()
+              .map(hasher::hashName)
+              .mapToLong(JsonHasher::decodePrefix)
+              .anyMatch(namePrefixes::contains);
     }
-    node.forEach(this::addNames);
   }
 
   /** Also visits the terms of a member that a later one with the same name replaces. */
   void visitTerms(IncomingRevision revision, Consumer<Term> visitor) {
     Content content = revision.content();
-    visitDocument(JsonTrees.createParser(content.body()), visitor);
+    new Pass(content.body(), visitor).visitDocument();
     if (readsReservedMember) {
       Content withoutBody =
           new Content(content.isDeleted(), Content.TOMBSTONE.body(), content.attachments());
-      visitDocument(
-          RevisionTrees.createTree(revision.id(), revision.revision(), withoutBody, _ -> true)
-              .traverse(ObjectReadContext.empty()),
-          visitor);
+      JsonNode tree =
+          RevisionTrees.createTree(revision.id(), revision.revision(), withoutBody, _ -> true);
+      new Pass(JsonMapper.shared().writeValueAsBytes(tree), visitor).visitDocument();
     }
   }
 
-  private void visitDocument(JsonParser parser, Consumer<Term> visitor) {
-    try (parser) {
-      parser.nextToken();
-      visitValue(parser, 0, visitor);
-    }
-  }
+  private final class Pass {
+    private final byte[] json;
+    private final JsonOffsets offsets;
+    private final Consumer<Term> visitor;
 
-  private void visitValue(JsonParser parser, long pathHash, Consumer<Term> visitor) {
-    if (parser.currentToken() == JsonToken.START_OBJECT) {
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        String hashedName = hasher.hashName(name);
-        parser.nextToken();
-        if (isNamed(hashedName)) {
-          visitValue(parser, Term.extendPath(pathHash, hashedName), visitor);
-        } else {
-          parser.skipChildren();
+    Pass(byte[] json, Consumer<Term> visitor) {
+      this.json = json;
+      this.visitor = visitor;
+      offsets = new JsonOffsets(json);
+    }
+
+    void visitDocument() {
+      visitValue(offsets.findNextStart(0), 0);
+    }
+
+    private void visitValue(int start, long pathHash) {
+      if (json[start] == '{') {
+        for (int nameStart = offsets.findNextStart(start + 1); nameStart >= 0; ) {
+          int nameEnd = offsets.findEnd(nameStart);
+          int valueStart = offsets.findNextStart(nameEnd);
+          HashedName name = hashName(nameStart, nameEnd);
+          if (name.isArrayIndex) {
+            visitValue(valueStart, pathHash);
+          } else if (namePrefixes.contains(name.prefix)) {
+            visitValue(valueStart, Term.extendPath(pathHash, name.prefix));
+          }
+          nameStart = offsets.findNextStart(offsets.findEnd(valueStart));
         }
+      } else if (json[start] == '[') {
+        for (int next = offsets.findNextStart(start + 1);
+            next >= 0;
+            next = offsets.findNextStart(offsets.findEnd(next))) {
+          visitValue(next, pathHash);
+        }
+      } else if (pathHashes.contains(pathHash)) {
+        Term.visitTerms(
+            pathHash, hasher.hashScalar(parseScalar(start, offsets.findEnd(start))), visitor);
       }
-    } else if (parser.currentToken() == JsonToken.START_ARRAY) {
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        visitValue(parser, pathHash, visitor);
-      }
-    } else if (pathHashes.contains(pathHash)) {
-      Term.visitTerms(pathHash, hasher.hashScalar(JsonTrees.readValue(parser)), visitor);
     }
-  }
 
-  private boolean isNamed(String hashedName) {
-    return JsonHasher.isArrayIndex(hashedName)
-        || namePrefixes.contains(JsonHasher.decodePrefix(hashedName));
+    private HashedName hashName(int start, int end) {
+      long fingerprint = fingerprintSeed;
+      for (int offset = start + 1; offset < end; offset++) {
+        fingerprint = HashCommon.mix(fingerprint + json[offset]);
+      }
+      int slot = (int) fingerprint & (nameCache.length - 1);
+      HashedName name = nameCache[slot];
+      if (name == null || name.fingerprint != fingerprint) {
+        String hash = hasher.hashName(parseScalar(start, end).stringValue());
+        boolean isArrayIndex = JsonHasher.isArrayIndex(hash);
+        name =
+            new HashedName(
+                fingerprint, isArrayIndex, isArrayIndex ? 0 : JsonHasher.decodePrefix(hash));
+        nameCache[slot] = name;
+      }
+      return name;
+    }
+
+    /** A parser costs more than the whole pass, so a string without an escape avoids it. */
+    private JsonNode parseScalar(int start, int end) {
+      String text = json[start] == '"' ? new String(json, start + 1, end - start - 2, UTF_8) : null;
+      return text != null && text.indexOf('\\') < 0
+          ? StringNode.valueOf(text)
+          : JsonTrees.parse(Arrays.copyOfRange(json, start, end));
+    }
   }
 }

@@ -1,28 +1,37 @@
 package io.purgedb.selector;
 
+import io.netty.util.internal.SWARUtil;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Finds the byte offsets of the values in validated JSON. A member name counts as a value. */
-final class JsonOffsets {
+public final class JsonOffsets {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
+  private static final long BACKSLASHES = SWARUtil.compilePattern((byte) '\\');
+
   private final byte[] json;
 
   /** Without these, a descent would scan the same bytes once for each level of nesting. */
-  private final Int2IntMap largeValueEnds = new Int2IntOpenHashMap();
+  private final Int2IntMap largeValueEnds = new Int2IntOpenHashMap(0);
 
-  JsonOffsets(byte[] json) {
+  public JsonOffsets(byte[] json) {
     this.json = json;
   }
 
   /** Returns the start of the first value from {@code offset}, or -1 at the container's end. */
-  int findNextStart(int offset) {
+  public int findNextStart(int offset) {
     int start = skipSeparators(offset);
     return isClosingBracket(json[start]) ? -1 : start;
   }
 
   /** Returns the offset after the value at {@code start}. */
-  int findEnd(int start) {
-    if (largeValueEnds.containsKey(start)) {
+  public int findEnd(int start) {
+    if (!largeValueEnds.isEmpty() && largeValueEnds.containsKey(start)) {
       return largeValueEnds.get(start);
     }
     int end = start + 1;
@@ -32,10 +41,7 @@ final class JsonOffsets {
       }
       end++;
     } else if (json[start] == '"') {
-      while (json[end] != '"') {
-        end += json[end] == '\\' ? 2 : 1;
-      }
-      end++;
+      end = findClosingQuote(end) + 1;
     } else {
       while (!isSeparator(json[end]) && !isClosingBracket(json[end])) {
         end++;
@@ -45,6 +51,19 @@ final class JsonOffsets {
       largeValueEnds.put(start, end);
     }
     return end;
+  }
+
+  private int findClosingQuote(int start) {
+    int offset = start;
+    while (json[offset] != '"') {
+      offset += json[offset] == '\\' ? 2 : 1;
+      for (long matches = 0; matches == 0 && offset + Long.BYTES <= json.length; ) {
+        long word = (long) LONG_VIEW.get(json, offset);
+        matches = SWARUtil.applyPattern(word, QUOTES) | SWARUtil.applyPattern(word, BACKSLASHES);
+        offset += matches == 0 ? Long.BYTES : SWARUtil.getIndex(matches, false);
+      }
+    }
+    return offset;
   }
 
   boolean isContainer(int start) {

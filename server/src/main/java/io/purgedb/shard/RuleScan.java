@@ -87,9 +87,9 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
                 copy.getUpdateSequence(),
                 0,
                 copy.getUpdateSequence() > cursor.afterSequence() ? copy.getOrdinalCount() : 0);
-    // All shards have the same rules, so one of them checks their limits.
+
     Map<RuleId, DatabaseException> failures =
-        cursor.equals(Cursor.START) && copy.getShard().index() == 0
+        cursor.equals(Cursor.START)
             ? findCapacityFailures(copy.getShard(), request.rules())
             : new TreeMap<>();
     if (start.isFinished()) {
@@ -107,8 +107,9 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
     Map<RuleId, DatabaseException> failures = new TreeMap<>();
     for (Rule rule : rules) {
       try {
-        if (stored.findPhase(rule.id()) == null) {
-          stored.checkCapacity(rule.selector());
+        // One of the shards that will have a rule checks its limits.
+        if (stored.findPhase(rule.id()) == null && (shard.index() == 0 || rule.hasPartition())) {
+          stored.checkCapacity(rule);
         }
       } catch (DatabaseException failure) {
         failures.put(rule.id(), failure);

@@ -167,6 +167,47 @@ final class PartitionRightsTest {
   }
 
   @Test
+  void eraserSeesAndReleasesOnlyTheOrdersOfItsPartition() throws Exception {
+    String orders = "/_partition/own/_erasures";
+    String order = "{\"selector\":{\"type\":\"note\"},\"reference\":\"a\"}";
+    String foreignOrder = "{\"ids\":[\"other:unused\"],\"reference\":\"a\"}";
+    String expectedState = readForeignState();
+
+    assertThat(
+            sendRequest(eraser, "POST", orders + "?dry_run=true", order)
+                .expectStatus(200)
+                .path("sample_ids"))
+        .hasToString("[\"own:x\"]");
+    String id = sendRequest(eraser, "POST", orders, order).expectStatus(202).path("id").asString();
+    while (sendRequest(eraser, "GET", orders + "/" + id, "")
+        .expectStatus(200)
+        .path("saved_at")
+        .isNull()) {
+      Thread.sleep(20);
+    }
+
+    sendRequest(reader, "GET", "/own:x", "").expectStatus(404);
+    sendRequest(writer, "PUT", "/own:y", "{\"type\":\"note\"}").expectStatus(403);
+    assertThat(readForeignState()).isEqualTo(expectedState);
+    sendRequest(writer, "POST", orders, order).expectStatus(403);
+    sendRequest(eraser, "POST", orders, foreignOrder).expectStatus(403);
+    sendRequest(eraser, "POST", "/_partition/own/_id_states", foreignOrder).expectStatus(403);
+    for (String foreignOrders : List.of("/_erasures", "/_partition/other/_erasures")) {
+      String foreignId =
+          sendRequest(ADMIN, "POST", foreignOrders, foreignOrder)
+              .expectStatus(202)
+              .path("id")
+              .asString();
+      sendRequest(eraser, "GET", orders + "/" + foreignId, "").expectStatus(404);
+      sendRequest(eraser, "POST", orders + "/" + foreignId + "/release", "{}").expectStatus(404);
+    }
+    assertThat(sendRequest(eraser, "GET", orders, "").expectStatus(200).findValuesAsString("id"))
+        .containsExactly(id);
+    sendRequest(eraser, "POST", orders + "/" + id + "/release", "{}").expectStatus(200);
+    sendRequest(writer, "PUT", "/own:y", "{\"type\":\"note\"}").expectStatus(201);
+  }
+
+  @Test
   void publicReadOnlyDatabaseRefusesAnonymousWrites() throws Exception {
     sendRequest(ADMIN, "PUT", "/_security", "{\"read_only_members\":{\"roles\":[\"_public\"]}}")
         .expectStatus(200);

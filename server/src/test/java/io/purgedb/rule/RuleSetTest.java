@@ -92,6 +92,7 @@ class RuleSetTest {
           "{'a':{'b':'x'}}",
           "{'a.b':'x'}",
           "{'a':[{'b':'x'},{'b':'y'}]}",
+          "{'padding \\\\ with escapes\\\\':'12345\\',\\'a\\':\\'y', 'a' : [ 'x' , 'y' ] }",
           "{'a':[{'b':'x'}]}",
           "{'skipped':{'a':'y'},'a':'x','c':'z'}",
           "{'a':{'b':'x','large':'" + "p".repeat(2 << 20) + "'},'c':'z'}");
@@ -183,7 +184,7 @@ class RuleSetTest {
     List<RuleSet> sets = List.of(new RuleSet(index), new RuleSet(index));
     for (int number = 0; number < 5000; number++) {
       RuleSelector selector = hashSelector("{'type':'visit','patient':" + number + "}");
-      sets.get(number % 2).checkCapacity(selector);
+      sets.get(number % 2).checkCapacity(new Rule(new RuleId(0, 0), RulePhase.BLOCKED, selector));
       sets.get(number % 2).mergeRule(new Rule(new RuleId(0, number), ENFORCED, selector));
     }
     Leaf leaf = updateWinner(ABSENT, "{'type':'visit','patient':4711}").getWinner();
@@ -203,17 +204,18 @@ class RuleSetTest {
               new RuleId(0, number), ENFORCED, hashSelector("{'a':{'$size':" + number + "}}")));
     }
 
-    assertThatThrownBy(() -> rules.checkCapacity(selector))
+    assertThatThrownBy(
+            () -> rules.checkCapacity(new Rule(new RuleId(0, 0), RulePhase.BLOCKED, selector)))
         .hasMessageContaining("500 earlier selectors");
     rules.mergeRule(new Rule(new RuleId(0, 0), CANCELLED, new RuleSelector.None()));
-    rules.checkCapacity(selector);
+    rules.checkCapacity(new Rule(new RuleId(0, 0), RulePhase.BLOCKED, selector));
   }
 
   @Test
   void repeatedSelectorIsNotLimited() {
     RuleSet rules = new RuleSet(HASH_KEY, List.of());
     for (int number = 0; number < 1000; number++) {
-      rules.checkCapacity(hashSelector(MATCH));
+      rules.checkCapacity(new Rule(new RuleId(0, 0), RulePhase.BLOCKED, hashSelector(MATCH)));
       rules.mergeRule(new Rule(new RuleId(0, number), RELEASED, hashSelector(MATCH)));
     }
 

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Rules of one shard on their way to another database. One with a selector is stored in every
- * shard, because its order may have been applied to only some.
+ * Rules of one shard on their way to another database. One with a selector for all partitions is
+ * stored in every shard, because its order may have been applied to only some.
  */
 public record RuleBatch(int shardIndex, List<Rule> rules) {
   /** Backup files hold this form. */

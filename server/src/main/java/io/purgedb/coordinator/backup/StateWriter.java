@@ -101,7 +101,8 @@ final class StateWriter {
   }
 
   CompletableFuture<Void> storeRules(DatabaseInfo target, RuleBatch batch) {
-    List<Rule> selectorRules = batch.listSelectorRules();
+    List<Rule> selectorRules =
+        batch.listSelectorRules().stream().filter(rule -> !rule.hasPartition()).toList();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (int index = 0; index < target.getShardCount(); index++) {
       List<Rule> rules = index == batch.shardIndex() ? batch.rules() : selectorRules;

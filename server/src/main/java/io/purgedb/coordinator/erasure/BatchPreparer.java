@@ -43,7 +43,9 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
     }
     return resources
         .rules()
-        .readRules(new ShardId(records.database().id(), 0), List.of(order.getRuleId()))
+        .readRules(
+            new ShardId(records.database().id(), order.submission().listRuleShards().getFirst()),
+            List.of(order.getRuleId()))
         .thenApply(rules -> rules.stream().anyMatch(BatchPreparer::isEnforced))
         .thenCombine(
             records.findDecision(order.getId()),

@@ -16,11 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One scan of every shard for several orders, from which batches of them are prepared. It runs on
+ * One scan of the shards of several orders, from which batches of them are prepared. It runs on
  * {@code loop}.
  */
 final class DatabaseScan {
@@ -72,7 +73,7 @@ final class DatabaseScan {
     DatabaseScan scan = new DatabaseScan(loop, preparer, database);
     requests.forEach(each -> scan.findingsByOrderId.put(each.orderId(), new Findings(each)));
     long maxMatchCount = 1 + requests.stream().mapToLong(ScanRequest::maxMatchCount).sum();
-    return scan.scanShards((int) Math.max(1, MAX_RETURNED_MATCH_COUNT / maxMatchCount));
+    return scan.scanShards(0, (int) Math.max(1, MAX_RETURNED_MATCH_COUNT / maxMatchCount));
   }
 
   /** Returns the count and the failure of a scanned order, without its matches. */
@@ -98,8 +99,15 @@ final class DatabaseScan {
     if (prepared.isEmpty()) {
       return completedFuture(finalFindings);
     }
-    List<RuleId> ruleIds = List.copyOf(prepared.keySet());
-    return Futures.collectAll(shardScans.stream().map(scan -> scan.prepareRules(ruleIds)).toList())
+    List<CompletableFuture<RulePreparer.Result>> preparations = new ArrayList<>();
+    for (RulePreparer.Scan scan : shardScans) {
+      List<RuleId> ruleIds =
+          prepared.keySet().stream().filter(scan.getResult().matchCounts()::containsKey).toList();
+      if (!ruleIds.isEmpty()) {
+        preparations.add(scan.prepareRules(ruleIds));
+      }
+    }
+    return Futures.collectAll(preparations)
         .thenApplyAsync(
             results -> {
               for (RulePreparer.Result result : results) {
@@ -113,14 +121,15 @@ final class DatabaseScan {
             loop);
   }
 
-  private CompletableFuture<DatabaseScan> scanShards(int shardCount) {
+  private CompletableFuture<DatabaseScan> scanShards(int firstIndex, int shardCount) {
     List<ScanRequest> requests =
         findingsByOrderId.values().stream()
             .filter(findings -> findings.failure == null)
             .map(findings -> findings.request)
             .toList();
     List<ShardId> shards =
-        IntStream.range(shardScans.size(), database.getShardCount())
+        IntStream.range(firstIndex, database.getShardCount())
+            .filter(index -> requests.stream().anyMatch(each -> each.includesShard(index)))
             .limit(shardCount)
             .mapToObj(index -> new ShardId(database.id(), index))
             .toList();
@@ -129,8 +138,16 @@ final class DatabaseScan {
     }
     List<RulePreparer.Candidate> candidates =
         requests.stream().map(ScanRequest::createCandidate).toList();
+    Function<ShardId, List<RulePreparer.Candidate>> selectCandidates =
+        shard ->
+            IntStream.range(0, requests.size())
+                .filter(index -> requests.get(index).includesShard(shard.index()))
+                .mapToObj(candidates::get)
+                .toList();
     return Futures.collectAll(
-            shards.stream().map(shard -> preparer.scanShard(shard, candidates)).toList())
+            shards.stream()
+                .map(shard -> preparer.scanShard(shard, selectCandidates.apply(shard)))
+                .toList())
         .thenComposeAsync(
             scans -> {
               for (RulePreparer.Scan scan : scans) {
@@ -138,7 +155,8 @@ final class DatabaseScan {
                 RulePreparer.Result result = scan.getResult();
                 findingsByOrderId.values().forEach(findings -> findings.addCount(result));
               }
-              return scanShards(SHARD_COUNT_GROWTH_FACTOR * shardScans.size());
+              return scanShards(
+                  shards.getLast().index() + 1, SHARD_COUNT_GROWTH_FACTOR * shardScans.size());
             },
             loop);
   }

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +18,7 @@ import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Partition;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
@@ -38,10 +40,29 @@ public final class ErasureService {
   public record Order(Scope scope, String reference, String user, boolean isStanding) {}
 
   /** The documents that an order applies to. */
-  public sealed interface Scope {}
+  public sealed interface Scope {
+    /**
+     * Returns the only partition that the order applies to, and through which its receipt is
+     * visible.
+     */
+    @Nullable Partition partition();
+  }
 
   /** Distinct ids, which are purged whether or not they exist. */
-  public record IdScope(List<String> ids) implements Scope {}
+  public record IdScope(List<String> ids, @Nullable Partition partition) implements Scope {
+    /** Throws status 403 for an id outside {@code partition}. */
+    public IdScope {
+      if (partition != null
+          && !ids.stream().map(id -> id.getBytes(UTF_8)).allMatch(partition::containsId)) {
+        throw DatabaseException.createForbidden(
+            "Each of `ids` must start with `" + partition.name() + ":`.");
+      }
+    }
+
+    public IdScope(List<String> ids) {
+      this(ids, null);
+    }
+  }
 
   /**
    * The documents, other than design and local documents, of which any leaf matches.
@@ -52,14 +73,27 @@ public final class ErasureService {
    * @param countTimeout how long the submission counts them; a longer count runs in the background
    */
   public record SelectorScope(
-      Selector selector, long maxMatchCount, boolean isLeavesOnly, Duration countTimeout)
+      Selector selector,
+      long maxMatchCount,
+      boolean isLeavesOnly,
+      Duration countTimeout,
+      @Nullable Partition partition)
       implements Scope {
+    public SelectorScope(
+        Selector selector, long maxMatchCount, boolean isLeavesOnly, Duration countTimeout) {
+      this(selector, maxMatchCount, isLeavesOnly, countTimeout, null);
+    }
+
     public SelectorScope(Selector selector, long maxMatchCount, boolean isLeavesOnly) {
       this(selector, maxMatchCount, isLeavesOnly, Duration.ofSeconds(5));
     }
 
     public SelectorScope(Selector selector) {
       this(selector, DEFAULT_MAX_MATCH_COUNT, false);
+    }
+
+    public SelectorScope withPartition(@Nullable Partition newPartition) {
+      return new SelectorScope(selector, maxMatchCount, isLeavesOnly, countTimeout, newPartition);
     }
   }
 
@@ -186,6 +220,21 @@ public final class ErasureService {
     return readRecord(records, orderId)
         .thenCompose(_ -> records.markUnfinished(orderId))
         .thenRunAsync(() -> scheduler.resumeJob(database, orderId), loop);
+  }
+
+  /** Fails with status 404 unless {@code partition} is null or that of the order. */
+  public CompletableFuture<Void> checkPartition(
+      DatabaseInfo database, String orderId, @Nullable Partition partition) {
+    HashedPartition expected = HashedPartition.fromPartition(database, partition);
+    return expected == null
+        ? completedFuture(null)
+        : readRecord(openRecords(database), orderId)
+            .thenAccept(
+                order -> {
+                  if (!expected.equals(order.submission().partition())) {
+                    throw OrderRecords.createNoOrderError();
+                  }
+                });
   }
 
   /** Fails with status 404 if the order does not exist. */

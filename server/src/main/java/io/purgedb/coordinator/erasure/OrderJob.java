@@ -145,7 +145,7 @@ final class OrderJob
       case ENFORCE_RULE ->
           scheduler
               .enforcer
-              .enforceRule(records.database(), order.getRuleId())
+              .enforceRule(records.database(), order)
               .thenApply(isEnforced -> isEnforced ? Result.RULE_ENFORCED : Result.COPY_UNAVAILABLE);
       case ERASE_SELECTOR ->
           resources

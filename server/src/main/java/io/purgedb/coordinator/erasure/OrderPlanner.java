@@ -9,6 +9,7 @@ import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks and counts what an order would purge, without any effect. Thread-safe. */
 record OrderPlanner(
@@ -84,7 +86,7 @@ record OrderPlanner(
   CompletableFuture<ErasureService.DryRun> previewOrder(
       String previewId, ErasureService.Scope scope) {
     return switch (scope) {
-      case ErasureService.IdScope(List<String> ids) ->
+      case ErasureService.IdScope(List<String> ids, _) ->
           readCandidates(ids)
               .thenApply(
                   candidates -> {
@@ -97,7 +99,7 @@ record OrderPlanner(
                   });
       case ErasureService.SelectorScope selection ->
           offloadTask(() -> formatRuleSelector(selection))
-              .thenCompose(_ -> countMatches(previewId, selection.selector()));
+              .thenCompose(_ -> countMatches(previewId, selection));
     };
   }
 
@@ -126,7 +128,9 @@ record OrderPlanner(
             (long) unknownIds.size(),
             null,
             ids.stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX)),
-            List.copyOf(shards));
+            List.copyOf(shards),
+            hashPartition(order.scope()),
+            digestPartition(orderId, order.scope()));
     long matchedCount = candidates.stream().filter(Candidate::isMatch).count();
     return new Plan(
         new OrderRequest(
@@ -150,6 +154,11 @@ record OrderPlanner(
 
   private OrderRequest createSelectorRequest(
       String orderId, ErasureService.Order order, ErasureService.SelectorScope scope) {
+    HashedPartition partition = hashPartition(scope);
+    IntStream shards =
+        partition == null
+            ? IntStream.range(0, records.database().getShardCount())
+            : IntStream.of(partition.shardIndex(), records.getRequestShard(orderId));
     OrderRecord.Submission submission =
         new OrderRecord.Submission(
             orderId,
@@ -162,7 +171,9 @@ record OrderPlanner(
             0L,
             records.deriveDigestKey(orderId).digestSelector(scope.selector()),
             false,
-            IntStream.range(0, records.database().getShardCount()).boxed().toList());
+            shards.sorted().distinct().boxed().toList(),
+            partition,
+            digestPartition(orderId, scope));
     return new OrderRequest(
         OrderRecord.createAccepted(submission, 0, 0),
         List.of(),
@@ -185,20 +196,26 @@ record OrderPlanner(
               // The scan knows only the hashes of the path. A count fails with its names.
               CompletableFuture<?> count =
                   OrderFailures.isArrayPathError(failure.get())
-                      ? countMatches(request.order().getId(), scope.selector())
+                      ? countMatches(request.order().getId(), scope)
                       : completedFuture(null);
               return count.thenCompose(_ -> CompletableFuture.failedFuture(failure.get()));
             });
   }
 
-  private CompletableFuture<ErasureService.DryRun> countMatches(String id, Selector selector) {
+  private CompletableFuture<ErasureService.DryRun> countMatches(
+      String id, ErasureService.SelectorScope scope) {
     DatabaseInfo database = records.database();
-    List<RulePreparer.Candidate> candidates =
-        List.of(
-            new ScanRequest(id, formatRuleSelector(database, selector, true), true, SAMPLE_COUNT)
-                .createCandidate());
+    ScanRequest request =
+        new ScanRequest(
+            id,
+            formatRuleSelector(database, scope.selector(), true),
+            true,
+            SAMPLE_COUNT,
+            hashPartition(scope));
+    List<RulePreparer.Candidate> candidates = List.of(request.createCandidate());
     return Futures.collectAll(
             IntStream.range(0, database.getShardCount())
+                .filter(request::includesShard)
                 .mapToObj(
                     index -> preparer.countMatches(new ShardId(database.id(), index), candidates))
                 .toList())
@@ -220,6 +237,17 @@ record OrderPlanner(
             .map(RulePreparer.Match::id)
             .toList();
     return new ErasureService.DryRun(matchCount, matchCount, sampleIds, List.of());
+  }
+
+  private @Nullable HashedPartition hashPartition(ErasureService.Scope scope) {
+    return HashedPartition.fromPartition(records.database(), scope.partition());
+  }
+
+  private @Nullable String digestPartition(String orderId, ErasureService.Scope scope) {
+    Partition partition = scope.partition();
+    return partition == null
+        ? null
+        : records.deriveDigestKey(orderId).digestPartition(partition.name());
   }
 
   private String formatRuleSelector(ErasureService.SelectorScope scope) {

@@ -32,7 +32,14 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
       @Nullable Long unknownCount,
       @Nullable String selectorDigest,
       boolean namesDesignDocument,
-      List<Integer> shards) {}
+      List<Integer> shards,
+      @Nullable HashedPartition partition,
+      @Nullable String partitionDigest) {
+    /** Returns the shards that store the order's rule. */
+    List<Integer> listRuleShards() {
+      return partition == null ? shards : List.of(partition.shardIndex());
+    }
+  }
 
   /**
    * What the order purges. {@link Receipt} describes the components.

@@ -42,9 +42,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code erasure/open/<id>/marker}: keeps a saved order unfinished until it is erased.
  *   <li>{@code erasure/open/<id>/release}: a requested release, until it is saved.
  *   <li>{@code erasure/receipt/<id>}: the {@link OrderRecord}, for as long as the database exists.
+ *   <li>{@code erasure/partition/<hash>/<id>}: lists the record under its partition, for as long.
  * </ul>
  *
- * <p>All but the last are created as replicated roots, which their purge refuses forever. So a
+ * <p>The open documents are created as replicated roots, which their purge refuses forever. So a
  * delayed owner cannot write one back.
  */
 record OrderRecords(DatabaseInfo database, DocumentService documents, QueryService queries) {
@@ -88,7 +89,14 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   CompletableFuture<OrderRecord> createOrder(OrderRequest request) {
-    return createOpenDocument(request.order().getId(), REQUEST_SUFFIX, request)
+    String orderId = request.order().getId();
+    HashedPartition partition = request.order().submission().partition();
+    CompletableFuture<?> entry =
+        partition == null
+            ? completedFuture(null)
+            : createDocument(HiddenIds.createId(formatEntryPrefix(partition) + orderId), Map.of());
+    return entry
+        .thenCompose(_ -> createOpenDocument(orderId, REQUEST_SUFFIX, request))
         .thenCompose(_ -> mergeRecord(request.order()));
   }
 
@@ -199,10 +207,13 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   CompletableFuture<List<OrderRecord>> findOrders(
       @Nullable String beforeId, ReceiptFilter filter, int limit, List<OrderRecord> matches) {
     int pageSize = filter.equals(ReceiptFilter.NONE) ? limit : PAGE_SIZE;
+    HashedPartition partition = HashedPartition.fromPartition(database, filter.partition());
     CompletableFuture<Page> pageRead =
-        filter.acceptsOnlyOpenOrders()
-            ? readUnfinishedPage(beforeId, pageSize)
-            : readPage(beforeId, pageSize);
+        partition != null
+            ? readPartitionPage(partition, beforeId, pageSize)
+            : filter.acceptsOnlyOpenOrders()
+                ? readUnfinishedPage(beforeId, pageSize)
+                : readPage(beforeId, pageSize);
     return pageRead.thenCompose(
         page -> {
           page.orders().stream()
@@ -229,13 +240,29 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   private CompletableFuture<Page> readUnfinishedPage(@Nullable String beforeId, int limit) {
     return listUnfinishedJobs(beforeId, limit)
         .thenApply(names -> names.stream().map(OrderIds::getPrefix).distinct().toList())
-        .thenCompose(
-            orderIds ->
-                Futures.collectAll(orderIds.stream().map(this::findRecord).toList())
-                    .thenApply(
-                        orders ->
-                            new Page(
-                                orderIds, orders.stream().flatMap(Optional::stream).toList())));
+        .thenCompose(this::readRecords);
+  }
+
+  private CompletableFuture<Page> readPartitionPage(
+      HashedPartition partition, @Nullable String beforeId, int limit) {
+    String prefix = formatEntryPrefix(partition);
+    return readRows(prefix, beforeId, limit, false)
+        .thenApply(
+            rows ->
+                rows.stream()
+                    .map(row -> HiddenIds.getName(row.id()).substring(prefix.length()))
+                    .toList())
+        .thenCompose(this::readRecords);
+  }
+
+  private static String formatEntryPrefix(HashedPartition partition) {
+    return RegistryRecords.PARTITION_ENTRY_PREFIX + Long.toHexString(partition.hash()) + "/";
+  }
+
+  private CompletableFuture<Page> readRecords(List<String> orderIds) {
+    return Futures.collectAll(orderIds.stream().map(this::findRecord).toList())
+        .thenApply(
+            orders -> new Page(orderIds, orders.stream().flatMap(Optional::stream).toList()));
   }
 
   /** A row has the body of its winner only. */
@@ -288,11 +315,15 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Has no effect if the document was purged. Different bodies become conflicts. */
   private CompletableFuture<?> createOpenDocument(String orderId, String suffix, Object body) {
+    return createDocument(createOpenId(orderId, suffix), body);
+  }
+
+  private CompletableFuture<?> createDocument(byte[] id, Object body) {
     Content content = new Content(false, AdminJson.MAPPER.writeValueAsBytes(body), new byte[0]);
     DocumentKey hash = DocumentKey.compute(database.hashKey(), content.body());
     List<Revision> path = List.of(new Revision(1, hash.high(), hash.low()));
     return documents
-        .edit(database, new Edit.Replicate(createOpenId(orderId, suffix), path, content))
+        .edit(database, new Edit.Replicate(id, path, content))
         .exceptionally(
             failure -> {
               DatabaseException.requireStatus(failure, 403);

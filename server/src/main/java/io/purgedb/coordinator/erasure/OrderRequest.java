@@ -32,7 +32,8 @@ record OrderRequest(
         order.getId(),
         Objects.requireNonNull(selector),
         order.submission().isLeavesOnly(),
-        Math.clamp(maxMatchCount, 0, ErasureService.MAX_TARGET_COUNT));
+        Math.clamp(maxMatchCount, 0, ErasureService.MAX_TARGET_COUNT),
+        order.submission().partition());
   }
 
   /** Returns the outcome once {@code targets} are purged. */

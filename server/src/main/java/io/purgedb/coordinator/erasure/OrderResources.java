@@ -65,7 +65,7 @@ record OrderResources(
       DatabaseInfo database, OrderRecord order, RulePhase phase, RuleSelector selector) {
     List<Rule> changes = List.of(new Rule(order.getRuleId(), phase, selector));
     return Futures.awaitAll(
-        order.submission().shards().stream()
+        order.submission().listRuleShards().stream()
             .map(index -> rules.applyRules(new ShardId(database.id(), index), List.of(), changes))
             .toList());
   }

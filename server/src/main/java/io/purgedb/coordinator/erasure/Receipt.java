@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unknownCount the targets that had no revision and no earlier purge
  * @param targetDigest the keyed digest of the targets, once the order is saved
  * @param selectorDigest the keyed digest of the selector, if there is one
+ * @param partitionDigest the keyed digest of the partition, if the order has one
  * @param latePurgeDigests the keyed digest of each id of which an earlier release purged an
  *     unacknowledged write after the order was saved
  * @param namesDesignDocument true if a target is a design document, and otherwise null
@@ -46,6 +47,7 @@ public record Receipt(
     @Nullable Long unknownCount,
     @Nullable String targetDigest,
     @Nullable String selectorDigest,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String partitionDigest,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> latePurgeDigests,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean namesDesignDocument,
     List<Integer> shards,
@@ -118,6 +120,7 @@ public record Receipt(
         submission.unknownCount(),
         saved == null ? null : outcome.targetDigest(),
         submission.selectorDigest(),
+        submission.partitionDigest(),
         outcome.latePurgeDigests(),
         submission.namesDesignDocument() ? Boolean.TRUE : null,
         submission.shards(),

@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.erasure;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.RulePhase;
@@ -15,15 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** The covers and phases that apply the decisions of one batch. */
 final class RuleChanges {
   private final DatabaseInfo database;
   private final Map<ShardId, List<RuleTarget>> targetsByShard = new HashMap<>();
-  private final List<Rule> decidedRules = new ArrayList<>();
-  private final List<Rule> releasedRules = new ArrayList<>();
+  private final Map<Integer, List<Rule>> decidedRulesByShard = new TreeMap<>();
+  private final Map<Integer, List<Rule>> releasedRulesByShard = new TreeMap<>();
 
   RuleChanges(
       DatabaseInfo database,
@@ -34,11 +32,17 @@ final class RuleChanges {
       OrderRecord order = request.order();
       Decision decision = Objects.requireNonNull(decisionsByOrderId.get(order.getId()));
       if (decision.outcome().hasNoRule()) {
-        decidedRules.add(new Rule(order.getRuleId(), RulePhase.CANCELLED, new RuleSelector.None()));
+        addRule(
+            decidedRulesByShard,
+            order,
+            new Rule(order.getRuleId(), RulePhase.CANCELLED, new RuleSelector.None()));
       } else {
-        decidedRules.add(request.createScanRequest().createRule(RulePhase.ENFORCED));
+        addRule(
+            decidedRulesByShard, order, request.createScanRequest().createRule(RulePhase.ENFORCED));
         if (!order.submission().isStanding()) {
-          releasedRules.add(
+          addRule(
+              releasedRulesByShard,
+              order,
               new Rule(order.getRuleId(), RulePhase.RELEASED, new RuleSelector.None()));
         }
       }
@@ -50,21 +54,29 @@ final class RuleChanges {
     }
   }
 
+  private static void addRule(Map<Integer, List<Rule>> rulesByShard, OrderRecord order, Rule rule) {
+    order
+        .submission()
+        .listRuleShards()
+        .forEach(index -> rulesByShard.computeIfAbsent(index, _ -> new ArrayList<>()).add(rule));
+  }
+
   /** Releases the orders that are not standing once every shard has saved the decisions. */
   CompletableFuture<Void> applyTo(RuleStore store) {
-    return applyRules(store, targetsByShard, decidedRules)
-        .thenCompose(_ -> applyRules(store, Map.of(), releasedRules));
+    return applyRules(store, targetsByShard, decidedRulesByShard)
+        .thenCompose(_ -> applyRules(store, Map.of(), releasedRulesByShard));
   }
 
   private CompletableFuture<Void> applyRules(
-      RuleStore store, Map<ShardId, List<RuleTarget>> targets, List<Rule> rules) {
-    return rules.isEmpty()
-        ? completedFuture(null)
-        : Futures.awaitAll(
-            IntStream.range(0, database.getShardCount())
-                .mapToObj(index -> new ShardId(database.id(), index))
-                .map(
-                    shard -> store.applyRules(shard, targets.getOrDefault(shard, List.of()), rules))
-                .toList());
+      RuleStore store,
+      Map<ShardId, List<RuleTarget>> targets,
+      Map<Integer, List<Rule>> rulesByShard) {
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    rulesByShard.forEach(
+        (index, rules) -> {
+          ShardId shard = new ShardId(database.id(), index);
+          calls.add(store.applyRules(shard, targets.getOrDefault(shard, List.of()), rules));
+        });
+    return Futures.awaitAll(calls);
   }
 }

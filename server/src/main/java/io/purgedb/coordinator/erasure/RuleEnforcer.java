@@ -15,8 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Makes every copy drop its matches of saved selector orders. A copy that took no part in Prepare
@@ -27,7 +27,7 @@ final class RuleEnforcer {
   private final RuleStore rules;
   private final MetadataService metadata;
   private final SingleFlight<Long, Boolean> rounds = new SingleFlight<>();
-  private final Map<Long, List<RuleId>> queuedIdsByDatabase = new HashMap<>();
+  private final Map<Long, List<OrderRecord>> queuedOrdersByDatabase = new HashMap<>();
 
   RuleEnforcer(EventLoop loop, RuleStore rules, MetadataService metadata) {
     this.loop = loop;
@@ -36,21 +36,32 @@ final class RuleEnforcer {
   }
 
   /** Returns false if some copy, or the target of a move, may still hold a match. */
-  CompletableFuture<Boolean> enforceRule(DatabaseInfo database, RuleId ruleId) {
-    queuedIdsByDatabase.computeIfAbsent(database.id(), _ -> new ArrayList<>()).add(ruleId);
+  CompletableFuture<Boolean> enforceRule(DatabaseInfo database, OrderRecord order) {
+    queuedOrdersByDatabase.computeIfAbsent(database.id(), _ -> new ArrayList<>()).add(order);
     return rounds.joinNextOperation(
         database.id(),
         () ->
-            completedFuture(Objects.requireNonNull(queuedIdsByDatabase.remove(database.id())))
-                .thenCompose(ids -> runRound(metadata.getCurrent().getCurrentState(database), ids))
+            completedFuture(Objects.requireNonNull(queuedOrdersByDatabase.remove(database.id())))
+                .thenCompose(
+                    orders -> runRound(metadata.getCurrent().getCurrentState(database), orders))
                 .handleAsync((isComplete, failure) -> failure == null && isComplete, loop));
   }
 
-  private CompletableFuture<Boolean> runRound(DatabaseInfo database, List<RuleId> ruleIds) {
+  private CompletableFuture<Boolean> runRound(DatabaseInfo database, List<OrderRecord> orders) {
+    Map<Integer, List<RuleId>> idsByShard = new TreeMap<>();
+    for (OrderRecord order : orders) {
+      RuleId ruleId = order.getRuleId();
+      order
+          .submission()
+          .listRuleShards()
+          .forEach(index -> idsByShard.computeIfAbsent(index, _ -> new ArrayList<>()).add(ruleId));
+    }
     return Futures.awaitAll(
-            IntStream.range(0, database.getShardCount())
-                .mapToObj(
-                    index -> rules.enforceOnAllCopies(new ShardId(database.id(), index), ruleIds))
+            idsByShard.entrySet().stream()
+                .map(
+                    entry ->
+                        rules.enforceOnAllCopies(
+                            new ShardId(database.id(), entry.getKey()), entry.getValue()))
                 .toList())
         .thenCompose(_ -> metadata.readLatest())
         .thenApply(state -> state.getCurrentState(database))

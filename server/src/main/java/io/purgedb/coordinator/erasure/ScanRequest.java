@@ -7,19 +7,30 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a selector order that a scan needs.
  *
  * @param selector JSON text, which is hashed unless {@code isPlain}
  */
-record ScanRequest(String orderId, String selector, boolean isPlain, int maxMatchCount) {
+record ScanRequest(
+    String orderId,
+    String selector,
+    boolean isPlain,
+    int maxMatchCount,
+    @Nullable HashedPartition partition) {
+  boolean includesShard(int shardIndex) {
+    return partition == null || partition.shardIndex() == shardIndex;
+  }
+
   Rule createRule(RulePhase phase) {
     byte[] json = selector.getBytes(UTF_8);
     return new Rule(
         RuleId.parseId(orderId),
         phase,
-        isPlain ? new RuleSelector.Plain(json) : new RuleSelector.Hashed(json));
+        isPlain ? new RuleSelector.Plain(json) : new RuleSelector.Hashed(json),
+        partition == null ? Rule.ALL_PARTITIONS : partition.hash());
   }
 
   RulePreparer.Candidate createCandidate() {

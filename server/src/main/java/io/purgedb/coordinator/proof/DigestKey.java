@@ -66,6 +66,10 @@ public final class DigestKey {
     return HexFormat.of().formatHex(hashText("targets:" + product.toString(16), SIZE_BYTES));
   }
 
+  public String digestPartition(String name) {
+    return HexFormat.of().formatHex(hashText("partition:" + name, SIZE_BYTES));
+  }
+
   /** {@code selector} is a result of {@link Selector#parseExact}. */
   public String digestSelector(Selector selector) {
     JsonNode tree = JsonTrees.parse(selector.getJson());

@@ -1,6 +1,7 @@
 package io.purgedb.http.erasure;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -10,20 +11,23 @@ import io.purgedb.http.Access;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Json;
 import io.purgedb.http.Parameters;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Partition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Serves {@code /{db}/_erasures}. */
+/** Serves {@code _erasures} of a database and of each partition. */
 public final class ErasureRoutes {
   public static final int MAX_ID_COUNT = ErasureService.MAX_TARGET_COUNT;
 
@@ -40,9 +44,8 @@ public final class ErasureRoutes {
   }
 
   public void addTo(RouteTable routes) {
-    routes.add(HttpMethod.POST, "/{db}/_erasures", Access.DATABASE_ADMIN, this::postOrder);
-    routes.add(HttpMethod.GET, "/{db}/_erasures", Access.DATABASE_ADMIN, this::listReceipts);
-    routes.add(HttpMethod.POST, "/{db}/_id_states", Access.DATABASE_ADMIN, this::readIdStates);
+    addOrderRoutes(routes, "/{db}", Access.DATABASE_ADMIN);
+    addOrderRoutes(routes, PartitionPaths.PREFIX, Access.ERASER);
     routes.add(
         HttpMethod.GET,
         "/_receipt_key",
@@ -55,17 +58,24 @@ public final class ErasureRoutes {
                         ReceiptSigner.ALGORITHM,
                         "public_key",
                         exporter.formatPublicKey()))));
-    routes.add(
-        HttpMethod.POST, "/{db}/_erasures/{id}/release", Access.DATABASE_ADMIN, this::releaseOrder);
-    routes.add(
-        HttpMethod.GET,
-        "/{db}/_erasures/{id}",
-        Access.DATABASE_ADMIN,
-        request ->
-            erasures
-                .readReceipt(request.getDatabase(), request.getSegments().getLast())
-                .thenCompose(receipt -> exporter.exportReceipt(request.getDatabase(), receipt))
-                .thenApply(ErasureRoutes::createResponse));
+  }
+
+  private void addOrderRoutes(RouteTable routes, String prefix, Access access) {
+    routes.add(HttpMethod.POST, prefix + "/_erasures", access, this::postOrder);
+    routes.add(HttpMethod.GET, prefix + "/_erasures", access, this::listReceipts);
+    routes.add(HttpMethod.POST, prefix + "/_id_states", access, this::readIdStates);
+    routes.add(HttpMethod.POST, prefix + "/_erasures/{id}/release", access, this::releaseOrder);
+    routes.add(HttpMethod.GET, prefix + "/_erasures/{id}", access, this::readReceipt);
+  }
+
+  private CompletableFuture<Response> readReceipt(Request request) {
+    DatabaseInfo database = request.getDatabase();
+    String orderId = request.getSegments().getLast();
+    return erasures
+        .checkPartition(database, orderId, PartitionPaths.findPartition(request))
+        .thenCompose(_ -> erasures.readReceipt(database, orderId))
+        .thenCompose(receipt -> exporter.exportReceipt(database, receipt))
+        .thenApply(ErasureRoutes::createResponse);
   }
 
   /** An order cannot be undone, so a misspelled {@code dry_run} must not start one. */
@@ -80,7 +90,7 @@ public final class ErasureRoutes {
     }
     boolean isDryRun = parseFlag(body, "dry_run", false);
     boolean isStanding = parseFlag(body, "standing", true);
-    ErasureService.Scope scope = parseScope(body);
+    ErasureService.Scope scope = parseScope(body, PartitionPaths.findPartition(request));
     if (request.getParameters().getBoolean("dry_run", false) || isDryRun) {
       return erasures
           .previewOrder(request.getDatabase(), scope)
@@ -107,9 +117,13 @@ public final class ErasureRoutes {
 
   private CompletableFuture<Response> releaseOrder(Request request) {
     request.requireJsonContentType();
-    String orderId = request.getSegments().get(2);
+    String orderId = request.getSegments().get(PartitionPaths.countPrefixSegments(request) + 1);
     return erasures
-        .releaseOrder(request.getDatabase(), orderId, AuditLog.getUserName(request))
+        .checkPartition(request.getDatabase(), orderId, PartitionPaths.findPartition(request))
+        .thenCompose(
+            _ ->
+                erasures.releaseOrder(
+                    request.getDatabase(), orderId, AuditLog.getUserName(request)))
         .whenComplete(
             (_, failure) ->
                 AuditLog.logEvent(
@@ -132,18 +146,21 @@ public final class ErasureRoutes {
         .listReceipts(
             request.getDatabase(),
             request.getParameters().findString("before"),
-            parseFilter(request.getParameters()),
+            parseFilter(request.getParameters(), PartitionPaths.findPartition(request)),
             request.getParameters().getInt("limit", 100, 1, 1000))
         .thenApply(receipts -> createResponse(Map.of("erasures", receipts)));
   }
 
   private CompletableFuture<Response> readIdStates(Request request) {
+    ErasureService.IdScope scope =
+        new ErasureService.IdScope(
+            parseIds(request.parseJsonObject().path("ids")), PartitionPaths.findPartition(request));
     return erasures
-        .readIdStates(request.getDatabase(), parseIds(request.parseJsonObject().path("ids")))
+        .readIdStates(request.getDatabase(), scope.ids())
         .thenApply(states -> createResponse(Map.of("rows", states)));
   }
 
-  private static ReceiptFilter parseFilter(Parameters parameters) {
+  private static ReceiptFilter parseFilter(Parameters parameters, @Nullable Partition partition) {
     String names = parameters.findString("state");
     return new ReceiptFilter(
         parameters.findString("reference"),
@@ -151,7 +168,8 @@ public final class ErasureRoutes {
             ? ReceiptFilter.NONE.states()
             : Arrays.stream(names.split(",", -1))
                 .map(ErasureRoutes::parseState)
-                .collect(Collectors.toSet()));
+                .collect(Collectors.toSet()),
+        partition);
   }
 
   private static Receipt.State parseState(String name) {
@@ -164,7 +182,7 @@ public final class ErasureRoutes {
                     "state", "running, saved, erased or failed, separated by commas"));
   }
 
-  private static ErasureService.Scope parseScope(JsonNode body) {
+  private static ErasureService.Scope parseScope(JsonNode body, @Nullable Partition partition) {
     if (body.has("ids") == body.has("selector")) {
       throw DatabaseException.createBadRequest("Exactly one of `ids` and `selector` is required.");
     }
@@ -173,12 +191,13 @@ public final class ErasureRoutes {
         throw DatabaseException.createBadRequest(
             "`max_matches` and `leaves_only` apply only to a `selector`.");
       }
-      return new ErasureService.IdScope(parseIds(body.required("ids")));
+      return new ErasureService.IdScope(parseIds(body.required("ids")), partition);
     }
     return new ErasureService.SelectorScope(
-        OrderSelectors.parseSelector(body.required("selector")),
-        parseMaxMatchCount(body.path("max_matches")),
-        parseFlag(body, "leaves_only", false));
+            OrderSelectors.parseSelector(body.required("selector")),
+            parseMaxMatchCount(body.path("max_matches")),
+            parseFlag(body, "leaves_only", false))
+        .withPartition(partition);
   }
 
   private static boolean parseFlag(JsonNode body, String name, boolean defaultValue) {

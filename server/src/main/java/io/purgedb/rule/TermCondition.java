@@ -1,0 +1,119 @@
+package io.purgedb.rule;
+
+import io.purgedb.selector.Condition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The {@link Term terms} that every match of a selector has. */
+public sealed interface TermCondition {
+  /** Every revision satisfies it. */
+  TermCondition UNIVERSAL = new Has(Term.UNIVERSAL);
+
+  record Has(Term term) implements TermCondition {}
+
+  record AllOf(List<TermCondition> operands) implements TermCondition {}
+
+  record AnyOf(List<TermCondition> operands) implements TermCondition {}
+
+  /**
+   * {@code hasher} is null if {@code condition}, which applies to the path {@code pathHash}, is
+   * hashed already.
+   */
+  static TermCondition fromCondition(
+      long pathHash, Condition condition, @Nullable JsonHasher hasher) {
+    Function<Condition, TermCondition> mapOperand = each -> fromCondition(pathHash, each, hasher);
+    Function<JsonNode, TermCondition> mapValue =
+        value -> {
+          List<TermCondition> operands = new ArrayList<>();
+          Term.visitTerms(
+              pathHash,
+              hasher == null ? value : hasher.hashValue(value),
+              term -> operands.add(new Has(term)));
+          return new AllOf(operands);
+        };
+    return switch (condition) {
+      case Condition.And and -> new AllOf(and.conditions().stream().map(mapOperand).toList());
+      case Condition.Or or -> new AnyOf(or.conditions().stream().map(mapOperand).toList());
+      case Condition.Field field -> {
+        long fieldHash = pathHash;
+        for (String name : field.path().names()) {
+          if (hasher != null && !JsonHasher.isHashable(name)) {
+            yield UNIVERSAL;
+          }
+          fieldHash = Term.extendPath(fieldHash, hasher == null ? name : hasher.hashName(name));
+        }
+        yield fromCondition(fieldHash, field.condition(), hasher);
+      }
+      case Condition.ElementMatch match -> mapOperand.apply(match.condition());
+      case Condition.AllMatch match -> mapOperand.apply(match.condition());
+      case Condition.Comparison test when test.operator() == Condition.Operator.EQ ->
+          mapValue.apply(test.operand());
+      case Condition.In in -> new AnyOf(in.operands().stream().map(mapValue).toList());
+      case Condition.All all -> new AllOf(all.operands().stream().map(mapValue).toList());
+      default -> UNIVERSAL;
+    };
+  }
+
+  /** Returns every term of the condition but {@link Term#UNIVERSAL}. */
+  default Stream<Term> streamTerms() {
+    return switch (this) {
+      case Has has -> equals(UNIVERSAL) ? Stream.empty() : Stream.of(has.term);
+      case AllOf all -> all.operands.stream().flatMap(TermCondition::streamTerms);
+      case AnyOf any -> any.operands.stream().flatMap(TermCondition::streamTerms);
+    };
+  }
+
+  /**
+   * Returns an implied condition on only the paths that {@code isIncluded} accepts, or else {@link
+   * #UNIVERSAL}.
+   */
+  default TermCondition restrictToPaths(LongPredicate isIncluded) {
+    return switch (this) {
+      case Has has -> isIncluded.test(has.term.pathHash()) ? this : UNIVERSAL;
+      case AllOf all -> {
+        List<TermCondition> operands =
+            all.operands.stream()
+                .map(each -> each.restrictToPaths(isIncluded))
+                .filter(each -> !each.equals(UNIVERSAL))
+                .toList();
+        yield operands.isEmpty() ? UNIVERSAL : new AllOf(operands);
+      }
+      case AnyOf any -> {
+        List<TermCondition> operands =
+            any.operands.stream().map(each -> each.restrictToPaths(isIncluded)).toList();
+        yield operands.isEmpty() || operands.contains(UNIVERSAL) ? UNIVERSAL : new AnyOf(operands);
+      }
+    };
+  }
+
+  /**
+   * Returns terms of which every match has one. A conjunction takes the operand whose terms index
+   * the fewest entries, so a common value such as a document type does not collect the entries of
+   * all patients.
+   */
+  default List<Term> selectTerms(ToIntFunction<Term> entryCounts) {
+    return switch (this) {
+      case Has has -> List.of(has.term);
+      case AllOf all ->
+          all.operands.stream()
+              .map(each -> each.selectTerms(entryCounts))
+              .filter(terms -> !terms.contains(Term.UNIVERSAL))
+              .min(
+                  Comparator.comparingInt(
+                      terms -> terms.stream().mapToInt(entryCounts).max().orElse(0)))
+              .orElse(List.of(Term.UNIVERSAL));
+      case AnyOf any ->
+          any.operands.stream()
+              .flatMap(each -> each.selectTerms(entryCounts).stream())
+              .distinct()
+              .toList();
+    };
+  }
+}

@@ -1,0 +1,94 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.model.Partition;
+import io.purgedb.selector.Selector;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** An order for one partition has a rule in one shard, and affects no other partition of it. */
+class PartitionOrderTest extends RestoreTestBase {
+  private static final Partition PARTITION = new Partition("qzclinic");
+
+  /** Some of these share the shard of {@link #PARTITION}. */
+  private static final List<String> FOREIGN_IDS =
+      IntStream.range(0, 16).mapToObj(index -> "clinic" + index + ":visit").toList();
+
+  @SeededTest
+  void orderErasesOnlyItsPartition(long seed) {
+    startPartitionedCluster(seed);
+    boolean isLeavesOnly = seed % 2 == 0;
+
+    String orderId = savePartitionOrder(isLeavesOnly);
+    FOREIGN_IDS.forEach(id -> saveDocument(id + "2", null, MATCH));
+    fixture.waitUntilErased(orderId);
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).purgedCount()).isOne();
+    assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText(PARTITION.name()));
+    assertRefused("qzclinic:visit", "{}");
+    assertOnlyPartitionHasRule();
+  }
+
+  @SeededTest
+  void orderAndItsReceiptSurviveARestore(long seed) {
+    startPartitionedCluster(seed);
+    RestoreFixture.Backup backup = restores.takeBackup();
+    String orderId = savePartitionOrder(false);
+    saveIdOrder("clinic0:other");
+
+    if (seed % 2 == 0) {
+      restores.deleteDatabase();
+    }
+    restores.restoreBackup(backup);
+
+    assertThat(readRevisions("qzclinic:visit")).isEmpty();
+    assertRefused("qzclinic:new", MATCH);
+    assertOnlyPartitionHasRule();
+    ReceiptFilter filter = new ReceiptFilter(null, ReceiptFilter.NONE.states(), PARTITION);
+    List<Receipt> receipts =
+        fixture.callAnyNode(
+            node ->
+                fixture.getErasures(node).listReceipts(cluster.getDatabase(), null, filter, 10));
+    assertThat(receipts).map(Receipt::id).containsExactly(orderId);
+    releaseOrder(orderId);
+    assertThat(saveDocument("qzclinic:new", null, MATCH)).isIn(readRevisions("qzclinic:new"));
+  }
+
+  private void startPartitionedCluster(long seed) {
+    startCluster(seed);
+    String name = cluster.getDatabase().name();
+    restores.eraseDatabase();
+    scheduler.await(cluster.metadata.submit(new MetadataCommand.CreateDatabase(name, 3, true)));
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    FOREIGN_IDS.forEach(id -> saveDocument(id, null, MATCH));
+    saveDocument("qzclinic:visit", null, MATCH);
+    assertThat(FOREIGN_IDS).map(this::getShard).contains(getShard("qzclinic:visit"));
+  }
+
+  private String savePartitionOrder(boolean isLeavesOnly) {
+    return saveOrder(
+        new ErasureService.SelectorScope(
+                Selector.parseExact(MATCH.getBytes(UTF_8)), 1, isLeavesOnly)
+            .withPartition(PARTITION));
+  }
+
+  private void assertOnlyPartitionHasRule() {
+    assertThat(FOREIGN_IDS).flatMap(this::readRevisions).hasSameSizeAs(FOREIGN_IDS);
+    assertThat(cluster.getCopies())
+        .filteredOn(copy -> !copy.getRules().getRuleSet().listRules().isEmpty())
+        .map(copy -> copy.getShard().index())
+        .containsOnly(getShard("qzclinic:visit"));
+  }
+
+  private int getShard(String id) {
+    DatabaseInfo database = cluster.getDatabase();
+    return database.getShard(database.computeKey(id.getBytes(UTF_8))).index();
+  }
+}
