@@ -101,6 +101,25 @@ final class VerifyReceiptCommandTest {
   }
 
   @Test
+  void selectorOfOnePartitionNeedsItsName() throws IOException {
+    String selector = "{\"patient\":1}";
+    DigestKey key = DigestKey.deriveForOrder(new byte[16], "order");
+    signer.signReceipt(
+        receipt
+            .put(
+                "selector_digest",
+                key.digestSelector(Selector.parseExact(selector.getBytes(UTF_8))))
+            .put("partition_digest", key.digestPartition("own")));
+    command.selectorFile = writeFile("selector", selector);
+
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("--partition");
+    command.partitionName = "other";
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("another partition");
+    command.partitionName = "own";
+    assertThat(verifyReceipt(null)).isZero();
+  }
+
+  @Test
   void unpairedSurrogateDoesNotPassForAQuestionMark() {
     signer.signReceipt(receipt.put("reference", "case ?"));
     assertThat(

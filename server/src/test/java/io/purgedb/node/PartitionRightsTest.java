@@ -189,7 +189,7 @@ final class PartitionRightsTest {
     sendRequest(reader, "GET", "/own:x", "").expectStatus(404);
     sendRequest(writer, "PUT", "/own:y", "{\"type\":\"note\"}").expectStatus(403);
     assertThat(readForeignState()).isEqualTo(expectedState);
-    sendRequest(writer, "POST", orders, order).expectStatus(403);
+    sendRequest(writer, "POST", orders, order).expectStatus(401);
     sendRequest(eraser, "POST", orders, foreignOrder).expectStatus(403);
     sendRequest(eraser, "POST", "/_partition/own/_id_states", foreignOrder).expectStatus(403);
     for (String foreignOrders : List.of("/_erasures", "/_partition/other/_erasures")) {
