@@ -24,6 +24,16 @@ public final class HiddenIds {
         .array();
   }
 
+  /**
+   * Returns the id of an ordinary local document that no request can name or list. Unlike a hidden
+   * one, it cannot use the disk reserve, and is not part of the purge registry.
+   */
+  public static byte[] createUnlistedId(String name) {
+    byte[] id = createId(name);
+    id[PREFIX.length - 1] = (byte) 0xFE;
+    return id;
+  }
+
   public static String getName(byte[] hiddenId) {
     return new String(hiddenId, PREFIX.length, hiddenId.length - PREFIX.length, UTF_8);
   }

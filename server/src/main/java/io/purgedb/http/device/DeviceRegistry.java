@@ -36,8 +36,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The devices of each partition, and when each last checked for purges. A device is the hidden
- * document {@code device/shard/partition:name}, which names no purge and retains none. Thread-safe.
+ * The devices of each partition, and when each last checked for purges. A device is the unlisted
+ * local document {@code device/shard/partition:name}, which names no purge and retains none.
+ * Thread-safe.
  */
 public final class DeviceRegistry {
   /**
@@ -174,12 +175,12 @@ public final class DeviceRegistry {
 
   /** {@code prefix} ends with an ASCII separator. */
   private RangeReader openRange(DatabaseInfo database, String prefix, long limit) {
-    byte[] upperBound = HiddenIds.createId(prefix);
+    byte[] upperBound = HiddenIds.createUnlistedId(prefix);
     upperBound[upperBound.length - 1]++;
     return queries.openRange(
         database,
         IdRange.ALL.restrictToScope(
-            new IdRange.Scope(HiddenIds.createId(prefix), upperBound), true),
+            new IdRange.Scope(HiddenIds.createUnlistedId(prefix), upperBound), true),
         0,
         limit,
         true);
@@ -202,7 +203,8 @@ public final class DeviceRegistry {
 
   private static byte[] createId(DatabaseInfo database, Partition partition, String name) {
     byte[] id =
-        HiddenIds.createId(formatPrefix(database, partition) + URLEncoder.encode(name, UTF_8));
+        HiddenIds.createUnlistedId(
+            formatPrefix(database, partition) + URLEncoder.encode(name, UTF_8));
     if (name.length() > MAX_NAME_LENGTH || id.length > DocumentIds.MAX_SIZE_BYTES) {
       throw DatabaseException.createBadRequest(
           "The device name exceeds "

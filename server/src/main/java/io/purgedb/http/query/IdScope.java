@@ -37,7 +37,7 @@ enum IdScope {
         this == LOCAL ? new byte[] {0} : Objects.requireNonNull(DesignDocuments.RANGE.startId());
     byte[] highest =
         this == LOCAL
-            ? HiddenIds.createId("")
+            ? HiddenIds.createUnlistedId("")
             : Objects.requireNonNull(DesignDocuments.RANGE.endId());
     return range.restrictToScope(new IdRange.Scope(lowest, highest), this == LOCAL);
   }
