@@ -29,6 +29,13 @@ public interface EventLoop extends Executor {
   /** Queues the first step of a request, which yields to the started work of its class. */
   void executeRequest(WorkClass workClass, Runnable task);
 
+  /**
+   * Runs {@code task} before the loop writes the messages of this iteration. Call it on the loop.
+   */
+  default void executeAfterIteration(WorkClass workClass, Runnable task) {
+    execute(workClass, task);
+  }
+
   /** Queues {@code task} after at least {@code delayNanos}. */
   void schedule(WorkClass workClass, long delayNanos, Runnable task);
 

@@ -36,6 +36,7 @@ public final class CopyWriter {
   private static final byte[] DROPPED_LEAF_ID = HiddenIds.createId("dropped");
 
   private final Store store;
+  private final QuorumContext context;
   private final int localNodeId;
   private final LongSupplier clock;
   private final ChunkFetcher chunkFetcher;
@@ -48,10 +49,15 @@ public final class CopyWriter {
   public CopyWriter(Store store, QuorumContext context, StampNegotiation stampNegotiation) {
     this.stampNegotiation = stampNegotiation;
     this.store = store;
+    this.context = context;
     localNodeId = context.rpc().getLocalNodeId();
     clock = context.loop()::getNanos;
     reserve = new DiskReserve(store, localNodeId);
     chunkFetcher = new ChunkFetcher(context.rpc(), this);
+  }
+
+  public QuorumContext getContext() {
+    return context;
   }
 
   public ChunkFetcher getChunkFetcher() {

@@ -47,7 +47,16 @@ import org.jspecify.annotations.Nullable;
 public final class EditAdmission {
   /** What the admissions of one worker share. */
   public record Services(
-      QuorumContext context, CopyWriter writer, ProposalLocks locks, ContentStamps stamps) {
+      QuorumContext context,
+      CopyWriter writer,
+      ProposalLocks locks,
+      ContentStamps stamps,
+      ProposalSender sender) {
+    public Services(
+        QuorumContext context, CopyWriter writer, ProposalLocks locks, ContentStamps stamps) {
+      this(context, writer, locks, stamps, new ProposalSender(context));
+    }
+
     /**
      * Sends the local synced state of {@code key} to the peer of {@code link}, as a best effort.
      */

@@ -11,7 +11,7 @@ import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.Vote;
-import io.purgedb.replication.quorum.QuorumProtocol.ProposeRequest;
+import io.purgedb.replication.quorum.ProposalProtocol.ProposeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
 import io.purgedb.transport.PeerHealth;
 import java.util.ArrayList;
@@ -119,7 +119,9 @@ final class Proposal implements PeerHealth.Watcher {
             copy.getShard(), key, previousDigest, testedRuleDigest, requestId, localVote, mutation);
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
-        sendTo(link, request);
+        services
+            .sender()
+            .sendProposal(link.nodeId, request, outcome -> receiveOutcome(link, outcome));
       }
     }
     failIfStalled();
@@ -168,46 +170,44 @@ final class Proposal implements PeerHealth.Watcher {
     }
   }
 
-  private void sendTo(PeerLink link, ProposeRequest request) {
-    context.handleOutcome(
-        context
-            .rpc()
-            .call(
-                link.nodeId,
-                QuorumProtocol.PROPOSE,
-                request,
-                QuorumProtocol.TIMEOUT_NANOS,
-                this::receiveMatch),
-        response -> {
-          if (response.isStored()) {
-            receiveMatch(response);
-            acknowledge(response.vote());
-          } else {
-            hasMismatch = true;
-            services.stamps().recordPeerPromise(response.promisedStamp());
-            if (!response.isStale()) {
-              stalePeers.add(link);
-              repairStalePeers();
-            }
-          }
-          finishCall(link.peerIndex);
-        },
-        error -> {
-          mayBeStored |= !Refusals.isDefinite(error);
-          // One full peer does not decide the outcome: the other may only need a repair.
-          if (!Refusals.isDiskFull(error) || ++diskFullCount == copy.links.size()) {
-            cause = error;
-          }
-          finishCall(link.peerIndex);
-        });
+  private void receiveOutcome(PeerLink link, ProposalProtocol.Outcome outcome) {
+    switch (outcome) {
+      case ProposalProtocol.Applied applied -> receiveMatch(applied.vote());
+      case ProposalProtocol.Answered answered -> receiveAnswer(link, answered.response());
+      case ProposalProtocol.Failed failed -> receiveError(link, failed.error());
+    }
   }
 
-  private void receiveMatch(StoreResponse response) {
+  private void receiveAnswer(PeerLink link, StoreResponse response) {
+    if (response.isStored()) {
+      receiveMatch(response.vote());
+      acknowledge(response.vote());
+    } else {
+      hasMismatch = true;
+      services.stamps().recordPeerPromise(response.promisedStamp());
+      if (!response.isStale()) {
+        stalePeers.add(link);
+        repairStalePeers();
+      }
+    }
+    finishCall(link.peerIndex);
+  }
+
+  private void receiveError(PeerLink link, DatabaseException error) {
+    mayBeStored |= !Refusals.isDefinite(error);
+    // One full peer does not decide the outcome: the other may only need a repair.
+    if (!Refusals.isDiskFull(error) || ++diskFullCount == copy.links.size()) {
+      cause = error;
+    }
+    finishCall(link.peerIndex);
+  }
+
+  private void receiveMatch(Vote peerVote) {
     mayBeStored = true;
-    if (localVote.formsQuorumWith(response.vote())) {
-      matchingCopies |= 1 << response.vote().copyIndex();
+    if (localVote.formsQuorumWith(peerVote)) {
+      matchingCopies |= 1 << peerVote.copyIndex();
       if (isLocked) {
-        applyLocally(response.vote());
+        applyLocally(peerVote);
       }
     }
   }

@@ -11,9 +11,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.EditCodec;
 import io.purgedb.model.Encoding;
-import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.Vote;
@@ -65,20 +63,6 @@ public final class QuorumProtocol {
     }
   }
 
-  /**
-   * Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}.
-   *
-   * @param ruleDigest identifies the rules against which the proposer tested {@code mutation}
-   */
-  record ProposeRequest(
-      ShardId shard,
-      DocumentKey key,
-      long expectedDigest,
-      long ruleDigest,
-      long requestId,
-      Vote proposerVote,
-      Mutation mutation) {}
-
   /** Asks whether a copy applied the write with the {@link AppliedRequests#computeTag tag}. */
   record AppliedQuery(ShardId shard, long tag) {}
 
@@ -120,7 +104,7 @@ public final class QuorumProtocol {
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
-  private static final Codec<StoreResponse> STORE_RESPONSE =
+  static final Codec<StoreResponse> STORE_RESPONSE =
       new Codec<>(
           (buffer, response) -> {
             Vote.write(buffer, response.vote());
@@ -174,30 +158,6 @@ public final class QuorumProtocol {
                           Encoding.readVarLong(buffer),
                           buffer.readBoolean() ? readKeyedDocument(buffer) : null)))
           .withRouting(WorkerRouting.toOwner(ReadRequest::shard));
-
-  static final Method<ProposeRequest, StoreResponse> PROPOSE =
-      new Method<ProposeRequest, StoreResponse>(
-              1,
-              new Codec<>(
-                  (buffer, request) -> {
-                    writeShard(buffer, request.shard());
-                    writeKey(buffer, request.key());
-                    Encoding.writeVarLong(
-                        buffer.writeLong(request.expectedDigest()), request.ruleDigest());
-                    Vote.write(buffer.writeLong(request.requestId()), request.proposerVote());
-                    EditCodec.writeMutation(buffer, request.mutation());
-                  },
-                  buffer ->
-                      new ProposeRequest(
-                          readShard(buffer),
-                          readKey(buffer),
-                          buffer.readLong(),
-                          Encoding.readVarLong(buffer),
-                          buffer.readLong(),
-                          Vote.read(buffer),
-                          EditCodec.readMutation(buffer))),
-              STORE_RESPONSE)
-          .withRouting(WorkerRouting.toOwner(ProposeRequest::shard));
 
   static final Method<AppliedQuery, Boolean> QUERY_APPLIED =
       new Method<AppliedQuery, Boolean>(

@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
@@ -9,11 +10,12 @@ import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
+import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.quorum.ProposalProtocol.ProposeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.MergeRequest;
-import io.purgedb.replication.quorum.QuorumProtocol.ProposeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
@@ -57,10 +59,16 @@ public final class QuorumReplica {
   }
 
   public void registerMethods(Rpc rpc) {
+    QuorumContext context = writer.getContext();
     rpc.register(QuorumProtocol.READ, this::serveReadRequest);
     rpc.register(
-        QuorumProtocol.PROPOSE,
-        (_, request, sendInterim) -> serveProposeRequest(request, false, sendInterim));
+        ProposalProtocol.PROPOSE,
+        (_, entries, sendInterim) -> {
+          ProposalResponder responder =
+              new ProposalResponder(context.loop(), entries.size(), sendInterim);
+          entries.forEach(entry -> serveProposal(context, entry, responder));
+          return responder.finalResponse;
+        });
     rpc.register(
         QuorumProtocol.QUERY_APPLIED,
         query -> CompletableFuture.completedFuture(appliedRequests.containsTag(query.tag())));
@@ -122,9 +130,36 @@ public final class QuorumReplica {
         copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, ruleDigest, document));
   }
 
-  private CompletableFuture<StoreResponse> serveProposeRequest(
-      ProposeRequest request, boolean needsFullHistory, Consumer<StoreResponse> sendInterim) {
-    ShardCopy copy = getServingCopy(request.shard());
+  private void serveProposal(
+      QuorumContext context, ProposalProtocol.Entry entry, ProposalResponder responder) {
+    ProposeRequest request = entry.request();
+    Consumer<DatabaseException> onError =
+        error -> responder.addOutcome(new ProposalProtocol.Failed(entry.index(), error));
+    try {
+      ShardCopy copy = getServingCopy(request.shard());
+      context.handleOutcome(
+          applyProposal(copy, request, false),
+          response -> {
+            ProposalProtocol.Outcome answer =
+                new ProposalProtocol.Answered(entry.index(), response);
+            if (response.isStored()) {
+              responder.addOutcome(new ProposalProtocol.Applied(entry.index(), response.vote()));
+              context.handleOutcome(
+                  copy.store.awaitSync(request.key()), _ -> responder.addOutcome(answer), onError);
+            } else {
+              responder.addOutcome(answer);
+            }
+          },
+          onError);
+    } catch (DatabaseException error) {
+      onError.accept(error);
+    }
+  }
+
+  /** Completes in the task that applies or refuses {@code request}. */
+  private CompletableFuture<StoreResponse> applyProposal(
+      ShardCopy copy, ProposeRequest request, boolean needsFullHistory) {
+    gate.checkNotDeleting(request.shard().databaseId());
     Mutation mutation = request.mutation();
     writer.checkCapacity(copy, mutation);
     long digest = copy.store.getDigest(request.key());
@@ -149,14 +184,13 @@ public final class QuorumReplica {
                         stamps.getPromisedStamp(request.key())));
               }
               if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
-                return serveProposeRequest(request, true, sendInterim);
+                return applyProposal(copy, request, true);
               }
               Document next = mutation.applyTo(document);
               CompletableFuture<Void> preparation =
                   writer.prepareEdit(copy, document, mutation, next);
               if (preparation != null) {
-                return preparation.thenCompose(
-                    _ -> serveProposeRequest(request, needsFullHistory, sendInterim));
+                return preparation.thenCompose(_ -> applyProposal(copy, request, needsFullHistory));
               }
               stamps.reserveStamp(ContentStamps.getStamp(mutation));
               writer.putEdit(copy, document, next, mutation.id());
@@ -164,9 +198,7 @@ public final class QuorumReplica {
                 appliedRequests.addTag(
                     AppliedRequests.computeTag(request.requestId(), write.path().getFirst()));
               }
-              StoreResponse response = createResponse(copy, true);
-              sendInterim.accept(response);
-              return respondAfterSync(copy, request.key(), response);
+              return CompletableFuture.completedFuture(createResponse(copy, true));
             });
   }
 

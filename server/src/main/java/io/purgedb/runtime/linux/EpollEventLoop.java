@@ -133,6 +133,11 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void executeAfterIteration(WorkClass workClass, Runnable task) {
+    executeAfterIteration(() -> scheduler.runAs(workClass, task));
+  }
+
+  @Override
   public void schedule(WorkClass workClass, long delayNanos, Runnable task) {
     if (!isClosed) {
       nettyLoop.schedule(() -> execute(workClass, task), delayNanos, TimeUnit.NANOSECONDS);
