@@ -158,7 +158,8 @@ public final class RequestResources implements Executor {
 
   /** Reports that a batch was encoded as {@code sizeBytes}. Only its reader's state remains. */
   void finishBatch(int sizeBytes) {
-    if (query instanceof RunningQueries.Query running) {
+    RunningQueries.Query running = query;
+    if (running != null) {
       running.releaseScanPermit();
     }
     if (batch != null) {

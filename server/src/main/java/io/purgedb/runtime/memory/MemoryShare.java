@@ -129,7 +129,11 @@ public final class MemoryShare {
   }
 
   synchronized void grantWaiters() {
-    while (waitingCount > 0 && findWaitingAccount(null) instanceof Account account) {
+    while (waitingCount > 0) {
+      Account account = findWaitingAccount(null);
+      if (account == null) {
+        return;
+      }
       Map.Entry<Reservation, Waiter> first = account.waiters.firstEntry();
       Waiter waiter = first.getValue();
       long sizeBytes = capSize(waiter.getSizeBytes().getAsLong());
