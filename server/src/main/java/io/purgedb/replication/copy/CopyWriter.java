@@ -8,6 +8,7 @@ import io.purgedb.model.FilteredMerge;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
+import io.purgedb.model.Revision;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
@@ -78,10 +79,7 @@ public final class CopyWriter {
   /** Throws a definite refusal unless the store can take {@code mutation} now. */
   public void checkCapacity(ShardCopy copy, Mutation mutation) {
     if (mutation instanceof Mutation.AddLeaf write) {
-      if (awaitsCompaction(write.id(), write.content().getSizeBytes())) {
-        throw createCompactionRefusal();
-      }
-      reserve.checkLeafSpace(
+      checkLeafSpace(
           copy,
           write.id(),
           write.path().getFirst(),
@@ -89,6 +87,14 @@ public final class CopyWriter {
           MergePolicy.DEFAULT);
     }
     checkBacklog();
+  }
+
+  private void checkLeafSpace(
+      ShardCopy copy, byte[] id, Revision revision, long sizeBytes, MergePolicy policy) {
+    if (awaitsCompaction(id, sizeBytes)) {
+      throw createCompactionRefusal();
+    }
+    reserve.checkLeafSpace(copy, id, revision, sizeBytes, policy);
   }
 
   /** Returns whether {@code id} is a small order record for which compaction may yet free space. */
@@ -407,7 +413,7 @@ public final class CopyWriter {
                   if (stored == null
                       || !Arrays.equals(
                           stored.content().attachments(), leaf.content().attachments())) {
-                    reserve.checkLeafSpace(
+                    checkLeafSpace(
                         copy, merged.id(), leaf.revision(), merged.getContentSizeBytes(), policy);
                     missingIds.addAll(copy.chunks.findMissingIds(previous, leaf.content()));
                   }
