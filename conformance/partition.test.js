@@ -3,15 +3,20 @@
 // Partitioned databases, through nano and PouchDB.
 
 const assert = require('node:assert/strict');
+const { spawn } = require('node:child_process');
 const { randomBytes } = require('node:crypto');
+const { once } = require('node:events');
+const fs = require('node:fs/promises');
+const os = require('node:os');
+const { Readable } = require('node:stream');
 const { test } = require('node:test');
 const nano = require('nano');
 const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
 const { Database, getSortedIds } = require('./client');
 
 /** With one shard, all partitions share it. */
-function defineTest(name, runTest) {
-  for (const q of [1, 8]) {
+function defineTest(name, runTest, shardCounts = [1, 8]) {
+  for (const q of shardCounts) {
     test(`partition: ${name} (q=${q})`, { timeout: 60000 }, async (context) => {
       const database = new Database(process.env.COUCH_URL, `conformance_${randomBytes(8).toString('hex')}`);
       await nano(process.env.COUCH_URL).db.create(database.name, { partitioned: true, q });
@@ -126,3 +131,26 @@ defineTest('only the parameter `partition` accepts a token of the database', asy
   assert.deepEqual((await database.fetchJson('GET', `/_partition/b/_changes?since=${feed.last_seq}`)).results, []);
   assert.equal((await database.sendRequest('GET', `/_partition/b/_changes?since=${since}`)).status, 400);
 });
+
+defineTest('the example application syncs as a user of one partition', async ({ context, database }) => {
+  const users = new Database(process.env.COUCH_URL, '_users');
+  await users.sendRequest('PUT', '');
+  await users.fetchJson('PUT', `/org.couchdb.user:${database.name}`, { name: database.name, type: 'user', password: 'change-me-now', roles: ['clinic:c17'] });
+  await database.fetchJson('PUT', '/_security', { partitions: { writers: ['clinic:{partition}'] } });
+  await database.fetchJson('PUT', '/c17:r1', { patient: 'p1', note: 'asthma' });
+  const { update_seq: since } = await database.fetchJson('GET', '/_partition/c17');
+  const url = Object.assign(new URL(database.url), { username: database.name, password: 'change-me-now' });
+  const cwd = await fs.mkdtemp(`${os.tmpdir()}/purgedb-example-`);
+
+  const example = spawn('node', [`${__dirname}/../examples/clinic-sync.mjs`, url, 'c17', 'p2', 'fracture'], { cwd, stdio: ['ignore', 'pipe', 'inherit'] });
+  const exit = once(example, 'exit');
+  context.after(async () => {
+    example.kill();
+    await exit;
+    await fs.rm(cwd, { recursive: true });
+  });
+
+  assert.ok(await Readable.from(example.stdout.iterator({ destroyOnReturn: false })).some((text) => text.includes('c17:r1 p1: asthma')));
+  const { results } = await database.fetchJson('GET', `/_partition/c17/_changes?feed=longpoll&include_docs=true&since=${since}`);
+  assert.deepEqual(results.map((row) => row.doc.note), ['fracture']);
+}, [8]);
