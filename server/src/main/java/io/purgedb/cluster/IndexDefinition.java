@@ -10,7 +10,17 @@ import java.util.List;
  * @param fields dotted field paths; for a text index, {@code *} is every string value
  */
 public record IndexDefinition(
-    long id, String designDocumentId, String name, Type type, List<String> fields) {
+    long id,
+    String designDocumentId,
+    String name,
+    Type type,
+    List<String> fields,
+    TextIndexOptions textOptions) {
+
+  public IndexDefinition(
+      long id, String designDocumentId, String name, Type type, List<String> fields) {
+    this(id, designDocumentId, name, type, fields, TextIndexOptions.NONE);
+  }
   /** The index that each copy of a partitioned database keeps for the feeds of its partitions. */
   public static final IndexDefinition TOMBSTONES =
       new IndexDefinition(-2, "", "tombstones", Type.TOMBSTONES, List.of());

@@ -67,6 +67,9 @@ final class MetadataCodec {
   private static final int CREATE_PARTITIONED_DATABASE = 40;
   private static final int CONDITIONAL = 48;
 
+  /** Replaces the name of the type of an index whose options follow its fields. */
+  private static final String TEXT_WITH_OPTIONS = "TEXT_WITH_OPTIONS";
+
   private MetadataCodec() {}
 
   static void writeState(ByteBuf buffer, ClusterMetadata state) {
@@ -327,17 +330,27 @@ final class MetadataCodec {
   static void writeIndex(ByteBuf buffer, IndexDefinition index) {
     writeString(buffer.writeLong(index.id()), index.designDocumentId());
     writeString(buffer, index.name());
-    writeString(buffer, index.type().name());
+    boolean hasOptions = !index.textOptions().equals(TextIndexOptions.NONE);
+    writeString(buffer, hasOptions ? TEXT_WITH_OPTIONS : index.type().name());
     writeList(buffer, index.fields(), Encoding::writeString);
+    if (hasOptions) {
+      index.textOptions().writeTo(buffer);
+    }
   }
 
   private static IndexDefinition readIndex(ByteBuf buffer) {
+    long id = buffer.readLong();
+    String designId = readString(buffer);
+    String name = readString(buffer);
+    String tag = readString(buffer);
+    boolean hasOptions = tag.equals(TEXT_WITH_OPTIONS);
     return new IndexDefinition(
-        buffer.readLong(),
-        readString(buffer),
-        readString(buffer),
-        IndexDefinition.Type.valueOf(readString(buffer)),
-        readImmutableList(buffer, Encoding::readString));
+        id,
+        designId,
+        name,
+        hasOptions ? IndexDefinition.Type.TEXT : IndexDefinition.Type.valueOf(tag),
+        readImmutableList(buffer, Encoding::readString),
+        hasOptions ? TextIndexOptions.readFrom(buffer) : TextIndexOptions.NONE);
   }
 
   private static <T> List<T> readImmutableList(ByteBuf buffer, Function<ByteBuf, T> reader) {

@@ -345,7 +345,8 @@ final class MetadataRules {
   }
 
   private static IndexDefinition copyIndex(IndexDefinition index, long id, String owner) {
-    return new IndexDefinition(id, owner, index.name(), index.type(), List.copyOf(index.fields()));
+    return new IndexDefinition(
+        id, owner, index.name(), index.type(), List.copyOf(index.fields()), index.textOptions());
   }
 
   static DatabaseInfo getDatabase(ClusterMetadata state, long databaseId) {
