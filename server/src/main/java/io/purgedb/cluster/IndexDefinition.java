@@ -21,6 +21,7 @@ public record IndexDefinition(
       long id, String designDocumentId, String name, Type type, List<String> fields) {
     this(id, designDocumentId, name, type, fields, TextIndexOptions.NONE);
   }
+
   /** The index that each copy of a partitioned database keeps for the feeds of its partitions. */
   public static final IndexDefinition TOMBSTONES =
       new IndexDefinition(-2, "", "tombstones", Type.TOMBSTONES, List.of());

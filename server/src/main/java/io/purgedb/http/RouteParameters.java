@@ -34,7 +34,11 @@ public final class RouteParameters {
           "since last-event-id limit seq_interval style descending feed timeout heartbeat filter"
               + " doc_ids selector fields view update_seq"
               + ROWS);
-  public static final Set<String> SEARCH = splitNames("q query limit bookmark" + ROWS);
+  public static final Set<String> SEARCH =
+      splitNames(
+          "q query limit bookmark sort counts top_n ranges highlight_fields highlight_pre_tag"
+              + " highlight_post_tag highlight_number highlight_size"
+              + ROWS);
 
   private RouteParameters() {}
 

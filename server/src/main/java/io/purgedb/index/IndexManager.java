@@ -4,8 +4,6 @@ import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.IdAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
-import io.purgedb.index.analysis.Query;
-import io.purgedb.index.analysis.QueryMatcher;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.analysis.TombstoneAnalyzer;
 import io.purgedb.index.feed.AuditReader;
@@ -28,7 +26,6 @@ import io.purgedb.index.segment.LocationTable;
 import io.purgedb.index.segment.PartSet;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
@@ -134,7 +131,7 @@ public final class IndexManager {
       analyzers.put(
           definition.id(),
           switch (definition.type()) {
-            case TEXT -> new TextAnalyzer(definition.fields());
+            case TEXT -> new TextAnalyzer(definition);
             case JSON, PARTIAL_JSON -> new JsonAnalyzer(definition.fields());
             case TOMBSTONES -> TombstoneAnalyzer.INSTANCE;
           });
@@ -212,38 +209,18 @@ public final class IndexManager {
 
   /**
    * Does {@link #awaitCurrent} for {@code copies}, which belong to one database, and then searches
-   * them together. Returns a result for each copy, which is null if that copy cannot answer now.
+   * them together. No result covers a copy that cannot answer now.
    */
-  public CompletableFuture<List<@Nullable SearchResult>> search(
+  public CompletableFuture<List<SearchResult>> search(
       List<ShardStore> copies, SearchRequest request) {
     List<@Nullable FedCopy> searched = findCopies(copies, request.indexId());
     long nowNanos = resources.loop.getNanos();
     if (lastCatchUp == null || !lastCatchUp.canShare(searched)) {
       lastCatchUp = new CatchUp(searched, nowNanos);
     }
-    return lastCatchUp.getResult().thenCompose(current -> searchGroups(current, request, nowNanos));
-  }
-
-  private CompletableFuture<List<@Nullable SearchResult>> searchGroups(
-      List<@Nullable FedCopy> searched, SearchRequest request, long requestNanos) {
-    @Nullable SearchResult[] results = new SearchResult[searched.size()];
-    List<GroupSearch> groups = new ArrayList<>(2);
-    for (int position = 0; position < results.length; position++) {
-      FedCopy fed = searched.get(position);
-      if (fed != null) {
-        int groupIndex = 0;
-        while (groupIndex < groups.size() && !groups.get(groupIndex).tryAdd(position, fed)) {
-          groupIndex++;
-        }
-        if (groupIndex == groups.size()) {
-          groups.add(new GroupSearch(fed.index(), request, results));
-          groups.getLast().tryAdd(position, fed);
-        }
-      }
-    }
-    CompletableFuture<?>[] searches = new CompletableFuture<?>[groups.size()];
-    Arrays.setAll(searches, groupIndex -> groups.get(groupIndex).start(resources, requestNanos));
-    return CompletableFuture.allOf(searches).thenApply(_ -> Arrays.asList(results));
+    return lastCatchUp
+        .getResult()
+        .thenCompose(current -> GroupSearch.searchCopies(current, request, resources));
   }
 
   /** Does {@link #awaitCurrent}, then returns the first {@code limit} ids of {@code range}. */
@@ -328,11 +305,6 @@ public final class IndexManager {
     return CompletableFuture.failedFuture(
         DatabaseException.createUnavailable(
             "this copy of shard " + copy.getShard() + " has no index " + indexId));
-  }
-
-  /** Returns whether a text index of {@code definition} would match {@code document}. */
-  public static boolean matches(IndexDefinition definition, Query query, Document document) {
-    return new QueryMatcher(new TextAnalyzer(definition.fields()), query).matchesDocument(document);
   }
 
   /**

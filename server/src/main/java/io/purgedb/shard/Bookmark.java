@@ -2,7 +2,6 @@ package io.purgedb.shard;
 
 import io.purgedb.model.Checksums;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.DocumentKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -12,11 +11,10 @@ import org.jspecify.annotations.Nullable;
  * The position after which the next page of a query begins. Its text is the base64url form of a
  * CRC-32C of the rest (4 bytes), the index id (8) and the entry. It is valid on every node.
  *
- * @param entry the last index entry or document key that was returned
+ * @param entry the last index entry that was returned, or the position of the last hit
  */
 public record Bookmark(long indexId, byte[] entry) {
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
-  private static final int KEY_BYTES = 2 * Long.BYTES;
 
   /** The text for the start of the results. */
   private static final String NONE = "nil";
@@ -41,20 +39,6 @@ public record Bookmark(long indexId, byte[] entry) {
 
   public static DatabaseException createError(String reason) {
     return new DatabaseException(400, "invalid_bookmark", "Invalid bookmark: " + reason + ".");
-  }
-
-  public static Bookmark createForKey(long indexId, DocumentKey key) {
-    return new Bookmark(
-        indexId, ByteBuffer.allocate(KEY_BYTES).putLong(key.high()).putLong(key.low()).array());
-  }
-
-  /** Returns the key of {@link #createForKey}, or throws status 400 for another index. */
-  public DocumentKey getKey(long expectedIndexId) {
-    if (indexId != expectedIndexId || entry.length != KEY_BYTES) {
-      throw createError("it belongs to another index");
-    }
-    ByteBuffer buffer = ByteBuffer.wrap(entry);
-    return new DocumentKey(buffer.getLong(), buffer.getLong());
   }
 
   public static String format(@Nullable Bookmark bookmark) {

@@ -1,21 +1,38 @@
 package io.purgedb.shard;
 
+import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.model.Document;
 import io.purgedb.model.Revision;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The matches of a text query.
+ * One page of the matches of a text query.
  *
  * @param totalCount the number of matching documents, whatever the limit
- * @param hits the first matches in {@link io.purgedb.model.DocumentKey} order
+ * @param isCountExact false if {@code totalCount} is a lower bound
  * @param bookmark the position of the last hit, or that of the request if there is no hit
- * @param matcher tests whether a later revision of a hit still matches
+ * @param valueCounts for each counted field, its most frequent values
+ * @param rangeCounts for each field with ranges, the count of each label
+ * @param matcher returns the hit for a later revision of a hit, or null if that does not match
  */
 public record SearchHits(
-    long totalCount, List<Hit> hits, @Nullable Bookmark bookmark, Predicate<Document> matcher) {
-  /** The UTF-8 id and the winning revision of a matching document. */
-  public record Hit(byte[] id, Revision revision) {}
+    long totalCount,
+    boolean isCountExact,
+    List<Hit> hits,
+    @Nullable Bookmark bookmark,
+    Map<String, Map<String, Long>> valueCounts,
+    Map<String, Map<String, Long>> rangeCounts,
+    Function<Document, @Nullable Hit> matcher,
+    Highlighter highlighter) {
+
+  /**
+   * The UTF-8 id and the winning revision of a matching document.
+   *
+   * @param sortValues for each sort key a {@code Float} score, a {@code Double}, a {@code String},
+   *     or null if the document has no value
+   */
+  public record Hit(byte[] id, Revision revision, List<@Nullable Object> sortValues) {}
 }

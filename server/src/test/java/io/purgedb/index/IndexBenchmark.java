@@ -6,8 +6,10 @@ import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.postings.ByteBuilder;
+import io.purgedb.index.search.FacetCounts;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.index.search.SearchRequest;
+import io.purgedb.index.search.SortOrder;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Content;
 import io.purgedb.model.DocumentKey;
@@ -126,7 +128,16 @@ public final class IndexBenchmark {
 
   private CompletableFuture<Void> searchAll(Query query) {
     SearchRequest request =
-        new SearchRequest(IndexFixture.TEXT_INDEX, query, null, (shard, _) -> shard == 0 ? 25 : 0);
+        new SearchRequest(
+            IndexFixture.TEXT_INDEX,
+            query,
+            null,
+            SortOrder.RELEVANCE,
+            null,
+            10,
+            null,
+            FacetCounts.Request.NONE,
+            12);
     return manager.search(copies, request).thenRun(() -> {});
   }
 

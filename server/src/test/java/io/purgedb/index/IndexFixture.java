@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
+import io.purgedb.index.search.SortOrder;
+import io.purgedb.index.search.TextSearch;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -98,6 +101,12 @@ final class IndexFixture {
     return EditRules.evaluate(document, edit, 1000) instanceof Verdict.Admitted admitted
         ? admitted.mutation().applyTo(document)
         : document;
+  }
+
+  static boolean matchesDocument(TextAnalyzer analyzer, String query, Document document) {
+    return TextSearch.matchDocument(
+            analyzer, Query.parse(query, analyzer), SortOrder.RELEVANCE, document)
+        != null;
   }
 
   static Content createContent(String json) {
@@ -193,10 +202,10 @@ final class IndexFixture {
   /** Fails with status 503 if the copy declines. */
   CompletableFuture<SearchResult> startSearch(Query query, DocumentKey afterKey, int limit) {
     return manager
-        .search(List.of(copy), new SearchRequest(TEXT_INDEX, query, afterKey, (_, _) -> limit))
+        .search(List.of(copy), SearchRequest.createInKeyOrder(TEXT_INDEX, query, afterKey, limit))
         .thenApply(
             results -> {
-              if (results.getFirst() == null) {
+              if (results.isEmpty()) {
                 throw DatabaseException.createUnavailable("the copy declined the search");
               }
               return results.getFirst();

@@ -56,7 +56,7 @@ class IndexManagerTest {
     CompletableFuture<SearchResult> result = fixture.startSearch("alpha");
     writeFillers(20);
     fixture.write("hot", "alpha beta");
-    assertThat(fixture.await(result).keys()).containsExactly(IndexFixture.toKey("hot"));
+    assertThat(fixture.await(result).listKeys()).containsExactly(IndexFixture.toKey("hot"));
   }
 
   @Test

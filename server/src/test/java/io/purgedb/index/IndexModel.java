@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.search.IdPage;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.index.search.SearchResult;
@@ -66,7 +67,7 @@ final class IndexModel {
 
   Search drawSearch(int depth) {
     String word = drawWord();
-    return switch (random.nextInt(depth == 0 ? 5 : 9)) {
+    return switch (random.nextInt(depth == 0 ? 6 : 10)) {
       case 0 -> new Search("*:*", body -> true);
       case 1 -> new Search(word + "*", body -> body.contains(" " + word));
       case 2 ->
@@ -78,6 +79,10 @@ final class IndexModel {
       }
       case 4 -> new Search(word, body -> body.contains(" " + word + " "));
       case 5 -> {
+        String phrase = drawWord() + " " + word.substring(0, 1);
+        yield new Search("\"" + phrase + "\"*", body -> body.contains(" " + phrase));
+      }
+      case 6 -> {
         Search clause = drawSearch(depth - 1);
         yield new Search("(NOT " + clause.text() + ")", clause.matchesBody().negate());
       }
@@ -121,7 +126,9 @@ final class IndexModel {
   private void verifySearch(Search search, List<Document> documents) {
     Query query = Query.parse(search.text());
     for (Document document : documents) {
-      assertThat(IndexManager.matches(IndexFixture.DEFINITION, query, document))
+      assertThat(
+              IndexFixture.matchesDocument(
+                  new TextAnalyzer(IndexFixture.DEFINITION), search.text(), document))
           .isEqualTo(isExpectedHit(search, document));
     }
     DocumentKey afterKey = random.nextBoolean() ? null : IndexFixture.toKey(drawId());
@@ -143,7 +150,7 @@ final class IndexModel {
             .sorted()
             .toList();
     assertThat(result.totalHitCount()).as(search.text()).isEqualTo(expected.size());
-    assertThat(result.keys())
+    assertThat(result.listKeys())
         .as(search.text())
         .isEqualTo(
             expected.stream()
@@ -205,7 +212,7 @@ final class IndexModel {
     for (int count = 0; count < 30 && !result.isDone(); count++) {
       applyChange(search, verdicts, false);
     }
-    List<DocumentKey> hits = fixture.await(result).keys();
+    List<DocumentKey> hits = fixture.await(result).listKeys();
     assertThat(hits).isSorted().doesNotHaveDuplicates();
     verdicts.forEach((key, allowed) -> assertThat(allowed).contains(hits.contains(key)));
   }

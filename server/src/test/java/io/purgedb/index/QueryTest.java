@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.index.analysis.JsonStrings;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.analysis.WordTokenizer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -63,6 +64,9 @@ class QueryTest {
         "list.tag:inner",
         "world.ru:прив*",
         "mül*",
+        "muller~1",
+        "name:mlüer~",
+        "прывет~1",
         "zoë AND inner",
         "absent OR zoë",
         "absent zoë",
@@ -105,7 +109,10 @@ class QueryTest {
         "NOT *:*",
         "and",
         "(zoë OR absent) AND missing",
-        "üll*"
+        "üll*",
+        "mlüer~1",
+        "muller~0",
+        "note:muller~"
       })
   void doesNotMatchDocument(String query) {
     assertThat(matchesBody(query, BODY, "*")).isFalse();
@@ -142,7 +149,11 @@ class QueryTest {
         "\"a\"b",
         "\"a\":b",
         "\"\"",
-        "a~",
+        "a~3",
+        "a~1x",
+        "a-b~",
+        "~",
+        "a*~",
         "a^2",
         "a?",
         "*a",
@@ -224,7 +235,7 @@ class QueryTest {
   void parserAcceptsOrRefusesRandomInput() {
     SplittableRandom random = new SplittableRandom(1);
     List<String> tokens =
-        List.of("a", "é", " ", " AND ", " OR ", "NOT ", "(", ")", ":", "*", "\\", "\"");
+        List.of("a", "é", " ", " AND ", " OR ", "NOT ", "(", ")", ":", "*", "\\", "\"", "~");
     int acceptedCount = 0;
     for (int round = 0; round < 20_000; round++) {
       StringBuilder text = new StringBuilder();
@@ -244,7 +255,6 @@ class QueryTest {
         IndexFixture.applyEdit(
             Document.createAbsent(IndexFixture.toKey("a")),
             new Edit.Update("a".getBytes(UTF_8), null, IndexFixture.createContent(body)));
-    return IndexManager.matches(
-        IndexFixture.createDefinition(1, field), Query.parse(query), document);
+    return IndexFixture.matchesDocument(new TextAnalyzer(List.of(field)), query, document);
   }
 }

@@ -9,12 +9,15 @@ import io.purgedb.index.feed.IndexStatus.State;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.ShardStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -161,9 +164,9 @@ class SharedIndexTest {
   }
 
   @Test
-  void flushesACrowdedTableOnceAndContinuesWithALargerOne() {
+  void flushesACrowdedTableOnce() {
     openFixture(1, IndexConfig.DEFAULT);
-    for (int index = 0; index < 60; index++) {
+    for (int index = 0; index < 500; index++) {
       String prefix = "d" + index + "w";
       fixture.write(
           "id" + index,
@@ -172,7 +175,7 @@ class SharedIndexTest {
     }
     fixture.waitUntilIdle();
     assertThat(fixture.getStatus(TEXT_INDEX).segmentCount()).isOne();
-    assertThat(fixture.countHits("d*")).isEqualTo(60);
+    assertThat(fixture.countHits("d*")).isEqualTo(500);
     assertThat(fixture.countHits("d5*")).isEqualTo(11);
   }
 
@@ -225,9 +228,12 @@ class SharedIndexTest {
   }
 
   private List<Long> countHitsByCopy(String query) {
-    SearchRequest request = new SearchRequest(TEXT_INDEX, Query.parse(query), null, (_, _) -> 0);
-    return fixture.await(fixture.manager.search(listCopies(), request)).stream()
-        .map(result -> result == null ? null : result.totalHitCount())
+    SearchRequest request = SearchRequest.createInKeyOrder(TEXT_INDEX, Query.parse(query), null, 0);
+    List<CompletableFuture<List<SearchResult>>> searches =
+        listCopies().stream().map(copy -> fixture.manager.search(List.of(copy), request)).toList();
+    return searches.stream()
+        .map(fixture::await)
+        .map(results -> results.isEmpty() ? null : results.getFirst().totalHitCount())
         .toList();
   }
 
@@ -235,23 +241,27 @@ class SharedIndexTest {
     SplittableRandom random = model.random;
     Search search = model.drawSearch(2);
     List<ShardStore> copies = listCopies().stream().filter(_ -> random.nextInt(4) > 0).toList();
-    int[] limits = random.ints(8, 0, 4).toArray();
+    int limit = random.nextInt(12);
     DocumentKey afterKey = random.nextBoolean() ? null : IndexFixture.toKey(model.drawId());
-    int scale = random.nextInt(40);
-    SearchRequest.HitLimits hitLimits =
-        (shard, matchCount) -> limits[shard] + (int) (scale / (1 + shard * matchCount));
     SearchRequest request =
-        new SearchRequest(TEXT_INDEX, Query.parse(search.text()), afterKey, hitLimits);
-    List<SearchResult> results = fixture.await(fixture.manager.search(copies, request));
-    for (int index = 0; index < copies.size(); index++) {
-      fixture.copy = copies.get(index);
-      long totalCount =
-          IntStream.range(0, copies.size())
-              .filter(other -> isSeparate(copies.get(other)) == isSeparate(fixture.copy))
-              .mapToLong(other -> results.get(other).totalHitCount())
-              .sum();
-      int limit = hitLimits.getHitLimit(fixture.copy.getShard().index(), totalCount);
-      IndexModel.verifyResult(search, model.loadAll(), afterKey, limit, results.get(index));
+        SearchRequest.createInKeyOrder(TEXT_INDEX, Query.parse(search.text()), afterKey, limit);
+    List<ShardStore> coveredCopies = new ArrayList<>();
+    for (SearchResult result : fixture.await(fixture.manager.search(copies, request))) {
+      List<Document> documents = new ArrayList<>();
+      for (ShardStore copy : copies) {
+        if (result.coversShard(copy.getShard().index())) {
+          fixture.copy = copy;
+          documents.addAll(model.loadAll());
+          coveredCopies.add(copy);
+        }
+      }
+      IndexModel.verifyResult(search, documents, afterKey, limit, result);
+      assertThat(copies)
+          .allMatch(
+              copy ->
+                  result.coversShard(copy.getShard().index())
+                      == (isSeparate(copy) == isSeparate(fixture.copy)));
     }
+    assertThat(coveredCopies).containsExactlyInAnyOrderElementsOf(copies);
   }
 }

@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -32,8 +30,6 @@ public final class DesignDocuments {
 
   /** Keeps the definitions of one design document within the size of a metadata command. */
   private static final int MAX_DEFINITION_BYTES = 16 << 10;
-
-  private static final Pattern ARRAY_INDEX = Pattern.compile("\\.[1-9]?[0-9](?=\\.|$)");
 
   private DesignDocuments() {}
 
@@ -83,7 +79,8 @@ public final class DesignDocuments {
       if (index.designDocumentId().equals(definition.designDocumentId())
           && index.name().equals(definition.name())
           && index.type() == definition.type()
-          && index.fields().equals(definition.fields())) {
+          && index.fields().equals(definition.fields())
+          && index.textOptions().equals(definition.textOptions())) {
         return index;
       }
     }
@@ -124,33 +121,10 @@ public final class DesignDocuments {
                         view.fields().stream().map(SortField::name).toList())));
     JsonNode indexes = checkSection("nouveau", root.path("nouveau"), reportError);
     for (Map.Entry<String, JsonNode> index : indexes.properties()) {
-      JsonNode fields = index.getValue().path("fields");
-      Stream.of(JsonViews.FILTER, "selector", "filter")
-          .filter(index.getValue()::has)
-          .forEach(name -> reportError.accept("A text index does not support `" + name + "`."));
-      if (!index.getKey().isEmpty() && isFieldList(fields)) {
-        // A replicated definition keeps such a path, because it may name an object's member.
-        fields
-            .valueStream()
-            .map(JsonNode::stringValue)
-            .filter(ARRAY_INDEX.asPredicate())
-            .forEach(
-                path ->
-                    reportError.accept(
-                        "The text index field `%s` has an array index. A path selects all elements of an array: use `%s`."
-                            .formatted(path, ARRAY_INDEX.matcher(path).replaceAll(""))));
-        definitions.add(
-            new IndexDefinition(
-                0,
-                designId,
-                index.getKey(),
-                IndexDefinition.Type.TEXT,
-                fields.valueStream().map(JsonNode::stringValue).toList()));
-      } else {
-        reportError.accept(
-            "The index `"
-                + index.getKey()
-                + "` needs a name and `fields`: a non-empty array of field paths, or [\"*\"].");
+      IndexDefinition definition =
+          TextIndexes.parseIndex(designId, index.getKey(), index.getValue(), reportError);
+      if (definition != null) {
+        definitions.add(definition);
       }
     }
     return definitions;
@@ -167,13 +141,5 @@ public final class DesignDocuments {
       return MissingNode.getInstance();
     }
     return section;
-  }
-
-  private static boolean isFieldList(JsonNode fields) {
-    return fields.isArray()
-        && !fields.isEmpty()
-        && fields
-            .valueStream()
-            .allMatch(field -> field.isString() && !field.stringValue().isEmpty());
   }
 }

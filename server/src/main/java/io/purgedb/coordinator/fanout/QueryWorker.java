@@ -21,8 +21,8 @@ import io.purgedb.shard.PurgeCandidatesEvaluator;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.RuleScan;
 import io.purgedb.shard.RuleScanProtocol;
-import io.purgedb.shard.SearchCancellations;
 import io.purgedb.shard.SearchEvaluator;
+import io.purgedb.shard.SearchProtocol;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
@@ -95,10 +95,7 @@ public final class QueryWorker {
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));
     responder.register(UnchangedKeysEvaluator.METHOD, new UnchangedKeysEvaluator());
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
-    SearchCancellations cancellations = new SearchCancellations();
-    responder.register(
-        SearchCancellations.METHOD, cancellations, CompletableFuture::completedFuture);
-    responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes, cancellations));
+    responder.register(SearchProtocol.METHOD, new SearchEvaluator(indexes));
     responder.register(
         BulkThrottle.METHOD,
         (evaluation, _) ->

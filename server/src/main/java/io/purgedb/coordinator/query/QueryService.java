@@ -16,10 +16,8 @@ import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.find.PartialIndexes;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
-import io.purgedb.coordinator.search.PhraseSearchMonitor;
 import io.purgedb.coordinator.search.SearchCoordinator;
-import io.purgedb.index.analysis.PartitionTerms;
-import io.purgedb.index.analysis.Query;
+import io.purgedb.coordinator.search.SearchOptions;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
@@ -46,7 +44,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryService {
   private final FanOut fanOut;
-  private final PhraseSearchMonitor phraseSearches;
+
   private final MetadataService metadata;
   private final ChangeWatcher watcher;
   private final IndexSynchronizer synchronizer;
@@ -68,7 +65,7 @@ public final class QueryService {
   public QueryService(
       List<QueryWorker> workers, DocumentService documents, MetadataService metadata) {
     this.fanOut = new FanOut(List.copyOf(workers));
-    this.phraseSearches = new PhraseSearchMonitor(workers.getFirst().getLoop());
+
     this.metadata = metadata;
     this.synchronizer =
         new IndexSynchronizer(documents, metadata, workers.getFirst().getIndexArbiter());
@@ -171,35 +168,22 @@ public final class QueryService {
       String text,
       int limit,
       @Nullable Bookmark bookmark) {
-    return search(database, null, designId, indexName, text, limit, bookmark, () -> false);
+    return search(
+        database, designId, indexName, SearchOptions.createDefault(text, limit), bookmark);
   }
 
-  /**
-   * Searches one shard for the documents of {@code partition}, or all if that is null. A search for
-   * a phrase fails once {@code isAbandoned} is true.
-   */
+  /** Searches one shard for the documents of a partition, or else all. */
   public CompletableFuture<SearchHits> search(
       DatabaseInfo database,
-      @Nullable Partition partition,
       String designId,
       String indexName,
-      String text,
-      int limit,
-      @Nullable Bookmark bookmark,
-      BooleanSupplier isAbandoned) {
-    Query query = PartitionTerms.restrictQuery(Query.parse(text), partition);
+      SearchOptions options,
+      @Nullable Bookmark bookmark) {
     Function<IndexDefinition, CompletableFuture<SearchHits>> startSearch =
-        index -> {
-          SearchCoordinator coordinator =
-              new SearchCoordinator(
-                  fanOut, database, index, text, partition, query, limit, bookmark);
-          return query.hasPhrase()
-              ? phraseSearches.runSearch(coordinator, isAbandoned)
-              : coordinator.run(0);
-        };
+        index -> new SearchCoordinator(fanOut, database, index, options, bookmark).run();
     IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
     CompletableFuture<IndexDefinition> resolved =
-        partition == null
+        options.partition() == null
             ? synchronizer.resolveIndex(database, designId, indexName)
             : synchronizer.resolvePartitionIndex(database, designId, indexName);
     if (cached == null) {

@@ -1,185 +1,249 @@
 package io.purgedb.coordinator.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.fanout.FanOut;
-import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.analysis.ValueFields;
+import io.purgedb.index.search.FacetCounts;
+import io.purgedb.index.search.ScoreWeights;
+import io.purgedb.index.search.SearchRequest;
+import io.purgedb.index.search.SearchResult;
+import io.purgedb.index.search.SortOrder;
+import io.purgedb.index.search.TextSearch;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
+import io.purgedb.model.Revision;
 import io.purgedb.shard.Bookmark;
-import io.purgedb.shard.SearchCancellations;
-import io.purgedb.shard.SearchEvaluator;
-import io.purgedb.shard.SearchEvaluator.ShardHits;
 import io.purgedb.shard.SearchHits;
-import io.purgedb.shard.SearchHits.Hit;
+import io.purgedb.shard.SearchProtocol;
+import io.purgedb.shard.SearchProtocol.Page;
+import io.purgedb.shard.SearchProtocol.Row;
 import io.purgedb.shard.ShardQuery;
-import io.purgedb.shard.ShardQuery.Answer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One text query. Hits are ordered by key, and so by shard, which lets it load little more than the
- * hits that it returns.
+ * One page of a text query, ranked with the statistics of all searched shards.
  *
- * <p>The first round counts in every shard. Keys are uniform, so each worker can tell from its own
- * count which shards probably hold the first hits, and loads theirs. A further round asks only the
- * shards whose hits are still missing.
+ * <p>In the first round each worker ranks with its own statistics, and loads the hits that it
+ * expects to be on the page. The coordinator scores the rows again with the summed statistics. A
+ * further round asks only the shards that may have left out a better row, have not loaded a needed
+ * one, or have counted too few. Keys spread documents evenly, so that is rare.
  */
 public final class SearchCoordinator {
-  /** A third round needs a hit that changes between the search of its index and its load. */
+  /** Up to this many matches, the count is always exact. */
+  static final int MIN_EXACT_COUNT = 1000;
+
+  /** A third round needs hits that change between the search of their index and their load. */
   private static final int MAX_ROUND_COUNT = 16;
+
+  private record RankedRow(SortOrder.Position position, Row row, int pageIndex) {}
 
   private final FanOut fanOut;
   private final DatabaseInfo database;
-  private final IndexDefinition index;
-  private final String text;
-  private final @Nullable Partition partition;
+  private final long indexId;
+  private final TextAnalyzer analyzer;
+  private final SearchOptions options;
+  private final @Nullable Bookmark bookmark;
   private final Query query;
-  private final int limit;
-  private final @Nullable DocumentKey afterKey;
-  private final @Nullable ShardHits[] resultsByShard;
+  private final SortOrder order;
+  private final FacetCounts.Request facets;
+  private final SortOrder.@Nullable Position after;
+  private final List<Page> pages = new ArrayList<>();
+  private @Nullable ScoreWeights weights;
+  private boolean needsExactCount;
   private int roundCount;
-  private long searchId;
 
+  /** Throws status 400 if {@code options} or {@code bookmark} do not fit {@code index}. */
   public SearchCoordinator(
       FanOut fanOut,
       DatabaseInfo database,
       IndexDefinition index,
-      String text,
-      @Nullable Partition partition,
-      Query query,
-      int limit,
+      SearchOptions options,
       @Nullable Bookmark bookmark) {
     this.fanOut = fanOut;
     this.database = database;
-    this.index = index;
-    this.text = text;
-    this.partition = partition;
-    this.query = query;
-    this.limit = limit;
-    this.afterKey = bookmark == null ? null : bookmark.getKey(index.id());
-    this.resultsByShard = new ShardHits[database.getShardCount()];
+    this.indexId = index.id();
+    this.analyzer = new TextAnalyzer(index);
+    this.options = options;
+    this.bookmark = bookmark;
+    query = Query.parse(options.text(), analyzer);
+    order = options.resolveOrder(analyzer.getValueFields());
+    facets = options.resolveFacets(analyzer.getValueFields());
+    SearchBookmark start =
+        bookmark == null ? null : SearchBookmark.decode(bookmark, indexId, query, order);
+    after = start == null ? null : start.position();
+    weights = start == null ? null : start.weights();
+    needsExactCount =
+        options.limit() == 0 || !facets.isEmpty() || !order.equals(SortOrder.RELEVANCE);
   }
 
-  /** Stops the copies' reads of candidates, as a best effort. */
-  void cancelOnAllCopies() {
-    long cancelledId = searchId;
-    IntStream.range(0, database.placement().getFirst().size())
-        .forEach(
-            copyIndex ->
-                fanOut.run(
-                    new ShardQuery<>(
-                        database,
-                        SearchCancellations.METHOD,
-                        getShards(),
-                        _ -> cancelledId,
-                        _ -> copyIndex)));
+  public CompletableFuture<SearchHits> run() {
+    Partition partition = options.partition();
+    return runRound(
+        partition != null
+            ? ShardQuery.getShardOf(database, partition)
+            : ShardQuery.getAllShards(database));
   }
 
-  private BitSet getShards() {
-    return partition != null
-        ? ShardQuery.getShardOf(database, partition)
-        : ShardQuery.getAllShards(database);
-  }
-
-  /** {@code id} is the {@link SearchEvaluator.Parameters#searchId}. */
-  public CompletableFuture<SearchHits> run(long id) {
-    searchId = id;
-    BitSet shards = getShards();
-    if (partition != null) {
-      int[] shardLimits = new int[shards.length()];
-      shardLimits[shards.length() - 1] = limit;
-      return runRound(shards, shardLimits, 0);
-    }
-    // The margin is two standard deviations of the number of hits in a range of keys.
-    int speculationLimit = limit + (int) (2 * Math.sqrt(limit));
-    int firstShard = SearchEvaluator.getFirstShard(afterKey, database.getShardCount());
-    int[] hitLimits = new int[firstShard + 1];
-    hitLimits[firstShard] = limit;
-    return runRound(shards, hitLimits, speculationLimit);
-  }
-
-  private CompletableFuture<SearchHits> runRound(
-      BitSet shards, int[] hitLimits, int speculationLimit) {
+  private CompletableFuture<SearchHits> runRound(BitSet shards) {
     if (++roundCount > MAX_ROUND_COUNT) {
       throw DatabaseException.createUnavailable("The matching documents keep changing.");
     }
+    boolean isOneReplicaSet =
+        database.placement().getFirst().containsAll(database.placement().getLast());
+    int shardCount = options.partition() == null ? database.getShardCount() : 1;
+    // Spare rows replace those that stop matching before they are loaded.
+    int limit = options.limit() + (roundCount > 2 ? options.limit() / 4 + roundCount : 0);
+    SearchRequest request =
+        new SearchRequest(
+            indexId,
+            query,
+            options.partition(),
+            order,
+            after,
+            limit,
+            weights,
+            facets,
+            needsExactCount
+                ? SearchRequest.NO_COUNT_LIMIT
+                : Math.ceilDiv(MIN_EXACT_COUNT * 3 / 2, shardCount));
+    // The many workers of a large cluster would load far more hits than the page has.
+    float firstLoadShare = isOneReplicaSet || limit >= shardCount ? 1f / shardCount : 0;
+    SearchProtocol.Parameters parameters =
+        new SearchProtocol.Parameters(
+            options.text(), request, true, roundCount == 1 ? firstLoadShare : 1);
     // On one replica set, all searches use the first copies, so the others index in large batches.
     // On several, that would take a message to every node instead of one to each set.
-    int preferredCopy =
-        database.placement().getFirst().containsAll(database.placement().getLast())
-            ? 0
-            : ShardQuery.ANY_COPY;
+    int preferredCopy = isOneReplicaSet ? 0 : ShardQuery.ANY_COPY;
     return fanOut
         .run(
             new ShardQuery<>(
-                database,
-                searchId == 0 ? SearchEvaluator.METHOD : SearchEvaluator.PHRASE_METHOD,
-                shards,
-                _ ->
-                    new SearchEvaluator.Parameters(
-                        index.id(),
-                        text,
-                        partition,
-                        query,
-                        afterKey,
-                        hitLimits,
-                        speculationLimit,
-                        searchId),
-                _ -> preferredCopy))
+                database, SearchProtocol.METHOD, shards, _ -> parameters, _ -> preferredCopy))
         .thenCompose(
             answers -> {
-              for (int shard = shards.nextSetBit(0);
-                  shard >= 0;
-                  shard = shards.nextSetBit(shard + 1)) {
-                resultsByShard[shard] = null;
-              }
-              for (Answer<List<ShardHits>> answer : answers) {
-                answer.result().forEach(result -> resultsByShard[result.shard()] = result);
-              }
-              return collectHits();
+              pages.removeIf(page -> page.shards().intersects(shards));
+              answers.forEach(answer -> pages.addAll(answer.result()));
+              return mergePages();
             });
   }
 
-  private CompletableFuture<SearchHits> collectHits() {
-    List<Hit> hits = new ArrayList<>();
-    BitSet incompleteShards = new BitSet();
-    int[] hitLimits = new int[resultsByShard.length];
+  private CompletableFuture<SearchHits> mergePages() {
+    ScoreWeights globalWeights =
+        weights != null
+            ? weights
+            : pages.stream()
+                .map(Page::statistics)
+                .reduce(ScoreWeights.Statistics::add)
+                .orElseThrow()
+                .computeWeights();
+    weights = globalWeights;
+    List<RankedRow> rows = new ArrayList<>();
     long totalCount = 0;
-    long eligibleCount = 0;
-    for (ShardHits result : resultsByShard) {
-      if (result == null) {
-        continue;
+    boolean isCountExact = true;
+    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+      Page page = pages.get(pageIndex);
+      totalCount += page.totalCount();
+      isCountExact &= page.isCountExact();
+      for (Row row : page.rows()) {
+        rows.add(new RankedRow(row.hit().computePosition(globalWeights), row, pageIndex));
       }
-      int remainingCount = (int) Math.max(0, limit - eligibleCount);
-      int neededCount = (int) Math.min(remainingCount, result.eligibleCount());
-      if (result.hits().size() < neededCount) {
-        incompleteShards.set(result.shard());
-        hitLimits[result.shard()] = remainingCount;
-      } else if (neededCount > 0) {
-        hits.addAll(result.hits().subList(0, neededCount));
+    }
+    rows.sort(Comparator.comparing(RankedRow::position, order));
+    rows = rows.subList(0, Math.min(rows.size(), options.limit()));
+    needsExactCount |= !isCountExact && totalCount <= MIN_EXACT_COUNT;
+    BitSet incompleteShards = new BitSet();
+    for (RankedRow ranked : rows) {
+      if (ranked.row.id() == null) {
+        incompleteShards.or(pages.get(ranked.pageIndex).shards());
       }
-      totalCount += result.totalCount();
-      eligibleCount += result.eligibleCount();
+    }
+    for (Page page : pages) {
+      if ((needsExactCount && !page.isCountExact()) || mayOmitRow(page, rows, globalWeights)) {
+        incompleteShards.or(page.shards());
+      }
     }
     return incompleteShards.isEmpty()
-        ? CompletableFuture.completedFuture(createResult(totalCount, hits))
-        : runRound(incompleteShards, Arrays.copyOf(hitLimits, incompleteShards.length()), 0);
+        ? CompletableFuture.completedFuture(
+            createResult(totalCount, isCountExact, rows, globalWeights))
+        : runRound(incompleteShards);
   }
 
-  private SearchHits createResult(long totalCount, List<Hit> hits) {
-    DocumentKey lastKey = hits.isEmpty() ? afterKey : database.computeKey(hits.getLast().id());
+  /** Returns whether a match that follows the rows of {@code page} may belong in {@code rows}. */
+  private boolean mayOmitRow(Page page, List<RankedRow> rows, ScoreWeights globalWeights) {
+    if (!page.hasMoreRows() || options.limit() == 0) {
+      return false;
+    }
+    if (rows.size() < options.limit() || page.rows().isEmpty()) {
+      return true;
+    }
+    SearchResult.Hit lastHit = page.rows().getLast().hit();
+    SortOrder.Position end = rows.getLast().position;
+    if (globalWeights.hasSameOrder(page.weights())) {
+      return order.compare(lastHit.computePosition(globalWeights), end) < 0;
+    }
+    return !order.keys().getFirst().equals(SortOrder.RELEVANCE.keys().getFirst())
+        || globalWeights.computeBound(page.weights(), lastHit.position().score()) >= end.score();
+  }
+
+  private SearchHits createResult(
+      long totalCount, boolean isCountExact, List<RankedRow> rows, ScoreWeights globalWeights) {
+    List<SearchHits.Hit> hits = new ArrayList<>(rows.size());
+    for (RankedRow ranked : rows) {
+      hits.add(
+          createHit(
+              Objects.requireNonNull(ranked.row.id()),
+              Objects.requireNonNull(ranked.row.revision()),
+              ranked.position));
+    }
+    FacetCounts counts = facets.createCounts();
+    pages.forEach(page -> counts.addAll(page.facets()));
     return new SearchHits(
         totalCount,
+        isCountExact,
         hits,
-        lastKey == null ? null : Bookmark.createForKey(index.id(), lastKey),
-        document -> IndexManager.matches(index, query, document));
+        rows.isEmpty()
+            ? bookmark
+            : new SearchBookmark(order, globalWeights, rows.getLast().position).encode(indexId),
+        options.listValueCounts(analyzer.getValueFields(), counts),
+        options.listRangeCounts(counts),
+        document -> matchDocument(document, globalWeights),
+        new Highlighter(analyzer, query));
+  }
+
+  private SearchHits.@Nullable Hit matchDocument(Document document, ScoreWeights globalWeights) {
+    SearchResult.Hit hit = TextSearch.matchDocument(analyzer, query, order, document);
+    return hit == null
+        ? null
+        : createHit(
+            document.id(),
+            Objects.requireNonNull(document.getWinner()).revision(),
+            hit.computePosition(globalWeights));
+  }
+
+  private SearchHits.Hit createHit(byte[] id, Revision revision, SortOrder.Position position) {
+    List<@Nullable Object> sortValues = new ArrayList<>(order.keys().size());
+    for (SortOrder.Key key : order.keys()) {
+      byte[] value = position.values()[sortValues.size()];
+      if (key.field() == SortOrder.SCORE) {
+        sortValues.add((float) position.score());
+      } else if (value != null && analyzer.getValueFields().isNumber(key.field())) {
+        sortValues.add(ValueFields.decodeNumber(value));
+      } else {
+        sortValues.add(value == null ? null : new String(value, UTF_8));
+      }
+    }
+    return new SearchHits.Hit(id, revision, sortValues);
   }
 }

@@ -1,28 +1,28 @@
 package io.purgedb.http.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.DocumentFetcher;
+import io.purgedb.coordinator.search.SearchOptions;
 import io.purgedb.http.Access;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
-import io.purgedb.http.RequestResources;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteParameters;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
-import io.purgedb.index.analysis.Query;
-import io.purgedb.model.DatabaseException;
+import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
-import io.purgedb.model.Partition;
-import io.purgedb.model.Revision;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.SearchHits.Hit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +31,6 @@ final class SearchRoutes {
   private interface PageSearch {
     CompletableFuture<SearchHits> searchAfter(@Nullable Bookmark bookmark);
   }
-
-  private static final int DEFAULT_HIT_COUNT = 25;
-  private static final int MAX_HIT_COUNT = 10_000;
-  private static final int ESTIMATED_HIT_BYTES = 256;
 
   private final QueryService queries;
   private final AttachmentService attachments;
@@ -80,31 +76,16 @@ final class SearchRoutes {
   private CompletableFuture<Response> searchIndex(Request request) {
     Parameters parameters = QueryParameters.read(request, RouteParameters.SEARCH);
     RowDocuments renderer = new RowDocuments(request, parameters, attachments);
-    String text = parameters.findString(parameters.findString("q") != null ? "q" : "query");
-    if (text == null) {
-      throw DatabaseException.createBadRequest("The parameter `q` is required.");
-    }
+    SearchOptions options = SearchParameters.readOptions(request, parameters);
+    Highlighter.Options highlighting = SearchParameters.findHighlighting(parameters);
     List<String> segments = request.getSegments();
-    Partition partition = PartitionScope.findPartition(request, parameters.findString("partition"));
-    int limit = parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT);
-    PageSearch indexSearch =
-        bookmark ->
-            queries.search(
-                request.getDatabase(),
-                partition,
-                Document.DESIGN_PREFIX + segments.get(segments.size() - 3),
-                segments.getLast(),
-                text,
-                limit,
-                bookmark,
-                request::isAborted);
+    String designId = Document.DESIGN_PREFIX + segments.get(segments.size() - 3);
     PageSearch search =
-        Query.parse(text).hasPhrase()
-            ? releaseBatchDuringSearch(request, limit, indexSearch)
-            : indexSearch;
+        bookmark ->
+            queries.search(request.getDatabase(), designId, segments.getLast(), options, bookmark);
     CompletableFuture<SearchHits> page =
         search.searchAfter(Bookmark.parse(parameters.findString("bookmark")));
-    return !renderer.isIncluded()
+    return !renderer.isIncluded() && highlighting == null
         ? page.thenApply(SearchRoutes::renderHits)
         : page.thenCompose(
             result ->
@@ -113,54 +94,73 @@ final class SearchRoutes {
                         search,
                         result,
                         queries.openFetcher(request.getDatabase(), true),
-                        renderer)));
-  }
-
-  /** A few slow searches would otherwise hold the memory for which every other query waits. */
-  private static PageSearch releaseBatchDuringSearch(
-      Request request, int limit, PageSearch search) {
-    RequestResources resources = request.getResources();
-    return bookmark ->
-        CompletableFuture.completedFuture(null)
-            .thenComposeAsync(
-                _ -> {
-                  requireConnected(request);
-                  resources.releaseBatch();
-                  return resources.awaitHitMemory((long) limit * ESTIMATED_HIT_BYTES);
-                },
-                resources)
-            .thenCompose(_ -> search.searchAfter(bookmark))
-            .thenComposeAsync(
-                hits -> {
-                  requireConnected(request);
-                  return resources.reserveBatch().thenApply(_ -> hits);
-                },
-                resources);
-  }
-
-  /** An aborted response may have released its resources already. */
-  private static void requireConnected(Request request) {
-    if (request.isAborted()) {
-      throw DatabaseException.createUnavailable("The client has disconnected.");
-    }
+                        renderer,
+                        highlighting)));
   }
 
   private static Response renderHits(SearchHits result) {
-    JsonWriter writer = new JsonWriter(128 + 96 * result.hits().size());
+    JsonWriter writer = new JsonWriter(256 + 224 * result.hits().size());
     beginResult(writer, result);
-    result.hits().forEach(hit -> beginHit(writer, hit.id(), hit.revision()).endObject());
+    result.hits().forEach(hit -> beginHit(writer, hit).endObject());
     return Response.createJson(200, writer.endArray().endObject());
   }
 
   private static void beginResult(JsonWriter writer, SearchHits result) {
     writer.beginObject().writeName("total_hits").writeNumber(result.totalCount());
+    writer
+        .writeName("total_hits_relation")
+        .writeString(result.isCountExact() ? "EQUAL_TO" : "GREATER_THAN_OR_EQUAL_TO");
     writer.writeName("bookmark").writeString(Bookmark.format(result.bookmark()));
+    writeFacets(writer, "counts", result.valueCounts());
+    writeFacets(writer, "ranges", result.rangeCounts());
     writer.writeName("hits").beginArray();
   }
 
-  private static JsonWriter beginHit(JsonWriter writer, byte[] id, Revision revision) {
-    writer.beginObject().writeName("id").writeString(id);
-    return writer.writeName("rev").writeRevision(revision);
+  private static void writeFacets(
+      JsonWriter writer, String name, Map<String, Map<String, Long>> countsByField) {
+    if (!countsByField.isEmpty()) {
+      writer.writeName(name).beginObject();
+      countsByField.forEach(
+          (field, counts) -> {
+            writer.writeName(field).beginObject();
+            counts.forEach((label, count) -> writer.writeName(label).writeNumber(count));
+            writer.endObject();
+          });
+      writer.endObject();
+    }
+  }
+
+  private static JsonWriter beginHit(JsonWriter writer, Hit hit) {
+    writer.beginObject().writeName("id").writeString(hit.id());
+    writer.writeName("rev").writeRevision(hit.revision()).writeName("order").beginArray();
+    for (Object value : hit.sortValues()) {
+      switch (value) {
+        case null -> beginSortValue(writer, "null").writeNull();
+        case String text -> beginSortValue(writer, "string").writeString(text);
+        default ->
+            beginSortValue(writer, value instanceof Float ? "float" : "double")
+                .writeRawValue(value.toString().getBytes(UTF_8));
+      }
+      writer.endObject();
+    }
+    beginSortValue(writer, "string").writeString(hit.id()).endObject().endArray();
+    return writer.writeName("fields").beginObject().endObject();
+  }
+
+  private static void writeHighlights(
+      JsonWriter writer, Map<String, List<String>> fragmentsByField) {
+    writer.writeName("highlights").beginObject();
+    fragmentsByField.forEach(
+        (field, fragments) -> {
+          writer.writeName(field).beginArray();
+          fragments.forEach(writer::writeString);
+          writer.endArray();
+        });
+    writer.endObject();
+  }
+
+  private static JsonWriter beginSortValue(JsonWriter writer, String type) {
+    return writer.beginObject().writeName("@type").writeString(type).writeName("value");
   }
 
   /**
@@ -171,12 +171,18 @@ final class SearchRoutes {
     private final PageSearch search;
     private final DocumentFetcher fetcher;
     private final RowDocuments renderer;
+    private final Highlighter.@Nullable Options highlighting;
     private SearchHits result;
     private int fetchedCount;
     private boolean hasHit;
 
     DocumentHitRenderer(
-        PageSearch search, SearchHits result, DocumentFetcher fetcher, RowDocuments renderer) {
+        PageSearch search,
+        SearchHits result,
+        DocumentFetcher fetcher,
+        RowDocuments renderer,
+        Highlighter.@Nullable Options highlighting) {
+      this.highlighting = highlighting;
       this.search = search;
       this.result = result;
       this.fetcher = fetcher;
@@ -216,15 +222,20 @@ final class SearchRoutes {
     }
 
     private void renderHit(JsonWriter writer, Document document) {
-      Revision hitRevision = result.hits().get(fetchedCount++).revision();
+      Hit hit = result.hits().get(fetchedCount++);
       Leaf winner = document.getWinner();
-      if (winner != null
-          && (winner.revision().equals(hitRevision) || result.matcher().test(document))) {
+      if (winner != null && !winner.revision().equals(hit.revision())) {
+        hit = result.matcher().apply(document);
+      }
+      if (winner != null && hit != null) {
         if (!hasHit) {
           hasHit = true;
           beginResult(writer, result);
         }
-        beginHit(writer, document.id(), winner.revision());
+        beginHit(writer, hit);
+        if (highlighting != null) {
+          writeHighlights(writer, result.highlighter().highlightDocument(document, highlighting));
+        }
         renderer.writeMember(writer, document, winner);
         writer.endObject();
       }

@@ -4,8 +4,16 @@ import io.purgedb.model.Document;
 
 /** Derives the terms of a document. Immutable. */
 public interface Analyzer {
+  @SuppressWarnings("MutablePublicArray") // It is empty.
+  byte[] NO_VALUES = {};
+
   /** Appends the terms of {@code document}, or returns false if the index excludes it. */
   boolean analyze(Document document, TermList terms);
+
+  /** Returns the {@link ValueFields} entries of a document that the index includes. */
+  default byte[] computeValues(Document document) {
+    return NO_VALUES;
+  }
 
   /** Returns whether a document with these {@code ShardStore} flags can be in the index. */
   boolean acceptsFlags(int flags);
@@ -15,7 +23,8 @@ public interface Analyzer {
 
   /**
    * Returns true if each document has exactly one term, which no other has; a segment then numbers
-   * its documents in term order. Otherwise it numbers them in key order.
+   * its documents in term order. Otherwise the terms are words, and a segment stores their
+   * positions.
    */
   boolean isOrderedByTerm();
 

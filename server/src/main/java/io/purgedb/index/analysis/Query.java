@@ -1,24 +1,58 @@
 package io.purgedb.index.analysis;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** A parsed full-text query. It is immutable, so one instance serves every shard and thread. */
 public sealed interface Query
-    permits Query.All, Query.And, Query.Or, Query.Not, Query.Phrase, TermQuery {
-  /** Parses {@code text}, or throws a {@code DatabaseException} with status 400. */
-  static Query parse(String text) {
-    return QueryParser.parseQuery(text);
+    permits Query.All, Query.And, Query.Or, Query.Not, Query.Phrase, TermQuery, ValueRange {
+  /** Parses {@code text} for an index with {@code analyzer}, or throws status 400. */
+  static Query parse(String text, TextAnalyzer analyzer) {
+    return QueryParser.parseQuery(text, analyzer);
   }
 
-  /** Returns whether a search may have to read documents, because postings cannot decide. */
-  default boolean hasPhrase() {
+  /** Parses {@code text} for an index of all strings without options. */
+  static Query parse(String text) {
+    return parse(text, new TextAnalyzer(List.of("*")));
+  }
+
+  default List<TermQuery> listWords() {
+    List<Query> clauses = new ArrayList<>();
+    addTextClauses(true, clauses);
+    addTextClauses(false, clauses);
+    return clauses.stream().flatMap(clause -> clause.getWords().stream()).toList();
+  }
+
+  /** Returns the terms and phrases that add to a score, which are those that are not negated. */
+  default List<Query> listScoredClauses() {
+    List<Query> clauses = new ArrayList<>();
+    addTextClauses(true, clauses);
+    return clauses;
+  }
+
+  /** Returns the consecutive words of a term or a phrase, and none for another query. */
+  default List<TermQuery> getWords() {
     return switch (this) {
-      case TermQuery _, All _ -> false;
-      case Phrase _ -> true;
-      case Not(Query clause) -> clause.hasPhrase();
-      case And(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasPhrase);
-      case Or(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasPhrase);
+      case TermQuery word -> List.of(word);
+      case Phrase(List<TermQuery> words) -> words;
+      default -> List.of();
     };
+  }
+
+  private void addTextClauses(boolean isIncluded, List<Query> result) {
+    switch (this) {
+      case TermQuery _, Phrase _ -> {
+        if (isIncluded) {
+          result.add(this);
+        }
+      }
+      case Not(Query clause) -> clause.addTextClauses(!isIncluded, result);
+      case And(List<Query> clauses) ->
+          clauses.forEach(each -> each.addTextClauses(isIncluded, result));
+      case Or(List<Query> clauses) ->
+          clauses.forEach(each -> each.addTextClauses(isIncluded, result));
+      case All _, ValueRange _ -> {}
+    }
   }
 
   /** Matches every indexed document. */
@@ -33,6 +67,9 @@ public sealed interface Query
   /** Matches the indexed documents that do not match the clause. */
   record Not(Query clause) implements Query {}
 
-  /** Matches the documents in which {@code words} are consecutive words of one string value. */
+  /**
+   * Matches the documents in which {@code words} are consecutive words of one string value. All but
+   * the last are exact.
+   */
   record Phrase(List<TermQuery> words) implements Query {}
 }

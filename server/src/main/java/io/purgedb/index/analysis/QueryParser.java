@@ -4,6 +4,7 @@ import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * disjunction = conjunction { [ "OR" ] conjunction }
  * conjunction = clause { "AND" clause | "NOT" clause }
- * clause      = "NOT" clause | "*:*" | [ field ":" ] ( "(" disjunction ")" | phrase [ "*" ] )
+ * clause      = "NOT" clause | "*:*" | [ field ":" ] ( "(" disjunction ")" | range | term )
+ * range       = ( "[" | "{" ) bound "TO" bound ( "]" | "}" )
+ * term        = phrase [ "*" | "~" [ "0" | "1" | "2" ] ]
  * phrase      = text | '"' { character } '"'
  * </pre>
  *
@@ -25,17 +28,25 @@ final class QueryParser {
   private static final String MATCH_ALL = "*:*";
   private static final String UNSUPPORTED_CHARACTERS = "\"~^?[]{}!&|/";
 
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(Infinity|\\d+(\\.\\d+)?([eE][+-]?\\d+)?)");
+
+  /** A fuzzy term scans the dictionaries, so it counts as this many words. */
+  private static final int WORDS_PER_FUZZY_TERM = 16;
+
+  private final TextAnalyzer analyzer;
   private final String text;
   private final TermList terms = new TermList();
   private int position;
   private int wordCount;
 
-  private QueryParser(String text) {
+  private QueryParser(String text, TextAnalyzer analyzer) {
+    this.analyzer = analyzer;
     this.text = text;
   }
 
-  static Query parseQuery(String text) {
-    QueryParser parser = new QueryParser(text);
+  static Query parseQuery(String text, TextAnalyzer analyzer) {
+    QueryParser parser = new QueryParser(text, analyzer);
     Query query = parser.parseDisjunction(null, 0);
     if (parser.position < text.length()) {
       throw parser.createError("unmatched ')'");
@@ -77,6 +88,9 @@ final class QueryParser {
       }
       return group;
     }
+    if (acceptCharacter('[') || acceptCharacter('{')) {
+      return parseRange(field);
+    }
     boolean isQuoted = acceptCharacter('"');
     String token = isQuoted ? readQuotedText() : readText();
     if (!isQuoted && acceptCharacter(':')) {
@@ -86,13 +100,103 @@ final class QueryParser {
       return parseClause(token, true, depth + 1);
     }
     boolean isPrefix = acceptCharacter('*');
+    int editCount = !isPrefix && !isQuoted && acceptCharacter('~') ? readEditCount() : 0;
     if (!isDelimiter(position)) {
       throw createError(
           isPrefix
               ? "'*' is supported only at the end of a term"
               : "expected whitespace or a parenthesis after the closing quote");
     }
-    return createPhrase(token, field, isPrefix);
+    int valueField = field == null ? -1 : analyzer.getValueFields().findField(field);
+    if (field != null
+        && valueField >= 0
+        && (analyzer.getValueFields().isNumber(valueField) || !analyzer.selectsField(field))) {
+      if (isPrefix || editCount > 0) {
+        throw createError("the index has no words of `" + field + "`; use a value or a range");
+      }
+      byte[] value = encodeValue(valueField, token);
+      countWords(1);
+      return ValueRange.create(valueField, value, true, value, true);
+    }
+    Query phrase = createPhrase(token, field, isPrefix);
+    return editCount == 0 ? phrase : createFuzzyTerm(phrase, field, editCount);
+  }
+
+  private int readEditCount() {
+    int count = isDelimiter(position) ? TermMatcher.MAX_EDIT_COUNT : text.charAt(position++) - '0';
+    if (count < 0 || count > TermMatcher.MAX_EDIT_COUNT || !isDelimiter(position)) {
+      throw createError("the number after '~' must be 0, 1 or 2");
+    }
+    return count;
+  }
+
+  /** Each smaller distance is a further clause, so that closer words score higher. */
+  private Query createFuzzyTerm(Query exact, @Nullable String field, int maxEditCount) {
+    countWords(WORDS_PER_FUZZY_TERM - 1);
+    List<Query> clauses = new ArrayList<>(List.of(exact));
+    for (int editCount = 1; editCount <= maxEditCount; editCount++) {
+      TermQuery similar = new TermQuery(terms, 0, field, false, editCount);
+      if (terms.count > 1
+          || similar.createMatcher().getCharacterCount() > TermMatcher.MAX_FUZZY_CHARACTER_COUNT) {
+        throw createError(
+            "'~' needs one word of at most "
+                + TermMatcher.MAX_FUZZY_CHARACTER_COUNT
+                + " characters");
+      }
+      clauses.add(similar);
+    }
+    return new Query.Or(List.copyOf(clauses));
+  }
+
+  /** Parses a range after its opening bracket. */
+  private Query parseRange(@Nullable String field) {
+    int valueField = field == null ? -1 : analyzer.getValueFields().findField(field);
+    if (valueField < 0) {
+      throw createError("a range needs a field that is in the `value_fields` of the index");
+    }
+    boolean includesMin = text.charAt(position - 1) == '[';
+    byte[] min = readBound(valueField);
+    if (!acceptKeyword("TO")) {
+      throw createError("expected TO");
+    }
+    byte[] max = readBound(valueField);
+    skipWhitespace();
+    boolean includesMax = acceptCharacter(']');
+    if ((!includesMax && !acceptCharacter('}')) || !isDelimiter(position)) {
+      throw createError("expected ']' or '}' at the end of the term");
+    }
+    countWords(1);
+    return ValueRange.create(valueField, min, includesMin, max, includesMax);
+  }
+
+  /** Returns null for {@code *}. */
+  private byte @Nullable [] readBound(int valueField) {
+    skipWhitespace();
+    if (acceptCharacter('"')) {
+      return encodeValue(valueField, readQuotedText());
+    }
+    int start = position;
+    StringBuilder bound = new StringBuilder();
+    while (!isDelimiter(position) && "]}".indexOf(text.charAt(position)) < 0) {
+      position += text.charAt(position) == '\\' && position + 1 < text.length() ? 1 : 0;
+      bound.append(text.charAt(position++));
+    }
+    if (bound.isEmpty()) {
+      throw createError("expected a bound of the range");
+    }
+    return text.substring(start, position).equals("*")
+        ? null
+        : encodeValue(valueField, bound.toString());
+  }
+
+  private byte[] encodeValue(int valueField, String token) {
+    if (!analyzer.getValueFields().isNumber(valueField)) {
+      return ValueFields.encodeString(token);
+    }
+    if (!NUMBER.matcher(token).matches()) {
+      throw createError("expected a number");
+    }
+    return ValueFields.encodeNumber(Double.parseDouble(token));
   }
 
   private String readText() {
@@ -100,7 +204,7 @@ final class QueryParser {
       throw createError("expected a term, but found an operator");
     }
     StringBuilder token = new StringBuilder();
-    while (!isDelimiter(position) && ":*".indexOf(text.charAt(position)) < 0) {
+    while (!isDelimiter(position) && ":*~".indexOf(text.charAt(position)) < 0) {
       char character = text.charAt(position);
       if (character == '\\' && position + 1 < text.length()) {
         character = text.charAt(++position);
@@ -136,6 +240,7 @@ final class QueryParser {
       throw createError("the term has no letter or digit");
     }
     countWords(terms.count);
+    analyzer.normalizeTerms(terms, 0);
     terms.expandWords();
     List<TermQuery> words = new ArrayList<>();
     for (int index = 0; index < terms.count; index++) {
@@ -155,11 +260,15 @@ final class QueryParser {
     }
   }
 
-  /** Skips whitespace, and returns whether {@code keyword} follows. */
-  private boolean isAtKeyword(String keyword) {
+  private void skipWhitespace() {
     while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
       position++;
     }
+  }
+
+  /** Skips whitespace, and returns whether {@code keyword} follows. */
+  private boolean isAtKeyword(String keyword) {
+    skipWhitespace();
     return text.startsWith(keyword, position) && isDelimiter(position + keyword.length());
   }
 

@@ -22,6 +22,12 @@ public final class StringValueCursor {
   private boolean isInsideValue;
   private int position;
 
+  /** The path hash of the last word, or 0 if a separator follows it. */
+  private long lastWordHash;
+
+  /** Whether the current value would otherwise continue an earlier one with the same path. */
+  private boolean needsSeparator;
+
   /** {@code selectedHashes} is sorted, and holds results of {@link #computeFieldHash}. */
   StringValueCursor(
       byte[] json, boolean selectsAll, long[] selectedHashes, @Nullable PathMatcher matcher) {
@@ -77,12 +83,20 @@ public final class StringValueCursor {
       }
     }
     position = offset;
+    needsSeparator = pathHash == lastWordHash;
     return isInsideValue;
   }
 
   /** Appends words of the current value until it ends, or {@code terms} has {@code termLimit}. */
   void readWords(TermList terms, int termLimit) {
+    if (needsSeparator) {
+      terms.addSeparator();
+      needsSeparator = false;
+      lastWordHash = 0;
+    }
+    int startCount = terms.count;
     position = WordTokenizer.tokenizeWords(json, position, pathHash, terms, termLimit);
+    lastWordHash = terms.count > startCount ? pathHash : lastWordHash;
     if (json[position] == '"') {
       position++;
       isInsideValue = false;
@@ -96,6 +110,10 @@ public final class StringValueCursor {
 
   long getFieldHash() {
     return pathHash;
+  }
+
+  byte[] getJson() {
+    return json;
   }
 
   int getOffset() {

@@ -1,11 +1,15 @@
 package io.purgedb.index.analysis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * The terms of one document, possibly repeated. Reused for each document.
+ * The terms of one document, in the order of their positions. Reused for each document.
  *
  * <p>Each term has {@link #KEY_LENGTH} elements in {@link #keys}. For an <em>inline</em> term they
  * are a zero-extended word of up to 16 bytes and its field hash. Any other term is a range of
@@ -17,6 +21,9 @@ public final class TermList {
 
   /** UTF-8 never contains the byte 0xFF. */
   public static final long EXTERNAL = -1;
+
+  /** The first byte of the words that no text contains, and that no query of a client matches. */
+  static final char INTERNAL_MARKER = ':';
 
   public final ByteBuilder content = new ByteBuilder(0);
   public long[] keys = new long[0];
@@ -57,6 +64,67 @@ public final class TermList {
         Bytes.getLeadingBytes(content.bytes, offset + Long.BYTES, Math.max(0, length - Long.BYTES));
     keys[keyIndex + 2] = fieldHash;
     count++;
+  }
+
+  /** Adds a term that only takes a position, so that no phrase continues across it. */
+  void addSeparator() {
+    reserveKeys(1);
+    setSeparator(count++);
+  }
+
+  private void setSeparator(int termIndex) {
+    keys[KEY_LENGTH * termIndex] = INTERNAL_MARKER;
+    keys[KEY_LENGTH * termIndex + 1] = 0;
+    keys[KEY_LENGTH * termIndex + 2] = 0;
+  }
+
+  /** Replaces each word that none of {@code matchers} accepts by a separator. */
+  public void maskOtherWords(List<TermMatcher> matchers) {
+    long[] originalKeys = Arrays.copyOf(keys, KEY_LENGTH * count);
+    expandWords();
+    for (int index = 0; index < count; index++) {
+      boolean isKept = content.bytes[getOffset(index)] == INTERNAL_MARKER;
+      for (TermMatcher matcher : matchers) {
+        isKept = isKept || matcher.matchesTerm(content.bytes, getOffset(index), getLength(index));
+      }
+      System.arraycopy(originalKeys, KEY_LENGTH * index, keys, KEY_LENGTH * index, KEY_LENGTH);
+      if (!isKept) {
+        setSeparator(index);
+      }
+    }
+  }
+
+  /**
+   * Applies {@code mapper}, which lengthens no word, to the non-ASCII words from {@code start} on.
+   */
+  void mapNonAsciiWords(int start, UnaryOperator<String> mapper) {
+    int end = count;
+    for (int index = start; index < end; index++) {
+      long first = keys[KEY_LENGTH * index];
+      long second = keys[KEY_LENGTH * index + 1];
+      if (((first | second) & 0x8080808080808080L) != 0) {
+        int offset = content.size;
+        if (second == EXTERNAL) {
+          content.append(
+              content.bytes,
+              getOffset(index),
+              getLength(index) - 1 - WordTokenizer.FIELD_HASH_BYTES);
+        } else {
+          appendWordPart(content, first);
+          appendWordPart(content, second);
+        }
+        byte[] word =
+            mapper
+                .apply(new String(content.bytes, offset, content.size - offset, UTF_8))
+                .getBytes(UTF_8);
+        int length = Math.min(word.length, WordTokenizer.MAX_WORD_BYTES);
+        content.size = offset;
+        System.arraycopy(word, 0, content.reserve(length + MAX_INLINE_BYTES), offset, length);
+        count = index;
+        addWord(length, keys[KEY_LENGTH * index + 2]);
+      }
+    }
+    count = end;
   }
 
   /** Makes every term external, for a reader that needs its bytes. */

@@ -1,10 +1,14 @@
 package io.purgedb.index.analysis;
 
 import com.ibm.icu.util.VersionInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.TextIndexOptions;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.storage.ShardStore;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +21,7 @@ public final class TextAnalyzer implements Analyzer {
   private static final int FIRST_JAVA_RELEASE = 25;
 
   /** Counts the changes of {@link WordTokenizer} that give a text other terms. */
-  private static final long TOKENIZER_REVISION = 2;
+  private static final long TOKENIZER_REVISION = 3;
 
   /** Marks the term version of an index that needs a {@link PathMatcher}. */
   private static final long PATH_MATCHER_FLAG = 1L << 48;
@@ -28,7 +32,20 @@ public final class TextAnalyzer implements Analyzer {
   private final long[] selectedHashes;
   private final PathMatcher.@Nullable Node pathTree;
 
+  private final boolean foldsAccents;
+  private final ValueFields valueFields;
+
+  public TextAnalyzer(IndexDefinition definition) {
+    this(definition.fields(), definition.textOptions());
+  }
+
   public TextAnalyzer(List<String> fields) {
+    this(fields, TextIndexOptions.NONE);
+  }
+
+  public TextAnalyzer(List<String> fields, TextIndexOptions options) {
+    foldsAccents = options.foldsAccents();
+    valueFields = new ValueFields(options.valueFields());
     selectsAll = fields.contains("*");
     selectedHashes =
         fields.stream().mapToLong(StringValueCursor::computeFieldHash).sorted().toArray();
@@ -38,13 +55,48 @@ public final class TextAnalyzer implements Analyzer {
   @Override
   public boolean analyze(Document document, TermList terms) {
     StringValueCursor cursor = openCursor(document);
+    int startCount = terms.count;
     while (cursor != null && cursor.advanceValue()) {
       cursor.readWords(terms, Integer.MAX_VALUE);
     }
+    normalizeTerms(terms, startCount);
     if (cursor != null) {
       PartitionTerms.appendTerm(document.id(), terms);
     }
     return cursor != null;
+  }
+
+  /** Applies the index's analyzer to the tokenized words from {@code start} on. */
+  void normalizeTerms(TermList terms, int start) {
+    if (foldsAccents) {
+      terms.mapNonAsciiWords(start, AccentFolder::foldWord);
+    }
+  }
+
+  @Override
+  public byte[] computeValues(Document document) {
+    return valueFields.computeEntries(document, Objects.requireNonNull(document.getWinner()));
+  }
+
+  public ValueFields getValueFields() {
+    return valueFields;
+  }
+
+  /** Returns whether the index has the words of the strings at {@code path}. */
+  boolean selectsField(String path) {
+    int end = path.lastIndexOf('.');
+    return !path.equals("_id")
+        && (selectsAll
+            || Arrays.binarySearch(selectedHashes, StringValueCursor.computeFieldHash(path)) >= 0
+            || (end > 0 && selectsField(path.substring(0, end))));
+  }
+
+  /** Returns the number of terms of {@code document}, or -1 if the index excludes it. */
+  public int countPositions(Document document) {
+    TermList terms = new TermList();
+    int[] count = {includesDocument(document) ? 0 : -1};
+    analyzeInChunks(document, terms, () -> count[0] += terms.count);
+    return count[0];
   }
 
   public boolean includesDocument(Document document) {
@@ -58,14 +110,15 @@ public final class TextAnalyzer implements Analyzer {
   public void analyzeInChunks(Document document, TermList terms, Runnable consumer) {
     StringValueCursor cursor = openCursor(document);
     if (cursor != null) {
-      terms.clear();
-      PartitionTerms.appendTerm(document.id(), terms);
-      consumer.run();
       while (cursor.isInsideValue() || cursor.advanceValue()) {
         terms.clear();
         cursor.readWords(terms, CHUNK_TERM_COUNT);
+        normalizeTerms(terms, 0);
         consumer.run();
       }
+      terms.clear();
+      PartitionTerms.appendTerm(document.id(), terms);
+      consumer.run();
     }
   }
 

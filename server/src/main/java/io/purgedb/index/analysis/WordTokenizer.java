@@ -185,7 +185,7 @@ public final class WordTokenizer {
    * Appends the word at {@code offset}, if one starts there. Returns the offset after its
    * separator, or that of the closing quote.
    */
-  private static int tokenizeWord(byte[] json, int offset, long fieldHash, TermList terms) {
+  static int tokenizeWord(byte[] json, int offset, long fieldHash, TermList terms) {
     byte[] output = terms.content.reserve(MAX_TERM_BYTES);
     int start = terms.content.size;
     int end = start;

@@ -1,12 +1,15 @@
 package io.purgedb.index.buffer;
 
+import io.purgedb.index.analysis.PartitionTerms;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /** The documents that were added since the last flush. A subclass holds their terms. */
 public abstract sealed class PostingBuffer extends IndexPart
@@ -32,23 +35,33 @@ public abstract sealed class PostingBuffer extends IndexPart
   private long[] keys = new long[2 * ordinals.length];
   private char[] shards = new char[ordinals.length];
 
+  private int[] partitionHashes = new int[ordinals.length];
+
   PostingBuffer() {
     super(new int[16], 0);
+    lengthCodes = new byte[ordinals.length];
+    keyPrefixes = new char[ordinals.length];
   }
 
   /** Adds a document that is not live yet and has no terms, and returns its number. */
-  public final int addDocument(int shard, int ordinal, DocumentKey key) {
+  public int addDocument(int shard, int ordinal, Document document, byte[] fieldValues) {
+    DocumentKey key = document.key();
     int number = documentCount++;
     if (number == ordinals.length) {
       ordinals = Arrays.copyOf(ordinals, number * 2);
       shards = Arrays.copyOf(shards, number * 2);
       keys = Arrays.copyOf(keys, number * 4);
+      partitionHashes = Arrays.copyOf(partitionHashes, number * 2);
+      lengthCodes = Arrays.copyOf(lengthCodes, number * 2);
+      keyPrefixes = Arrays.copyOf(keyPrefixes, number * 2);
       liveBits = Arrays.copyOf(liveBits, Bitmaps.getWordCount(number * 2));
     }
     ordinals[number] = ordinal;
     shards[number] = (char) shard;
     keys[2 * number] = key.high();
     keys[2 * number + 1] = key.low();
+    keyPrefixes[number] = (char) (key.high() >>> 48);
+    partitionHashes[number] = PartitionTerms.computeSortHash(document.id());
     return number;
   }
 
@@ -86,17 +99,20 @@ public abstract sealed class PostingBuffer extends IndexPart
     return range == null ? 0 : range.updateSequence;
   }
 
-  public final long getHighKey(int number) {
-    return keys[2 * number];
-  }
-
-  public final DocumentKey getKey(int number) {
-    return new DocumentKey(keys[2 * number], keys[2 * number + 1]);
+  @Override
+  public final int[] readPartitionHashes() {
+    return partitionHashes;
   }
 
   @Override
   public final long[] readKeys() {
     return keys;
+  }
+
+  @Override
+  public final IntUnaryOperator createShardLookup() {
+    char[] snapshot = shards;
+    return number -> snapshot[number];
   }
 
   @Override
@@ -106,6 +122,6 @@ public abstract sealed class PostingBuffer extends IndexPart
 
   @Override
   public long getHeapSizeBytes() {
-    return 22L * ordinals.length;
+    return 29L * ordinals.length;
   }
 }

@@ -3,6 +3,7 @@ package io.purgedb.index.buffer;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.TermRecords;
+import io.purgedb.index.postings.ValueCursor;
 import java.util.function.IntPredicate;
 
 /**
@@ -68,9 +69,26 @@ public final class TermBuffer extends PostingBuffer {
   }
 
   @Override
-  public TermIterator iterateTerms() {
-    return records.iterateSorted(
-        (number, newNumbers, postings) -> postings.addIfLive(newNumbers[number]));
+  public TermIterator iterateTerms(int[] newNumbers) {
+    int[] order = records.sortRecords(0, records.getCount());
+    return new TermIterator() {
+      private int nextIndex;
+
+      @Override
+      public boolean advanceTerm() {
+        if (nextIndex == order.length) {
+          return false;
+        }
+        records.exposeTerm(order[nextIndex], this);
+        nextNumber = newNumbers[records.getValue(order[nextIndex++])];
+        return true;
+      }
+    };
+  }
+
+  @Override
+  public ValueCursor openValues() {
+    throw new UnsupportedOperationException("an index in term order has no field values");
   }
 
   @Override

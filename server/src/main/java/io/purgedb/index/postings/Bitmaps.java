@@ -12,11 +12,6 @@ public final class Bitmaps {
     return (words[index >>> 6] >>> index & 1) != 0;
   }
 
-  /** Tests a bit of the little-endian bitmap that starts at {@code offset}. */
-  public static boolean isSet(byte[] bytes, int offset, int index) {
-    return (bytes[offset + (index >>> 3)] >>> (index & 7) & 1) != 0;
-  }
-
   public static void setBit(long[] words, int index) {
     words[index >>> 6] |= 1L << index;
   }
@@ -36,11 +31,11 @@ public final class Bitmaps {
     return count + countInLastWord(words, endIndex) - countInLastWord(words, startIndex);
   }
 
-  /** Clears the bits from {@code startIndex} up to, not including, {@code endIndex}. */
-  public static void clearRange(long[] words, int startIndex, int endIndex) {
+  /** Sets or clears the bits from {@code startIndex} up to, not including, {@code endIndex}. */
+  public static void fillRange(long[] words, int startIndex, int endIndex, boolean isSet) {
     for (int index = startIndex; index < endIndex; index = (index | 63) + 1) {
-      long below = endIndex >>> 6 == index >>> 6 ? ~(-1L << endIndex) : -1L;
-      words[index >>> 6] &= ~(-1L << index & below);
+      long mask = -1L << index & (endIndex >>> 6 == index >>> 6 ? ~(-1L << endIndex) : -1L);
+      words[index >>> 6] = isSet ? words[index >>> 6] | mask : words[index >>> 6] & ~mask;
     }
   }
 

@@ -1,205 +1,300 @@
 package io.purgedb.index.postings;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of the document numbers of one {@link IndexPart}, as a sorted array or as a bitmap. The
- * operations consume their operands.
+ * An immutable set of document numbers within a range of one {@link IndexPart}, as a sorted array
+ * or as a bitmap. The operands of an operation have the same range, which bounds its cost.
  */
 public final class DocumentSet {
-  /** A test of a document number that may fail. */
+  /** A test of a document number that may read a file. */
   @FunctionalInterface
-  public interface MemberTest<E extends Exception> {
-    boolean test(int number) throws E;
+  public interface MemberTest {
+    boolean test(int number) throws IOException;
   }
 
-  public static final DocumentSet EMPTY = new DocumentSet(new int[0], 0, null);
+  /** An action on a document number that may read a file. */
+  @FunctionalInterface
+  public interface MemberVisitor {
+    void visitMember(int number) throws IOException;
+  }
 
+  /** It fits every range. */
+  public static final DocumentSet EMPTY = new DocumentSet(0, 0, new int[0], 0, null);
+
+  /** A set with more than this fraction of its range is built as a bitmap. */
+  private static final int MAX_ARRAY_SHARE_DIVISOR = 256;
+
+  private final int start;
+  private final int end;
   private final int[] numbers;
   private final int size;
+
+  /** Element 0 holds the bit of {@link #start}. */
   private final long @Nullable [] words;
 
-  private DocumentSet(int[] numbers, int size, long @Nullable [] words) {
+  private DocumentSet(int start, int end, int[] numbers, int size, long @Nullable [] words) {
+    this.start = start;
+    this.end = end;
     this.numbers = numbers;
     this.size = size;
     this.words = words;
   }
 
-  public static DocumentSet wrapSorted(int[] numbers, int size) {
-    return new DocumentSet(numbers, size, null);
+  /** Wraps a bitmap with {@code size} set bits, which must not change while the set is in use. */
+  public static DocumentSet wrapBitmap(long[] words, int documentCount, int size) {
+    return new DocumentSet(0, documentCount, EMPTY.numbers, size, words);
   }
 
-  public static DocumentSet wrapBitmap(long[] words) {
-    return new DocumentSet(EMPTY.numbers, 0, words);
+  public int getSize() {
+    return size;
   }
 
-  /** Returns true only for an empty array, which is how a term without postings is represented. */
-  public boolean isKnownEmpty() {
-    return words == null && size == 0;
+  public boolean isEmpty() {
+    return size == 0;
   }
 
-  public boolean isArrayOfAtMost(int maxSize) {
-    return words == null && size <= maxSize;
+  /** {@code number} is within the range. */
+  public boolean contains(int number) {
+    return words != null
+        ? Bitmaps.isSet(words, number - getBase())
+        : Arrays.binarySearch(numbers, 0, size, number) >= 0;
   }
 
-  /** Tests the members of an array in ascending order. It does not consume this set. */
-  public <E extends Exception> DocumentSet selectMembers(MemberTest<E> isSelected) throws E {
-    int[] selected = new int[size];
-    int count = 0;
-    for (int index = 0; index < size; index++) {
-      selected[count] = numbers[index];
-      count += isSelected.test(numbers[index]) ? 1 : 0;
-    }
-    return wrapSorted(selected, count);
-  }
-
-  public DocumentSet unionWith(DocumentSet other, int documentCount) {
-    if (isKnownEmpty() || other.isKnownEmpty()) {
-      return isKnownEmpty() ? other : this;
-    }
-    if (words == null && other.words != null) {
-      return other.unionWith(this, documentCount);
-    }
-    if (words == null && size + other.size <= documentCount / 256) {
-      return mergeArrays(other);
-    }
-    long[] union = toBitmap(documentCount);
-    other.addTo(union);
-    return wrapBitmap(union);
-  }
-
-  public DocumentSet intersectWith(DocumentSet other) {
-    if (words != null && other.words != null) {
-      for (int index = 0; index < words.length; index++) {
-        words[index] &= other.words[index];
-      }
-      return this;
-    }
-    if (words != null || (other.words == null && other.size < size)) {
-      return other.intersectWith(this);
-    }
-    int count = 0;
-    for (int index = 0; index < size; index++) {
-      int number = numbers[index];
-      if (other.words != null
-          ? Bitmaps.isSet(other.words, number)
-          : Arrays.binarySearch(other.numbers, 0, other.size, number) >= 0) {
-        numbers[count++] = number;
-      }
-    }
-    return wrapSorted(numbers, count);
-  }
-
-  /** The result may have bits at or above {@code documentCount}, which are never live. */
-  public DocumentSet computeComplement(int documentCount) {
-    long[] complement = toBitmap(documentCount);
-    for (int index = 0; index < complement.length; index++) {
-      complement[index] = ~complement[index];
-    }
-    return wrapBitmap(complement);
-  }
-
-  public DocumentSet retainLive(long[] liveBits) {
-    if (words != null) {
-      return intersectWith(wrapBitmap(liveBits));
-    }
-    int count = 0;
-    for (int index = 0; index < size; index++) {
-      int number = numbers[index];
-      numbers[count] = number;
-      count += (int) (liveBits[number >>> 6] >>> number) & 1;
-    }
-    return count == size ? this : wrapSorted(numbers, count);
-  }
-
-  /** Counts the members from {@code start} up to, but not including, {@code end}. */
-  public int countRange(int start, int end) {
-    return words != null ? Bitmaps.countRange(words, start, end) : findRank(end) - findRank(start);
-  }
-
-  /** Returns {@link #countRange} for each two consecutive {@code bounds}, which ascend from 0. */
-  public int[] countRanges(int[] bounds) {
-    int[] counts = new int[bounds.length - 1];
-    int rank = 0;
-    for (int range = 0; range < counts.length; range++) {
-      int startRank = rank;
-      while (rank < size && numbers[rank] < bounds[range + 1]) {
-        rank++;
-      }
-      counts[range] =
-          words == null ? rank - startRank : countRange(bounds[range], bounds[range + 1]);
-    }
-    return counts;
-  }
-
-  /** Returns the lowest members of a range, at most {@code maxCount}. */
-  public int[] listRange(int start, int end, int maxCount) {
-    int count = Math.min(maxCount, countRange(start, end));
+  /** Visits the members in ascending order. */
+  public void visitMembers(MemberVisitor visitor) throws IOException {
     if (words == null) {
-      int rank = findRank(start);
-      return Arrays.copyOfRange(numbers, rank, rank + count);
-    }
-    int[] result = new int[count];
-    long mask = -1L << start;
-    for (int wordIndex = start >>> 6, index = 0; index < count; wordIndex++, mask = -1L) {
-      for (long word = words[wordIndex] & mask; word != 0 && index < count; word &= word - 1) {
-        result[index++] = wordIndex << 6 | Long.numberOfTrailingZeros(word);
+      for (int index = 0; index < size; index++) {
+        visitor.visitMember(numbers[index]);
       }
+      return;
     }
-    return result;
-  }
-
-  /** Passes the members to {@code action} in ascending order. */
-  public void forEachMember(IntConsumer action) {
-    for (int index = 0; index < size; index++) {
-      action.accept(numbers[index]);
-    }
-    for (int wordIndex = 0; words != null && wordIndex < words.length; wordIndex++) {
-      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-        action.accept(wordIndex << 6 | Long.numberOfTrailingZeros(word));
+    for (int index = 0, count = getWordCount(); index < count; index++) {
+      for (long word = words[index]; word != 0; word &= word - 1) {
+        visitor.visitMember(getBase() + (index << 6) + Long.numberOfTrailingZeros(word));
       }
     }
   }
 
-  private int findRank(int number) {
-    int index = Arrays.binarySearch(numbers, 0, size, number);
-    return index >= 0 ? index : ~index;
+  /** Tests the members in ascending order. */
+  public DocumentSet selectMembers(MemberTest isSelected) throws IOException {
+    Builder selected = new Builder(start, end);
+    visitMembers(
+        number -> {
+          if (isSelected.test(number)) {
+            selected.addNumber(number);
+          }
+        });
+    return selected.build();
   }
 
-  private long[] toBitmap(int documentCount) {
-    if (words != null) {
-      return words;
+  /** Returns the same members as a bitmap of the smallest range. */
+  public DocumentSet narrowRange() throws IOException {
+    int[] bounds = {end, 0};
+    visitMembers(
+        number -> {
+          bounds[0] = Math.min(bounds[0], number);
+          bounds[1] = number + 1;
+        });
+    Builder narrowed = new Builder(Math.min(bounds[0], bounds[1]), bounds[1]);
+    narrowed.convertToBitmap();
+    visitMembers(narrowed::addNumber);
+    return narrowed.build();
+  }
+
+  /** Returns an empty builder with the range of this set. */
+  public Builder createBuilder() {
+    return new Builder(start, end);
+  }
+
+  /** Returns a set that does not depend on a wrapped bitmap. */
+  public DocumentSet createCopy() {
+    return words == null ? this : new DocumentSet(start, end, numbers, size, words.clone());
+  }
+
+  public DocumentSet unionWith(DocumentSet other) {
+    if (isEmpty() || other.isEmpty()) {
+      return isEmpty() ? other : this;
     }
-    long[] bitmap = new long[Bitmaps.getWordCount(documentCount)];
-    addTo(bitmap);
-    return bitmap;
+    Builder union = createBuilder();
+    union.addSet(this);
+    union.addSet(other);
+    return union.build();
   }
 
-  private void addTo(long[] bitmap) {
-    if (words != null) {
-      for (int index = 0; index < words.length; index++) {
-        bitmap[index] |= words[index];
+  /** The result never depends on a wrapped bitmap. */
+  public DocumentSet intersectWith(DocumentSet other) {
+    if (isEmpty() || other.isEmpty()) {
+      return EMPTY;
+    }
+    return other.words == null && (words != null || other.size < size)
+        ? other.filterBy(this, true)
+        : filterBy(other, true);
+  }
+
+  public DocumentSet subtract(DocumentSet other) {
+    return isEmpty() || other.isEmpty() ? this : filterBy(other, false);
+  }
+
+  private DocumentSet filterBy(DocumentSet other, boolean keepsMembers) {
+    if (words == null) {
+      int[] kept = new int[size];
+      int count = 0;
+      for (int index = 0; index < size; index++) {
+        kept[count] = numbers[index];
+        count += other.contains(numbers[index]) == keepsMembers ? 1 : 0;
+      }
+      return new DocumentSet(start, end, kept, count, null);
+    }
+    long[] otherWords = other.words;
+    if (otherWords == null) {
+      Builder bitmap = createBuilder();
+      otherWords = bitmap.convertToBitmap();
+      bitmap.addSet(other);
+    }
+    long inversion = keepsMembers ? 0 : -1;
+    long[] kept = new long[getWordCount()];
+    for (int index = 0; index < kept.length; index++) {
+      kept[index] = words[index] & (otherWords[index] ^ inversion);
+    }
+    return createBitmap(start, end, kept);
+  }
+
+  private static DocumentSet createBitmap(int start, int end, long[] words) {
+    int size = Bitmaps.countRange(words, 0, words.length * Long.SIZE);
+    return new DocumentSet(start, end, EMPTY.numbers, size, words);
+  }
+
+  private int getBase() {
+    return start & -Long.SIZE;
+  }
+
+  private int getWordCount() {
+    return Bitmaps.getWordCount(end - getBase());
+  }
+
+  /**
+   * Collects the union of some lists. It ignores the numbers outside its range, except that a
+   * bitmap may keep those that share a word with the range.
+   */
+  public static final class Builder {
+    public final int start;
+    public final int end;
+    private final int base;
+    private int[] numbers = EMPTY.numbers;
+    private int size;
+    private boolean isSorted = true;
+    private long @Nullable [] words;
+
+    private Builder(int start, int end) {
+      this.start = start;
+      this.end = end;
+      this.base = start & -Long.SIZE;
+    }
+
+    public void addNumber(int number) {
+      if (number < start || number >= end) {
+        return;
+      }
+      if (reserveArray(1)) {
+        isSorted &= size == 0 || numbers[size - 1] < number;
+        numbers[size++] = number;
+      } else {
+        Bitmaps.setBit(convertToBitmap(), number - base);
       }
     }
-    for (int index = 0; index < size; index++) {
-      Bitmaps.setBit(bitmap, numbers[index]);
-    }
-  }
 
-  private DocumentSet mergeArrays(DocumentSet other) {
-    int[] union = new int[size + other.size];
-    int count = 0;
-    int index = 0;
-    int otherIndex = 0;
-    while (index < size || otherIndex < other.size) {
-      int number = index < size ? numbers[index] : Integer.MAX_VALUE;
-      int otherNumber = otherIndex < other.size ? other.numbers[otherIndex] : Integer.MAX_VALUE;
-      union[count++] = Math.min(number, otherNumber);
-      index += number <= otherNumber ? 1 : 0;
-      otherIndex += otherNumber <= number ? 1 : 0;
+    /** Adds the first {@code count} of the ascending {@code added}. */
+    public void addNumbers(int[] added, int count) {
+      int first = 0;
+      int last = count;
+      while (first < last && added[first] < start) {
+        first++;
+      }
+      while (first < last && added[last - 1] >= end) {
+        last--;
+      }
+      if (first == last) {
+        return;
+      }
+      if (reserveArray(last - first)) {
+        isSorted &= size == 0 || numbers[size - 1] < added[first];
+        System.arraycopy(added, first, numbers, size, last - first);
+        size += last - first;
+        return;
+      }
+      long[] bitmap = convertToBitmap();
+      for (int index = first; index < last; index++) {
+        Bitmaps.setBit(bitmap, added[index] - base);
+      }
     }
-    return wrapSorted(union, count);
+
+    /** Adds a little-endian bitmap whose first bit is {@code firstNumber}, a multiple of 64. */
+    public void addBitmap(byte[] bytes, int offset, int wordCount, int firstNumber) {
+      long[] bitmap = convertToBitmap();
+      int shift = (firstNumber - base) >> 6;
+      int endIndex = Math.min(wordCount, bitmap.length - shift);
+      for (int index = Math.max(0, -shift); index < endIndex; index++) {
+        bitmap[index + shift] |= Bytes.getLong(bytes, offset + index * Long.BYTES);
+      }
+    }
+
+    /** Adds a part of the range. */
+    public void addRange(int startNumber, int endNumber) {
+      Bitmaps.fillRange(convertToBitmap(), startNumber - base, endNumber - base, true);
+    }
+
+    public void addSet(DocumentSet set) {
+      long[] added = set.words;
+      if (added == null) {
+        addNumbers(set.numbers, set.size);
+        return;
+      }
+      long[] bitmap = convertToBitmap();
+      for (int index = 0; index < bitmap.length; index++) {
+        bitmap[index] |= added[index];
+      }
+    }
+
+    /** The builder must not be used afterwards. */
+    public DocumentSet build() {
+      if (words != null) {
+        return createBitmap(start, end, words);
+      }
+      if (!isSorted) {
+        Arrays.sort(numbers, 0, size);
+        int count = 1;
+        for (int index = 1; index < size; index++) {
+          numbers[count] = numbers[index];
+          count += numbers[count] != numbers[count - 1] ? 1 : 0;
+        }
+        size = count;
+      }
+      return new DocumentSet(start, end, numbers, size, null);
+    }
+
+    /** Makes room for {@code count} more numbers, or returns false if they need a bitmap. */
+    private boolean reserveArray(int count) {
+      if (words != null || size + count > 1 + (end - start) / MAX_ARRAY_SHARE_DIVISOR) {
+        return false;
+      }
+      numbers = IntArrays.grow(numbers, size + count);
+      return true;
+    }
+
+    private long[] convertToBitmap() {
+      long[] bitmap = words;
+      if (bitmap == null) {
+        bitmap = new long[Bitmaps.getWordCount(end - base)];
+        for (int index = 0; index < size; index++) {
+          Bitmaps.setBit(bitmap, numbers[index] - base);
+        }
+        words = bitmap;
+      }
+      return bitmap;
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.purgedb.index.postings;
 
 import java.io.IOException;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A memory buffer or a segment. It numbers its documents densely from 0. Only the event loop uses
@@ -17,6 +18,12 @@ public abstract class IndexPart {
 
   public int liveCount;
 
+  /** For each document number of a text index, its length; see {@link LengthCodes}. */
+  public byte[] lengthCodes = {};
+
+  /** For each document number of a text index, the first 16 bits of its key. */
+  public char[] keyPrefixes = {};
+
   /** The part's identifier in its index. */
   public int slot;
 
@@ -32,11 +39,25 @@ public abstract class IndexPart {
   /** Returns the shard index for each document number. */
   public abstract char[] listShards();
 
+  /** Returns a function from the present document numbers to their shards, for any thread. */
+  public abstract IntUnaryOperator createShardLookup();
+
   /** A document of that build with no change after the returned sequence is current here. */
   public abstract long getUpdateSequence(int shard, long buildId);
 
-  /** Returns an iterator over all terms in byte order. Blocks. */
-  public abstract TermIterator iterateTerms();
+  /** Returns a hash of the partition for each document number of a text index. Blocks. */
+  public abstract int[] readPartitionHashes() throws IOException;
+
+  /**
+   * Returns an iterator over all terms in byte order. Blocks.
+   *
+   * @param newNumbers by document number, a distinct number or {@link PostingCursor#END}; those of
+   *     a text segment ascend, and those of a buffer are below its document count
+   */
+  public abstract TermIterator iterateTerms(int[] newNumbers);
+
+  /** Returns a cursor that blocks. */
+  public abstract ValueCursor openValues();
 
   /** Returns an upper bound of the number of distinct stems. */
   public abstract int getStemCount();

@@ -2,7 +2,10 @@ package io.purgedb.index.postings;
 
 import java.io.IOException;
 
-/** Visits terms in unsigned byte order. */
+/**
+ * Visits terms in unsigned byte order, and their postings under the new numbers that {@link
+ * IndexPart#iterateTerms} got.
+ */
 public abstract class TermIterator {
   /** The padded array that holds the current term. */
   public byte[] term = new byte[64];
@@ -10,11 +13,18 @@ public abstract class TermIterator {
   public int termOffset;
   public int termLength;
 
+  /** The new number of the term's next posting, or {@link PostingCursor#END}. */
+  public int nextNumber;
+
   /** Moves to the next term, or returns false at the end. */
   public abstract boolean advanceTerm() throws IOException;
 
   /**
-   * Appends {@code newNumbers[n]} for each posting {@code n} of the term, unless it is negative.
+   * Passes the next postings with new numbers below {@code endNumber}, which exceeds {@link
+   * #nextNumber}, to {@code sink}. In an index in term order that is one posting without positions.
    */
-  public abstract void collectPostings(int[] newNumbers, PostingList postings) throws IOException;
+  public void copyPostings(int endNumber, PostingSink sink) throws IOException {
+    sink.addPosting(nextNumber, 0);
+    nextNumber = PostingCursor.END;
+  }
 }

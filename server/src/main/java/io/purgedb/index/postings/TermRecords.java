@@ -7,16 +7,6 @@ import java.util.Arrays;
  * length (4 bytes), value (4) and bytes.
  */
 public final class TermRecords {
-  /** Appends the new numbers of the postings that the {@code value} of a record stands for. */
-  @FunctionalInterface
-  public interface PostingSource {
-    public void collectPostings(int value, int[] newNumbers, PostingList postings);
-
-    /** Loads into the CPU cache what the first {@code count} values stand for. */
-    default void prefetchPostings(int[] values, int count) {}
-  }
-
-  private static final int PREFETCH_COUNT = 64;
 
   private static final int VALUE = 4;
   private static final int TERM = 8;
@@ -87,8 +77,11 @@ public final class TermRecords {
     return result;
   }
 
-  public TermIterator iterateSorted(PostingSource source) {
-    return new SortedIterator(source);
+  /** Makes {@code record} the current term of {@code iterator}. */
+  public void exposeTerm(int record, TermIterator iterator) {
+    iterator.term = content.bytes;
+    iterator.termOffset = record + TERM;
+    iterator.termLength = getLength(record);
   }
 
   public long getHeapSizeBytes() {
@@ -97,40 +90,5 @@ public final class TermRecords {
 
   private int getLength(int record) {
     return Bytes.getInt(content.bytes, record);
-  }
-
-  private final class SortedIterator extends TermIterator {
-    private final PostingSource source;
-    private final int[] order = sortRecords(0, count);
-    private final int[] values = new int[PREFETCH_COUNT];
-    private int nextIndex;
-
-    SortedIterator(PostingSource source) {
-      this.source = source;
-      term = content.bytes;
-    }
-
-    @Override
-    public boolean advanceTerm() {
-      if (nextIndex == order.length) {
-        return false;
-      }
-      if (nextIndex % PREFETCH_COUNT == 0) {
-        int groupSize = Math.min(PREFETCH_COUNT, order.length - nextIndex);
-        for (int index = 0; index < groupSize; index++) {
-          values[index] = getValue(order[nextIndex + index]);
-        }
-        source.prefetchPostings(values, groupSize);
-      }
-      int record = order[nextIndex++];
-      termOffset = record + TERM;
-      termLength = getLength(record);
-      return true;
-    }
-
-    @Override
-    public void collectPostings(int[] newNumbers, PostingList postings) {
-      source.collectPostings(getValue(termOffset - TERM), newNumbers, postings);
-    }
   }
 }

@@ -2,34 +2,53 @@ package io.purgedb.index.search;
 
 import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DocumentKey;
-import java.util.function.BooleanSupplier;
+import io.purgedb.model.Partition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A search of several copies of one database.
  *
- * @param afterKey only hits above it are returned, but all are counted
- * @param isCancelled whether a search for a phrase should stop reading documents
+ * @param partition if not null, no other document affects the result
+ * @param after only the hits that follow it are returned, but all are counted
+ * @param weights if null, each result uses the weights of its own statistics
+ * @param countLimitPerShard with this many matches for each copy, a search may stop counting those
+ *     that it would have to verify
  */
 public record SearchRequest(
     long indexId,
     Query query,
-    @Nullable DocumentKey afterKey,
-    HitLimits hitLimits,
-    BooleanSupplier isCancelled) {
-  public SearchRequest(
-      long indexId, Query query, @Nullable DocumentKey afterKey, HitLimits hitLimits) {
-    this(indexId, query, afterKey, hitLimits, () -> false);
+    @Nullable Partition partition,
+    SortOrder order,
+    SortOrder.@Nullable Position after,
+    int limit,
+    @Nullable ScoreWeights weights,
+    FacetCounts.Request facets,
+    int countLimitPerShard) {
+  public static final int NO_COUNT_LIMIT = Integer.MAX_VALUE;
+
+  /** Requests the exact count, and the first hits in key order. */
+  public static SearchRequest createInKeyOrder(
+      long indexId, Query query, @Nullable DocumentKey afterKey, int limit) {
+    return new SearchRequest(
+        indexId,
+        query,
+        null,
+        SortOrder.DOCUMENT_KEY,
+        afterKey == null ? null : new SortOrder.Position(1, new byte[0][], afterKey),
+        limit,
+        null,
+        FacetCounts.Request.NONE,
+        NO_COUNT_LIMIT);
   }
 
-  /** Decides how many hits each copy returns. It may be called on other threads. */
-  @FunctionalInterface
-  public interface HitLimits {
-    /**
-     * Returns the limit for the shard index {@code shard} if the searched copies that share its
-     * index have {@code matchCount} matches together. A higher {@code matchCount} must not raise
-     * the limit.
-     */
-    int getHitLimit(int shard, long matchCount);
+  public SearchRequest withQuery(Query newQuery) {
+    return new SearchRequest(
+        indexId, newQuery, partition, order, after, limit, weights, facets, countLimitPerShard);
+  }
+
+  /** Returns no clause if the request needs no score. */
+  public List<Query> listScoredClauses() {
+    return limit > 0 && order.usesScore() ? query.listScoredClauses() : List.of();
   }
 }

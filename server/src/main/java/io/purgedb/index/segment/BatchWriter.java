@@ -7,8 +7,8 @@ import io.purgedb.index.buffer.DocumentBuffer;
 import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.model.Document;
-import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one batch to a buffer. Other members' queries run between the tasks of a large batch, so
@@ -18,8 +18,11 @@ final class BatchWriter {
   /** The number of document bytes that take as long to index as one term takes to insert. */
   private static final int TERM_COST_BYTES = 8;
 
-  /** The terms of a batch. Those of document {@code i} end at {@code endIndexes[i]}. */
-  private record AnalyzedBatch(TermList terms, int[] endIndexes, BitSet excludedDocuments) {}
+  /**
+   * The terms of a batch. Those of document {@code i} end at {@code endIndexes[i]}, and {@code
+   * values[i]} is null if the index excludes it.
+   */
+  private record AnalyzedBatch(TermList terms, int[] endIndexes, byte[] @Nullable [] values) {}
 
   private final IndexResources resources;
   private final Analyzer analyzer;
@@ -54,26 +57,23 @@ final class BatchWriter {
     for (; documentIndex < batch.documents().size(); documentIndex++) {
       terms.clear();
       if (analyzer.analyze(batch.documents().get(documentIndex), terms)) {
-        startDocument();
+        startDocument(analyzer.computeValues(batch.documents().get(documentIndex)));
         buffer.addTerms(terms, 0, terms.count);
       }
       finishDocument();
     }
   }
 
-  /** Applies the batch without tokenizing it. */
+  /** Applies the batch without its terms, given each {@link TextAnalyzer#countPositions}. */
   static void writeContent(
-      TextAnalyzer analyzer,
-      PartSet parts,
-      DocumentBuffer buffer,
-      IndexMember member,
-      Batch batch) {
+      int[] lengths, PartSet parts, DocumentBuffer buffer, IndexMember member, Batch batch) {
     for (int index = 0; index < batch.documents().size(); index++) {
       Document document = batch.documents().get(index);
       int ordinal = batch.reindexedOrdinals().getInt(index);
       parts.removeOrdinal(member, ordinal);
-      if (analyzer.includesDocument(document)) {
-        parts.markLive(member, buffer, buffer.addContent(member.shard, ordinal, document));
+      if (lengths[index] >= 0) {
+        parts.markLive(
+            member, buffer, buffer.addContent(member.shard, ordinal, document, lengths[index]));
       }
     }
   }
@@ -89,11 +89,13 @@ final class BatchWriter {
   }
 
   private AnalyzedBatch analyzeBatch() {
-    AnalyzedBatch result =
-        new AnalyzedBatch(new TermList(), new int[batch.documents().size()], new BitSet());
-    for (int index = 0; index < result.endIndexes.length; index++) {
-      result.excludedDocuments.set(
-          index, !analyzer.analyze(batch.documents().get(index), result.terms));
+    int count = batch.documents().size();
+    AnalyzedBatch result = new AnalyzedBatch(new TermList(), new int[count], new byte[count][]);
+    for (int index = 0; index < count; index++) {
+      Document document = batch.documents().get(index);
+      if (analyzer.analyze(document, result.terms)) {
+        result.values[index] = analyzer.computeValues(document);
+      }
       result.endIndexes[index] = result.terms.count;
     }
     return result;
@@ -102,9 +104,10 @@ final class BatchWriter {
   private void writeSlice(AnalyzedBatch analyzed, CompletableFuture<Void> written) {
     int sliceEnd = termIndex + Math.max(16, resources.config.maxInlineBytes() / TERM_COST_BYTES);
     for (; documentIndex < analyzed.endIndexes.length; documentIndex++) {
-      if (!analyzed.excludedDocuments.get(documentIndex)) {
+      byte[] values = analyzed.values[documentIndex];
+      if (values != null) {
         if (number < 0) {
-          startDocument();
+          startDocument(values);
         }
         int endIndex = Math.min(sliceEnd, analyzed.endIndexes[documentIndex]);
         buffer.addTerms(analyzed.terms, termIndex, endIndex);
@@ -119,12 +122,13 @@ final class BatchWriter {
     written.complete(null);
   }
 
-  private void startDocument() {
+  private void startDocument(byte[] values) {
     number =
         buffer.addDocument(
             member.shard,
             batch.reindexedOrdinals().getInt(documentIndex),
-            batch.documents().get(documentIndex).key());
+            batch.documents().get(documentIndex),
+            values);
   }
 
   private void finishDocument() {

@@ -2,14 +2,16 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.postings.BitWriter;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.IndexPart;
-import io.purgedb.index.postings.PostingList;
+import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the postings of one index, for a range of one copy's ordinals, with the terms of the
  * stored documents. It keeps one fingerprint per ordinal: the sum of the hashes of its key and of
- * its distinct terms, or 0 if the index lacks it. Use it on the event loop.
+ * its terms with their positions, or 0 if the index lacks it. Use it on the event loop.
  */
 public final class IndexAudit {
   /** The most ordinals that one read of an index covers, at 8 bytes each. */
@@ -102,9 +104,9 @@ public final class IndexAudit {
               && Bitmaps.isSet(liveBits, number)
               && audit.coversOrdinal(part.ordinals[number]);
       owners[number] = isAudited ? audit : null;
-      numbers[number] = isAudited ? number : -1;
+      numbers[number] = isAudited ? number : PostingCursor.END;
     }
-    if (Arrays.stream(numbers).allMatch(number -> number < 0)) {
+    if (Arrays.stream(numbers).allMatch(number -> number == PostingCursor.END)) {
       return;
     }
     long[] keys = part.readKeys();
@@ -118,20 +120,43 @@ public final class IndexAudit {
     }
   }
 
-  /** Returns a sum for each document number that is not negative in {@code numbers}. */
+  /** Returns a sum for each document that keeps its number in {@code numbers}. */
   private static long[] sumTermHashes(IndexPart part, int[] numbers) throws IOException {
     long[] sums = new long[numbers.length];
-    PostingList postings = new PostingList(0, numbers.length);
-    TermIterator terms = part.iterateTerms();
+    TermIterator terms = part.iterateTerms(numbers);
+    BitWriter positions = new BitWriter();
+    long[] termHash = {0};
+    PostingSink sink =
+        new PostingSink() {
+          @Override
+          public BitWriter getPositions() {
+            return positions;
+          }
+
+          @Override
+          public void addPosting(int number, int frequency) {
+            byte[] bytes = positions.finishByte().bytes;
+            sums[number] += frequency == 0 ? computeOccurrenceHash(termHash[0], 0) : 0;
+            for (long index = 0; index < frequency; index++) {
+              int width = LengthCodes.getPositionWidth(part.lengthCodes[number]);
+              sums[number] +=
+                  computeOccurrenceHash(
+                      termHash[0], BitWriter.readBits(bytes, index * width, width));
+            }
+            positions.clear();
+          }
+        };
     while (terms.advanceTerm()) {
-      postings.count = 0;
-      terms.collectPostings(numbers, postings);
-      long hash = Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
-      for (int index = 0; index < postings.count; index++) {
-        sums[postings.numbers[index]] += hash;
+      if (terms.nextNumber != PostingCursor.END) {
+        termHash[0] = Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
+        terms.copyPostings(PostingCursor.END, sink);
       }
     }
     return sums;
+  }
+
+  private static long computeOccurrenceHash(long termHash, long position) {
+    return Bytes.foldProduct(termHash + position, HASH_SEED);
   }
 
   private boolean coversOrdinal(int ordinal) {
@@ -150,21 +175,21 @@ public final class IndexAudit {
       Document document = documents.get(index);
       terms.clear();
       if (analyzer.analyze(document, terms)) {
-        result[index] = (document.key().high() ^ document.key().low()) + sumDistinctHashes(terms);
+        result[index] = (document.key().high() ^ document.key().low()) + sumOccurrenceHashes(terms);
       }
     }
     return result;
   }
 
-  private static long sumDistinctHashes(TermList terms) {
+  private static long sumOccurrenceHashes(TermList terms) {
     terms.expandWords();
-    LongOpenHashSet hashes = new LongOpenHashSet(terms.count);
+
     long sum = 0;
     for (int index = 0; index < terms.count; index++) {
       long hash =
           Bytes.computeHash(
               terms.content.bytes, terms.getOffset(index), terms.getLength(index), HASH_SEED);
-      sum += hashes.add(hash) ? hash : 0;
+      sum += computeOccurrenceHash(hash, index);
     }
     return sum;
   }

@@ -19,6 +19,9 @@ public final class IndexMember implements IndexConsumer {
   /** Distinguishes this member's documents from those of earlier members with the same shard. */
   long buildId;
 
+  /** The sum of the lengths of the live documents of a text index. */
+  public long liveLength;
+
   public Position position = new Position(0, 0);
 
   /** The running erasure pass removes what was purged up to this purge sequence. */

@@ -35,12 +35,6 @@ public final class IndexResources {
   /** Limits opening indexes, erasing dropped ones and writing manifests. */
   final TaskLimiter fileTasks = new TaskLimiter(4);
 
-  /** Limits the searches with phrases, each of which holds a bitmap of candidates. */
-  private final TaskLimiter phraseSearches = new TaskLimiter(16);
-
-  /** Gives all long searches with phrases one position in the loop's queue. */
-  public final TaskLimiter longSearchSlices = new TaskLimiter(1);
-
   /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
   private final TaskLimiter queries = new TaskLimiter(8);
 
@@ -71,11 +65,6 @@ public final class IndexResources {
     // Permits that waited in the loop's queue would limit the queries per pass of that queue.
     // The second yield is for queries that one permit's release starts in a row.
     return runInQuantum(() -> submitBounded(queries, () -> runInQuantum(() -> runQuery(query))));
-  }
-
-  /** As {@link #submitQuery}, for a search that also loads the candidates of its phrases. */
-  public <T> CompletableFuture<T> submitPhraseSearch(Supplier<CompletableFuture<T>> search) {
-    return submitBounded(phraseSearches, search);
   }
 
   private static <T> CompletableFuture<T> submitBounded(
@@ -119,12 +108,6 @@ public final class IndexResources {
         return;
       }
     }
-  }
-
-  /** Returns the size of a new word table that leaves half of the budget for postings. */
-  long getMaxTableSizeBytes() {
-    long tableCount = openIndexes.stream().filter(SegmentIndex::hasWordBuffer).count();
-    return config.bufferBudgetBytes() / (2 * Math.max(4, tableCount));
   }
 
   /** Flushes the largest buffers until the others fit the budget. */

@@ -3,6 +3,7 @@ package io.purgedb.index.segment;
 import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.segment.Segment.Section;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
@@ -74,12 +75,16 @@ public final class PartSet {
     return member != null && member.buildId == section.buildId() ? member : null;
   }
 
+  public int getMemberCount() {
+    return members.size();
+  }
+
   void removeMember(IndexMember member) {
     for (Segment segment : segments) {
       for (Section section : segment.sections) {
         if (member.equals(findMember(section))) {
           segment.liveCount -= Bitmaps.countRange(segment.liveBits, section.start(), section.end());
-          Bitmaps.clearRange(segment.liveBits, section.start(), section.end());
+          Bitmaps.fillRange(segment.liveBits, section.start(), section.end(), false);
         }
       }
     }
@@ -98,19 +103,30 @@ public final class PartSet {
   void removeOrdinal(IndexMember member, int ordinal) {
     int location = member.locations.getLocation(ordinal);
     if (location != 0) {
-      markDead(location);
+      member.liveLength -= markDead(location);
       member.locations.setLocation(ordinal, 0);
     }
   }
 
-  private void markDead(int location) {
+  /** Returns the length of the document. */
+  private int markDead(int location) {
     IndexPart part = Objects.requireNonNull(partsBySlot[location >>> NUMBER_BITS]);
     Bitmaps.clearBit(part.liveBits, location & (MAX_PART_DOCUMENT_COUNT - 1));
     part.liveCount--;
+    return getLength(part, location & (MAX_PART_DOCUMENT_COUNT - 1));
+  }
+
+  private static int getLength(IndexPart part, int number) {
+    return part.lengthCodes.length == 0 ? 0 : LengthCodes.decodeLength(part.lengthCodes[number]);
   }
 
   /** Records that document {@code number} of {@code part} is the live one of its ordinal. */
   void markLive(IndexMember member, IndexPart part, int number) {
+    member.liveLength += getLength(part, number);
+    setLocation(member, part, number);
+  }
+
+  private static void setLocation(IndexMember member, IndexPart part, int number) {
     member.locations.setLocation(part.ordinals[number], part.slot << NUMBER_BITS | number);
     Bitmaps.setBit(part.liveBits, number);
     part.liveCount++;
@@ -127,7 +143,7 @@ public final class PartSet {
       IndexMember member = findMember(section);
       for (int number = section.start(); member != null && number < section.end(); number++) {
         if (isInputSlot[member.locations.getLocation(output.ordinals[number]) >>> NUMBER_BITS]) {
-          markLive(member, output, number);
+          setLocation(member, output, number);
         }
       }
     }

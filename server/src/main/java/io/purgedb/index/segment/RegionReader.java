@@ -18,26 +18,26 @@ public interface RegionReader {
 
   /** Reads each region with one blocking call. */
   RegionReader BLOCKING =
-      (segment, offset, length) ->
-          readRegion(segment.path, segment.file::readBytes, offset, length);
+      (segment, offset, target, length) ->
+          readBytes(
+              segment.path, segment.file::readBytes, ByteBuffer.wrap(target, 0, length), offset);
+
+  /** Fills the first {@code length} bytes of {@code target}. */
+  void readUnverified(Segment segment, long offset, byte[] target, int length) throws IOException;
 
   /** Returns the verified payload of {@code length} bytes at the start of a padded array. */
-  byte[] read(Segment segment, long offset, int length) throws IOException;
-
-  /**
-   * As {@link #read}, but the next call of this method may overwrite the array.
-   *
-   * @param isDecoded whether the caller will decode every posting, which costs more than the read
-   */
-  default byte[] readTemporary(Segment segment, long offset, int length, boolean isDecoded)
-      throws IOException {
-    return read(segment, offset, length);
+  default byte[] read(Segment segment, long offset, int length) throws IOException {
+    byte[] region = new byte[length + Bytes.PADDING];
+    readUnverified(segment, offset, region, length + Integer.BYTES);
+    verifyRegion(segment.path, region, 0, length, offset);
+    return region;
   }
 
   static byte[] readRegion(Path path, ByteSource file, long offset, int length) throws IOException {
     byte[] region = new byte[length + Bytes.PADDING];
     readBytes(path, file, ByteBuffer.wrap(region, 0, length + Integer.BYTES), offset);
-    return verifyRegion(path, region, offset, length);
+    verifyRegion(path, region, 0, length, offset);
+    return region;
   }
 
   static void readBytes(Path path, ByteSource file, ByteBuffer target, long offset)
@@ -52,18 +52,14 @@ public interface RegionReader {
     }
   }
 
-  static byte[] verifyRegion(Path path, byte[] region, long offset, int length)
-      throws CorruptIndexException {
-    verifyChecksum(path, region, offset, length, Bytes.getInt(region, length));
-    return region;
-  }
-
   /**
-   * Checks the first {@code length} of {@code bytes}, which were read at the file's {@code offset}.
+   * Checks the payload of {@code length} at {@code start}, which was read at the file's {@code
+   * offset}.
    */
-  static void verifyChecksum(Path path, byte[] bytes, long offset, int length, int expected)
+  static void verifyRegion(Path path, byte[] bytes, int start, int length, long offset)
       throws CorruptIndexException {
-    int actual = Checksums.computeCrc32c(bytes, 0, length);
+    int expected = Bytes.getInt(bytes, start + length);
+    int actual = Checksums.computeCrc32c(bytes, start, length);
     if (actual != expected) {
       throw new CorruptIndexException(
           path,
@@ -74,19 +70,20 @@ public interface RegionReader {
 
   /** A blocking reader for one segment that reads ahead, for sequential scans. */
   final class Sequential implements RegionReader {
-    private static final int WINDOW_BYTES = 128 << 10;
+    private static final int WINDOW_BYTES = RegionWindow.MAX_READ_BYTES;
 
     private byte[] window = new byte[0];
     private long windowOffset;
     private int windowLength;
 
     @Override
-    public byte[] read(Segment segment, long offset, int length) throws IOException {
-      int regionLength = length + Integer.BYTES;
-      if (regionLength > WINDOW_BYTES / 2) {
-        return BLOCKING.read(segment, offset, length);
+    public void readUnverified(Segment segment, long offset, byte[] target, int length)
+        throws IOException {
+      if (length > WINDOW_BYTES / 2) {
+        BLOCKING.readUnverified(segment, offset, target, length);
+        return;
       }
-      if (offset < windowOffset || offset + regionLength > windowOffset + windowLength) {
+      if (offset < windowOffset || offset + length > windowOffset + windowLength) {
         windowOffset = offset;
         windowLength = (int) Math.min(WINDOW_BYTES, segment.sizeBytes - offset);
         if (window.length < windowLength) {
@@ -98,9 +95,7 @@ public interface RegionReader {
             ByteBuffer.wrap(window, 0, windowLength),
             offset);
       }
-      byte[] region = new byte[length + Bytes.PADDING];
-      System.arraycopy(window, (int) (offset - windowOffset), region, 0, regionLength);
-      return verifyRegion(segment.path, region, offset, length);
+      System.arraycopy(window, (int) (offset - windowOffset), target, 0, length);
     }
   }
 }

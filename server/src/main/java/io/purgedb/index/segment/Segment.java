@@ -1,12 +1,11 @@
 package io.purgedb.index.segment;
 
-import io.purgedb.index.analysis.TermQuery;
+import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
-import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
-import io.purgedb.index.postings.PageTable;
 import io.purgedb.index.postings.TermIterator;
+import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.index.segment.OpenFileCache.CachedFile;
 import io.purgedb.model.BloomFilter;
 import java.io.IOException;
@@ -16,19 +15,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of sorted terms and their postings, with its metadata in memory.
  *
- * <p>Format version 3 is a series of regions, each followed by its CRC-32C. Fixed-width numbers are
+ * <p>It is a series of regions, each followed by its CRC-32C. Fixed-width numbers are
  * little-endian, and an array is prefixed by its 4-byte length.
  *
  * <pre>
- * term blocks, each preceded by its external posting lists; a long list is followed by its
- *           {@link PageTable}
- * keys      16 bytes for each document; only merges read them
+ * term blocks, each preceded by its external posting lists
+ * keys      16 bytes for each document; only merges and audits read them
  * metadata  offset of the keys (8), stem count (4), then the arrays: sections (the fields of
  *           {@link Section} in order), ordinals, Bloom filter words, and for the blocks their
  *           offsets, lengths, first term indexes, separator offsets and separators
@@ -36,10 +34,15 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A block entry is, in LEB128 numbers: the length of the prefix shared with the previous term, the
- * length of the rest, the rest, and the posting count. A single posting follows directly. Otherwise
- * {@code 2 * length + isExternal} follows, and then the {@link PostingList} or its file offset.
+ * length of the rest, the rest, and the postings.
  *
- * <p>Version 2 has no page tables, and its Bloom filter has another layout and is not used.
+ * <p>An index in term order has version 2 or 3. Its postings are the count 1 and the number.
+ *
+ * <p>A text index has version 4, and the postings of {@link PostingWriter}. Its documents are in
+ * the order of their shards, their partition hashes and their arrival, so a partition is a range of
+ * numbers. The {@link ValuePages} and the array of those hashes follow the keys. The metadata
+ * continues with the offset of the hashes (8), each length code (1), each key prefix (2), and the
+ * two arrays of the value pages.
  */
 public final class Segment extends IndexPart {
   /**
@@ -71,14 +74,17 @@ public final class Segment extends IndexPart {
   }
 
   static final int MAGIC = 0x58494450;
-  static final int VERSION = 3;
+  private static final int TERM_ORDER_VERSION = 3;
+  private static final int TEXT_VERSION = 4;
   private static final int MIN_VERSION = 2;
   static final int FOOTER_LENGTH = 20;
 
   final Path path;
   final CachedFile file;
   final long sizeBytes;
-  final boolean hasPageTables;
+  final boolean hasPositions;
+  final ValuePages valuePages;
+  private final long partitionHashesOffset;
 
   /** Is empty if the segment has no filter. */
   private final long[] bloomWords;
@@ -92,10 +98,10 @@ public final class Segment extends IndexPart {
   /** In shard order. Queries use the two arrays, which take fewer cache misses. */
   public final List<Section> sections;
 
-  public final int[] sectionShards;
+  private final int[] sectionShards;
 
   /** Has one more element than there are sections, which is the number of documents. */
-  public final int[] sectionStarts;
+  private final int[] sectionStarts;
 
   /** Whether an erasure pass waits for this segment to be rewritten. */
   boolean needsErasure;
@@ -124,14 +130,13 @@ public final class Segment extends IndexPart {
     this.path = path;
     this.file = file;
     this.sizeBytes = sizeBytes;
-    hasPageTables = version > MIN_VERSION;
+    hasPositions = version == TEXT_VERSION;
     sections = List.copyOf(storedSections);
     sectionShards = sections.stream().mapToInt(Section::shard).toArray();
     sectionStarts =
         IntStream.concat(sections.stream().mapToInt(Section::start), IntStream.of(documentCount))
             .toArray();
-    long[] storedWords = readLongs(metadata, metadata.getInt());
-    bloomWords = version == MIN_VERSION ? new long[0] : storedWords;
+    bloomWords = readLongs(metadata, metadata.getInt());
     blockOffsets = readLongs(metadata, metadata.getInt());
     blockLengths = readInts(metadata);
     firstTermIndexes = readInts(metadata);
@@ -144,10 +149,23 @@ public final class Segment extends IndexPart {
       separatorPrefixes[block] =
           Bytes.getSortPrefix(separators, offset, separatorOffsets[block + 1] - offset);
     }
+    partitionHashesOffset = hasPositions ? metadata.getLong() : 0;
+    lengthCodes = new byte[hasPositions ? documentCount : 0];
+    keyPrefixes = new char[lengthCodes.length];
+    metadata.get(lengthCodes).asCharBuffer().get(keyPrefixes);
+    metadata.position(metadata.position() + keyPrefixes.length * Character.BYTES);
+    valuePages =
+        hasPositions
+            ? new ValuePages(readInts(metadata), readLongs(metadata, metadata.getInt()))
+            : ValuePages.NONE;
   }
 
-  /** Reads the metadata of an existing file. Blocks. */
-  static Segment readFrom(Path path, CachedFile file) throws IOException {
+  static int getVersion(Analyzer analyzer) {
+    return analyzer.isOrderedByTerm() ? TERM_ORDER_VERSION : TEXT_VERSION;
+  }
+
+  /** Reads the metadata of an existing file of an index with {@code analyzer}. Blocks. */
+  static Segment readFrom(Path path, CachedFile file, Analyzer analyzer) throws IOException {
     long sizeBytes = file.sizeBytes;
     long footerOffset = sizeBytes - FOOTER_LENGTH - Integer.BYTES;
     if (footerOffset < 0) {
@@ -155,9 +173,11 @@ public final class Segment extends IndexPart {
     }
     byte[] footer = RegionReader.readRegion(path, file::readBytes, footerOffset, FOOTER_LENGTH);
     int version = Bytes.getInt(footer, 4);
-    if (Bytes.getInt(footer, 0) != MAGIC || version < MIN_VERSION || version > VERSION) {
+    int maxVersion = getVersion(analyzer);
+    int minVersion = analyzer.isOrderedByTerm() ? MIN_VERSION : maxVersion;
+    if (Bytes.getInt(footer, 0) != MAGIC || version < minVersion || version > maxVersion) {
       throw new CorruptIndexException(
-          path, "not a segment of version " + MIN_VERSION + " to " + VERSION, null);
+          path, "the format version is " + version + ", expected " + maxVersion, null);
     }
     byte[] metadata =
         RegionReader.readRegion(
@@ -188,22 +208,21 @@ public final class Segment extends IndexPart {
     return low;
   }
 
-  public DocumentSet findDocuments(
-      TermQuery query, @Nullable DocumentSet candidates, RegionReader reader) throws IOException {
-    DocumentSet result = DocumentSet.EMPTY;
-    if (query.isPrefix
-        || bloomWords.length == 0
-        || BloomFilter.mightContain(bloomWords, query.stemHash)) {
-      SegmentCursor cursor = new SegmentCursor(this, reader);
-      boolean hasTerm = cursor.seekTerm(query.bytes, query.length);
-      while (hasTerm && query.matchesWord(cursor.term, 0, cursor.termLength)) {
-        if (query.matchesField(cursor.term, 0, cursor.termLength)) {
-          result = result.unionWith(cursor.readPostings(candidates), documentCount);
-        }
-        hasTerm = cursor.advanceTerm();
-      }
-    }
-    return result;
+  boolean mightContainStem(long stemHash) {
+    return bloomWords.length == 0 || BloomFilter.mightContain(bloomWords, stemHash);
+  }
+
+  @Override
+  public int[] readPartitionHashes() throws IOException {
+    byte[] bytes =
+        RegionReader.BLOCKING.read(
+            this, partitionHashesOffset, (documentCount + 1) * Integer.BYTES);
+    return readInts(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN));
+  }
+
+  @Override
+  public ValueCursor openValues() {
+    return valuePages.openCursor(this, RegionReader.BLOCKING);
   }
 
   @Override
@@ -212,9 +231,12 @@ public final class Segment extends IndexPart {
     return readLongs(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), documentCount * 2);
   }
 
-  public int getShard(int number) {
-    int index = Arrays.binarySearch(sectionStarts, number);
-    return sectionShards[index >= 0 ? index : -index - 2];
+  @Override
+  public IntUnaryOperator createShardLookup() {
+    return number -> {
+      int index = Arrays.binarySearch(sectionStarts, number);
+      return sectionShards[index >= 0 ? index : -index - 2];
+    };
   }
 
   @Override
@@ -233,8 +255,8 @@ public final class Segment extends IndexPart {
   }
 
   @Override
-  public TermIterator iterateTerms() {
-    return new SegmentCursor(this, new RegionReader.Sequential());
+  public TermIterator iterateTerms(int[] newNumbers) {
+    return new SegmentCursor(this, newNumbers);
   }
 
   @Override
@@ -245,6 +267,8 @@ public final class Segment extends IndexPart {
   @Override
   public long getHeapSizeBytes() {
     return 4L * documentCount
+        + 3L * lengthCodes.length
+        + 12L * valuePages.offsets().length
         + 8L * (liveBits.length + bloomWords.length)
         + 28L * blockOffsets.length
         + separators.length;

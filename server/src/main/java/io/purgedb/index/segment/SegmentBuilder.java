@@ -4,12 +4,12 @@ import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.IndexPart;
-import io.purgedb.index.postings.PostingList;
+import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.TermIterator;
+import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileHandle;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +35,6 @@ final class SegmentBuilder {
   private final List<Section> emptySections = new ArrayList<>();
 
   private final int outputCount;
-  private final int inputCount;
 
   SegmentBuilder(
       Analyzer analyzer, List<? extends IndexPart> inputs, Collection<IndexMember> members) {
@@ -53,57 +52,89 @@ final class SegmentBuilder {
               member.shard, 0, 0, member.buildId, updateSequence, member.position.purgeSequence()));
     }
     outputCount = inputs.stream().mapToInt(input -> input.liveCount).sum();
-    inputCount = inputs.stream().mapToInt(input -> input.documentCount).sum();
   }
 
   /** Returns the metadata of the new segment. */
   byte[] build(FileHandle file, int blockSizeBytes, AtomicBoolean isCancelled) throws IOException {
-    // The live documents in input order: ordinals, shards, and keys with the sign bits flipped.
-    int[] liveOrdinals = new int[outputCount];
-    char[] liveShards = new char[outputCount];
-    long[] highKeys = new long[outputCount];
-    long[] lowKeys = new long[outputCount];
-    int[][] newNumbers = new int[inputs.size()][];
-    int liveIndex = 0;
-    for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex++) {
-      IndexPart input = inputs.get(inputIndex);
-      long[] keys = input.readKeys();
-      char[] shards = input.listShards();
-      newNumbers[inputIndex] = new int[input.documentCount];
-      Arrays.fill(newNumbers[inputIndex], -1);
-      for (int number = 0; number < input.documentCount; number++) {
-        if (Bitmaps.isSet(liveBits[inputIndex], number)) {
-          liveOrdinals[liveIndex] = input.ordinals[number];
-          liveShards[liveIndex] = shards[number];
-          highKeys[liveIndex] = keys[2 * number] ^ Long.MIN_VALUE;
-          lowKeys[liveIndex] = keys[2 * number + 1] ^ Long.MIN_VALUE;
-          newNumbers[inputIndex][number] = liveIndex++;
+    // The live documents in input order, each as the index of its input above its number there.
+    int[] sources = new int[outputCount];
+    char[] shards = new char[outputCount];
+    for (int input = 0, index = 0; input < inputs.size(); input++) {
+      char[] inputShards = inputs.get(input).listShards();
+      for (int number = 0; number < inputs.get(input).documentCount; number++) {
+        if (Bitmaps.isSet(liveBits[input], number)) {
+          shards[index] = inputShards[number];
+          sources[index++] = input * PartSet.MAX_PART_DOCUMENT_COUNT + number;
         }
       }
     }
-    // The live index of each output document. Term order becomes known only while writing.
-    int[] order = new int[outputCount];
-    List<Section> sections = createSections(liveShards);
-    long stemCount = 0;
-    if (!analyzer.isOrderedByTerm()) {
-      sortByShardAndKey(order, sections, liveShards, highKeys, lowKeys);
-      renumberDocuments(newNumbers, order);
-      stemCount = inputs.stream().mapToLong(IndexPart::getStemCount).sum();
-    }
-    int filterCapacity =
-        (int) Math.min(stemCount, BASE_FILTER_STEM_COUNT + FILTER_STEMS_PER_DOCUMENT * outputCount);
-    long[] bloomWords = new long[BloomFilter.computeWordCount(filterCapacity)];
+    List<Section> sections = createSections(shards);
+    RegionWriter output = new RegionWriter(file);
     SegmentWriter writer =
-        new SegmentWriter(file, blockSizeBytes, analyzer.getSuffixLength(), bloomWords);
-    mergeTerms(newNumbers, order, writer, isCancelled);
+        new SegmentWriter(output, blockSizeBytes, analyzer.getSuffixLength(), allocateFilter());
+    ByteBuilder metadata;
+    if (analyzer.isOrderedByTerm()) {
+      metadata = finishTerms(writer, mergeTerms(sources, writer, isCancelled), sections);
+    } else {
+      int[] partitionHashes = sortByShardAndPartition(sources, shards, sections);
+      metadata = finishTerms(writer, mergeTerms(sources, writer, isCancelled), sections);
+      byte[] lengthCodes = new byte[outputCount];
+      char[] keyPrefixes = new char[outputCount];
+      for (int number = 0; number < outputCount; number++) {
+        IndexPart input = inputs.get(getInput(sources[number]));
+        lengthCodes[number] = input.lengthCodes[getNumber(sources[number])];
+        keyPrefixes[number] = input.keyPrefixes[getNumber(sources[number])];
+      }
+      writer.addTextColumns(
+          metadata, lengthCodes, keyPrefixes, partitionHashes, copyValues(sources, output));
+    }
+    writer.finishSegment(metadata, Segment.getVersion(analyzer));
+    return metadata.bytes;
+  }
+
+  private static int getInput(int source) {
+    return source / PartSet.MAX_PART_DOCUMENT_COUNT;
+  }
+
+  private static int getNumber(int source) {
+    return source % PartSet.MAX_PART_DOCUMENT_COUNT;
+  }
+
+  private long[] allocateFilter() {
+    long stemCount =
+        analyzer.isOrderedByTerm() ? 0 : inputs.stream().mapToLong(IndexPart::getStemCount).sum();
+    int capacity =
+        (int) Math.min(stemCount, BASE_FILTER_STEM_COUNT + FILTER_STEMS_PER_DOCUMENT * outputCount);
+    return new long[BloomFilter.computeWordCount(capacity)];
+  }
+
+  private ByteBuilder finishTerms(SegmentWriter writer, int[] sources, List<Section> sections)
+      throws IOException {
+    long[][] inputKeys = new long[inputs.size()][];
+    for (int input = 0; input < inputKeys.length; input++) {
+      inputKeys[input] = inputs.get(input).readKeys();
+    }
     int[] ordinals = new int[outputCount];
     ByteBuilder keys = new ByteBuilder(outputCount * 2 * Long.BYTES);
-    for (int number = 0; number < outputCount; number++) {
-      ordinals[number] = liveOrdinals[order[number]];
-      keys.appendLong(highKeys[order[number]] ^ Long.MIN_VALUE);
-      keys.appendLong(lowKeys[order[number]] ^ Long.MIN_VALUE);
+    for (int newNumber = 0; newNumber < outputCount; newNumber++) {
+      int input = getInput(sources[newNumber]);
+      int number = getNumber(sources[newNumber]);
+      ordinals[newNumber] = inputs.get(input).ordinals[number];
+      keys.appendLong(inputKeys[input][2 * number]);
+      keys.appendLong(inputKeys[input][2 * number + 1]);
     }
-    return writer.finishSegment(ordinals, keys, sections);
+    return writer.finishTerms(ordinals, keys, sections);
+  }
+
+  private ValuePages copyValues(int[] sources, RegionWriter output) throws IOException {
+    List<ValueCursor> cursors = inputs.stream().map(IndexPart::openValues).toList();
+    ValuePages.Writer pages = new ValuePages.Writer(output);
+    for (int source : sources) {
+      ValueCursor cursor = cursors.get(getInput(source));
+      cursor.seekDocument(getNumber(source));
+      pages.addDocument(cursor);
+    }
+    return pages.finishPages();
   }
 
   private List<Section> createSections(char[] shards) {
@@ -130,51 +161,58 @@ final class SegmentBuilder {
     return sections;
   }
 
-  private static void sortByShardAndKey(
-      int[] order, List<Section> sections, char[] shards, long[] highKeys, long[] lowKeys) {
-    int[] nextRanks = new int[sections.getLast().shard() + 1];
-    sections.forEach(section -> nextRanks[section.shard()] = section.start());
-    for (int index = 0; index < order.length; index++) {
-      order[nextRanks[shards[index]]++] = index;
-    }
-    for (Section section : sections) {
-      LongArrays.radixSortIndirect(order, highKeys, lowKeys, section.start(), section.end(), false);
-    }
-  }
-
-  private static void renumberDocuments(int[][] newNumbers, int[] order) {
-    int[] ranks = new int[order.length];
-    for (int rank = 0; rank < order.length; rank++) {
-      ranks[order[rank]] = rank;
-    }
-    for (int[] numbers : newNumbers) {
-      for (int index = 0; index < numbers.length; index++) {
-        numbers[index] = numbers[index] < 0 ? -1 : ranks[numbers[index]];
-      }
-    }
-  }
-
-  private void mergeTerms(
-      int[][] newNumbers, int[] order, SegmentWriter writer, AtomicBoolean isCancelled)
+  /**
+   * Sorts {@code sources} stably, so that the documents of a segment keep their order, and returns
+   * their partition hashes.
+   */
+  private int[] sortByShardAndPartition(int[] sources, char[] shards, List<Section> sections)
       throws IOException {
+    int[][] inputHashes = new int[inputs.size()][];
+    for (int input = 0; input < inputHashes.length; input++) {
+      inputHashes[input] = inputs.get(input).readPartitionHashes();
+    }
+    int[] nextNumbers = new int[sections.getLast().shard() + 1];
+    sections.forEach(section -> nextNumbers[section.shard()] = section.start());
+    long[] entries = new long[outputCount];
+    for (int index = 0; index < outputCount; index++) {
+      int source = sources[index];
+      entries[nextNumbers[shards[index]]++] =
+          (long) inputHashes[getInput(source)][getNumber(source)] << 32 | source;
+    }
+    sections.forEach(section -> Arrays.sort(entries, section.start(), section.end()));
+    Arrays.setAll(sources, number -> (int) entries[number]);
+    return Arrays.stream(entries).mapToInt(entry -> (int) (entry >> 32)).toArray();
+  }
+
+  /** Returns {@code sources} in the order of the output, which may be that of their terms. */
+  private int[] mergeTerms(int[] sources, SegmentWriter writer, AtomicBoolean isCancelled)
+      throws IOException {
+    int[][] newNumbers = new int[inputs.size()][];
+    for (int input = 0; input < newNumbers.length; input++) {
+      newNumbers[input] = new int[inputs.get(input).documentCount];
+      Arrays.fill(newNumbers[input], PostingCursor.END);
+    }
+    for (int index = 0; index < outputCount; index++) {
+      newNumbers[getInput(sources[index])][getNumber(sources[index])] = index;
+    }
     TermMerger merger = new TermMerger(inputs, newNumbers);
-    PostingList postings = new PostingList(outputCount, inputCount);
     boolean isOrderedByTerm = analyzer.isOrderedByTerm();
-    int termCount = 0;
-    for (TermIterator next; (next = merger.readNextTerm(postings)) != null; ) {
+    int[] orderedSources = isOrderedByTerm ? new int[outputCount] : sources;
+    for (TermIterator next; (next = merger.readNextTerm()) != null; ) {
       if (isCancelled.get()) {
         throw new IndexClosedException();
       }
-      if (postings.count > 0) {
-        if (isOrderedByTerm) {
-          order[termCount] = postings.numbers[0];
-          postings.numbers[0] = termCount++;
-        }
-        writer.addTerm(next.term, next.termOffset, next.termLength, postings);
+      int firstNumber = merger.getFirstNumber();
+      if (firstNumber != PostingCursor.END && isOrderedByTerm) {
+        orderedSources[writer.addDocumentTerm(next)] = sources[firstNumber];
+      } else if (firstNumber != PostingCursor.END) {
+        writer.addTerm(next, merger);
       }
     }
-    if (isOrderedByTerm && termCount != outputCount) {
-      throw new IllegalStateException(termCount + " terms for " + outputCount + " documents");
+    if (isOrderedByTerm && writer.getTermCount() != outputCount) {
+      throw new IllegalStateException(
+          writer.getTermCount() + " terms for " + outputCount + " documents");
     }
+    return orderedSources;
   }
 }

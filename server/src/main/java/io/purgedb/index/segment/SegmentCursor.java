@@ -1,11 +1,7 @@
 package io.purgedb.index.segment;
 
-import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.Bytes;
-import io.purgedb.index.postings.DocumentSet;
-import io.purgedb.index.postings.PageTable;
-import io.purgedb.index.postings.PostingList;
-import io.purgedb.index.postings.PostingProbe;
+import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
 import java.io.IOException;
 import java.util.Arrays;
@@ -15,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentCursor extends TermIterator {
   private static final byte[] NO_BLOCK = {};
 
-  /** Reading one page by itself costs as much as this many pages of a whole list. */
-  private static final int PAGES_PER_CANDIDATE = 3;
+  private static final int[] NO_NUMBERS = {};
 
   private final Segment segment;
   private final RegionReader reader;
@@ -25,17 +20,33 @@ public final class SegmentCursor extends TermIterator {
   private int blockLength;
   private int position;
   private int termIndex = -1;
-  private int postingCount;
+  private int pageCount;
+  private int documentBytes;
+  private long positionBytes;
 
-  /** The only posting, or else the offset of the list in the block or in the file. */
+  /** The offset of the posting list, or in an index in term order the document number. */
   private long postingsValue;
 
-  /** The length of an external posting list, or 0. */
-  private int externalLength;
+  /** Is empty unless this cursor serves {@link Segment#iterateTerms}. */
+  private final int[] newNumbers;
+
+  private final @Nullable PostingReader copiedPostings;
 
   public SegmentCursor(Segment segment, RegionReader reader) {
     this.segment = segment;
     this.reader = reader;
+    this.newNumbers = NO_NUMBERS;
+    this.copiedPostings = null;
+  }
+
+  SegmentCursor(Segment segment, int[] newNumbers) {
+    this.segment = segment;
+    this.reader = new RegionReader.Sequential();
+    this.newNumbers = newNumbers;
+    this.copiedPostings =
+        segment.hasPositions
+            ? new PostingReader(segment, RegionReader.BLOCKING, RegionWindow.MAX_READ_BYTES)
+            : null;
   }
 
   /** Moves to the first term at or above a padded term, or returns false if there is none. */
@@ -84,96 +95,47 @@ public final class SegmentCursor extends TermIterator {
     Bytes.copyPadded(block, position, term, sharedLength, restLength);
     position += restLength;
     termIndex++;
-    postingCount = (int) readVarLong();
-    postingsValue = readVarLong();
-    externalLength = 0;
-    if (postingCount > 1) {
-      int length = (int) (postingsValue >>> 1);
-      if ((postingsValue & 1) != 0) {
-        externalLength = length;
-        postingsValue = readVarLong();
-      } else {
-        postingsValue = position;
-        position += length;
-      }
+    if (segment.hasPositions) {
+      readListEntry();
+    } else {
+      // The posting count is always 1.
+      position++;
+      postingsValue = readVarLong();
+    }
+    if (copiedPostings != null) {
+      copiedPostings.openList(getPostings(), true);
+      nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
+    } else if (newNumbers.length > 0) {
+      nextNumber = newNumbers[(int) postingsValue];
     }
     return true;
   }
 
-  /** The result may be limited to {@code candidates}. */
-  DocumentSet readPostings(@Nullable DocumentSet candidates) throws IOException {
-    if (postingCount == 1) {
-      return DocumentSet.wrapSorted(new int[] {(int) postingsValue}, 1);
+  private void readListEntry() {
+    pageCount = (int) readVarLong();
+    documentBytes = (int) readVarLong();
+    positionBytes = readVarLong();
+    if (pageCount > 0) {
+      postingsValue = readVarLong();
+    } else {
+      postingsValue = position;
+      position += documentBytes + (int) positionBytes;
     }
-    int pageCount =
-        segment.hasPageTables ? PageTable.getPageCount(postingCount, segment.documentCount) : 0;
-    // A blocking reader would make one disk request for each page.
-    if (pageCount > 0
-        && candidates != null
-        && candidates.isArrayOfAtMost(pageCount / PAGES_PER_CANDIDATE)
-        && reader instanceof CachedRegionReader cachedReader) {
-      byte[] entries =
-          reader.read(
-              segment,
-              postingsValue + externalLength + Integer.BYTES,
-              pageCount * PageTable.ENTRY_BYTES);
-      return candidates.selectMembers(
-          new PageProbe(
-              segment,
-              cachedReader,
-              postingsValue,
-              postingCount,
-              new PageTable(entries, pageCount)));
-    }
-    boolean isBitmap = PostingList.isBitmap(postingCount, segment.documentCount);
-    byte[] bytes = readPostingBytes(!isBitmap && candidates == null);
-    int offset = getPostingsOffset();
-    if (isBitmap) {
-      if (candidates != null) {
-        return candidates.selectMembers(number -> Bitmaps.isSet(bytes, offset, number));
-      }
-      long[] words = new long[Bitmaps.getWordCount(segment.documentCount)];
-      for (int index = 0; index < words.length; index++) {
-        words[index] = Bytes.getLong(bytes, offset + index * Long.BYTES);
-      }
-      return DocumentSet.wrapBitmap(words);
-    }
-    if (candidates != null) {
-      return candidates.selectMembers(new PostingProbe(bytes, offset, postingCount));
-    }
-    int[] numbers = new int[postingCount];
-    PostingList.decodeDifferences(bytes, offset, postingCount, numbers, 0);
-    return DocumentSet.wrapSorted(numbers, postingCount);
+  }
+
+  /** Returns the list of the current term of a text index. */
+  StoredPostings getPostings() {
+    return new StoredPostings(
+        segment, reader, block, pageCount, documentBytes, positionBytes, postingsValue);
   }
 
   @Override
-  public void collectPostings(int[] newNumbers, PostingList postings) throws IOException {
-    if (postingCount == 1) {
-      postings.addIfLive(newNumbers[(int) postingsValue]);
-      return;
+  public void copyPostings(int endNumber, PostingSink sink) throws IOException {
+    if (copiedPostings == null) {
+      super.copyPostings(endNumber, sink);
+    } else {
+      nextNumber = copiedPostings.copyPostings(newNumbers, endNumber, sink);
     }
-    byte[] bytes = readPostingBytes(true);
-    int offset = getPostingsOffset();
-    if (PostingList.isBitmap(postingCount, segment.documentCount)) {
-      for (int base = 0; base < segment.documentCount; base += Long.SIZE) {
-        for (long word = Bytes.getLong(bytes, offset + base / 8); word != 0; word &= word - 1) {
-          postings.addIfLive(newNumbers[base + Long.numberOfTrailingZeros(word)]);
-        }
-      }
-      return;
-    }
-    PostingList.decodeDifferences(bytes, offset, postingCount, postings.numbers, postings.count);
-    postings.addRenumbered(postingCount, newNumbers);
-  }
-
-  private byte[] readPostingBytes(boolean isDecoded) throws IOException {
-    return externalLength == 0
-        ? block
-        : reader.readTemporary(segment, postingsValue, externalLength, isDecoded);
-  }
-
-  private int getPostingsOffset() {
-    return externalLength == 0 ? (int) postingsValue : 0;
   }
 
   private void loadBlock(int index) throws IOException {

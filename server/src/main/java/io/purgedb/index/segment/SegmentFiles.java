@@ -1,5 +1,6 @@
 package io.purgedb.index.segment;
 
+import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.index.segment.IndexDirectory.Manifest;
 import io.purgedb.index.segment.OpenFileCache.CachedFile;
@@ -30,6 +31,7 @@ final class SegmentFiles {
   record Snapshot(Map<Integer, Commit> commits, List<Segment> segments, List<Path> allPaths) {}
 
   private final IndexResources resources;
+  private final Analyzer analyzer;
   private final IndexDirectory directory;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private final Map<Path, CachedFile> openFiles = new LinkedHashMap<>();
@@ -48,7 +50,8 @@ final class SegmentFiles {
   private long committedBytes;
   private long nextSegmentNumber;
 
-  SegmentFiles(IndexResources resources, Path path) {
+  SegmentFiles(IndexResources resources, Analyzer analyzer, Path path) {
+    this.analyzer = analyzer;
     this.resources = resources;
     this.directory = new IndexDirectory(resources.fileSystem, path);
   }
@@ -90,7 +93,7 @@ final class SegmentFiles {
       List<Segment> segments = new ArrayList<>();
       for (Path path : manifest == null ? List.<Path>of() : manifest.segmentPaths()) {
         files.add(resources.fileCache.openFile(path, directory.readSizeBytes(path)));
-        segments.add(Segment.readFrom(path, files.getLast()));
+        segments.add(Segment.readFrom(path, files.getLast(), analyzer));
       }
       return new Snapshot(manifest == null ? Map.of() : manifest.commits(), segments, allPaths);
     } catch (IOException exception) {
@@ -137,7 +140,7 @@ final class SegmentFiles {
           path,
           resources.fileCache.openFile(path, sizeBytes),
           sizeBytes,
-          Segment.VERSION,
+          Segment.getVersion(analyzer),
           metadata);
     } catch (IOException exception) {
       // Free the space at once: on a full disk, no commit would succeed to release the file.

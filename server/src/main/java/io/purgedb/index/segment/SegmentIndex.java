@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,11 +65,6 @@ public final class SegmentIndex {
   /** The share of {@link IndexResources#activeBufferBytes} that belongs to this index. */
   private long activeBufferBytes;
 
-  /** The next buffer starts with a table of the same size, or a larger one if that was crowded. */
-  private long nextTableSizeBytes;
-
-  private long @Nullable [] nextTable;
-
   /** {@code failureListener} receives the I/O errors of background work, which is then retried. */
   public SegmentIndex(
       IndexResources resources,
@@ -76,7 +73,7 @@ public final class SegmentIndex {
       Consumer<Throwable> failureListener) {
     this.resources = resources;
     this.analyzer = analyzer;
-    this.files = new SegmentFiles(resources, directory);
+    this.files = new SegmentFiles(resources, analyzer, directory);
     this.maintenance =
         new SegmentMaintenance(resources, analyzer, parts, files, mutationLock, failureListener);
     resources.openIndexes.add(this);
@@ -141,28 +138,10 @@ public final class SegmentIndex {
 
   CompletableFuture<Void> applyBatch(IndexMember member, Batch batch) {
     CompletableFuture<Void> applied =
-        mutationLock.isIdle() && isInline(batch) && !needsLargeTable()
+        mutationLock.isIdle() && isInline(batch)
             ? applyLocked(member, batch)
-            : mutationLock.submitTask(
-                () -> prepareTable().thenCompose(_ -> applyLocked(member, batch)));
+            : mutationLock.submitTask(() -> applyLocked(member, batch));
     return applied.thenRun(resources::enforceBufferBudget);
-  }
-
-  private boolean needsLargeTable() {
-    return activeBuffer == null
-        && nextTable == null
-        && nextTableSizeBytes > resources.config.maxInlineBytes();
-  }
-
-  /** Zeroing a large table takes milliseconds, so another thread allocates it. */
-  private CompletableFuture<Void> prepareTable() {
-    long sizeBytes = nextTableSizeBytes;
-    return needsLargeTable()
-        ? resources
-            .loop
-            .offload(() -> WordBuffer.allocateTable(sizeBytes))
-            .thenAccept(table -> nextTable = table)
-        : CompletableFuture.completedFuture(null);
   }
 
   private boolean isInline(Batch batch) {
@@ -181,15 +160,14 @@ public final class SegmentIndex {
       return CompletableFuture.completedFuture(null);
     }
     if (analyzer instanceof TextAnalyzer text
-        && batch.sizeBytes() > resources.config.bufferBudgetBytes() / MIN_BATCHES_PER_BUDGET
-        && batch.documents().size() <= DocumentBuffer.MAX_BATCH_DOCUMENT_COUNT) {
-      freezeBuffer();
-      DocumentBuffer documents = new DocumentBuffer(text, resources.loop.getRandom().nextLong());
-      activateBuffer(documents);
-      BatchWriter.writeContent(text, parts, documents, member, batch);
-      finishBatch(member, batch, documents);
-      freezeBuffer();
-      return CompletableFuture.completedFuture(null);
+        && batch.sizeBytes() > resources.config.bufferBudgetBytes() / MIN_BATCHES_PER_BUDGET) {
+      Supplier<int[]> countPositions =
+          () -> batch.documents().stream().mapToInt(text::countPositions).toArray();
+      CompletableFuture<int[]> lengths =
+          isInline(batch)
+              ? CompletableFuture.completedFuture(countPositions.get())
+              : resources.loop.offload(countPositions::get);
+      return lengths.thenAccept(counted -> addDocumentBuffer(text, member, batch, counted));
     }
     PostingBuffer buffer = activeBuffer == null ? createBuffer() : activeBuffer;
     BatchWriter writer = new BatchWriter(resources, analyzer, parts, buffer, member, batch);
@@ -201,15 +179,21 @@ public final class SegmentIndex {
     return CompletableFuture.completedFuture(null);
   }
 
+  private void addDocumentBuffer(
+      TextAnalyzer text, IndexMember member, Batch batch, int[] lengths) {
+    freezeBuffer();
+    DocumentBuffer documents = new DocumentBuffer(text, resources.loop.getRandom().nextLong());
+    activateBuffer(documents);
+    BatchWriter.writeContent(lengths, parts, documents, member, batch);
+    finishBatch(member, batch, documents);
+    freezeBuffer();
+  }
+
   private PostingBuffer createBuffer() {
     PostingBuffer buffer =
         analyzer.isOrderedByTerm()
             ? new TermBuffer()
-            : new WordBuffer(
-                resources.loop.getRandom(),
-                nextTable != null ? nextTable : WordBuffer.allocateTable(nextTableSizeBytes));
-    nextTable = null;
-    nextTableSizeBytes = 0;
+            : new WordBuffer(resources.loop.getRandom().nextLong());
     activateBuffer(buffer);
     return buffer;
   }
@@ -242,18 +226,9 @@ public final class SegmentIndex {
     return mutationLock.isIdle() ? activeBufferBytes : 0;
   }
 
-  boolean hasWordBuffer() {
-    return activeBuffer instanceof WordBuffer;
-  }
-
   void freezeBuffer() {
     if (activeBuffer != null && !files.isClosed()) {
-      if (activeBuffer instanceof WordBuffer words) {
-        nextTableSizeBytes =
-            Math.min(
-                words.getTableSizeBytes() * (words.isCrowded() ? 8 : 1),
-                resources.getMaxTableSizeBytes());
-      }
+
       activeBuffer = null;
       setActiveBufferBytes(0);
       maintenance.addFrozenBuffer();
@@ -290,6 +265,23 @@ public final class SegmentIndex {
             }
             return results;
           });
+    }
+  }
+
+  /**
+   * Continues a {@link #readSegments} under {@link #retainOrdinals}: with {@code cachedRead} on the
+   * event loop or, if that is null or would block, with {@code blockingRead} on another thread.
+   */
+  public <T> CompletableFuture<T> continueRead(
+      @Nullable IOSupplier<T> cachedRead, Callable<T> blockingRead) {
+    try {
+      return cachedRead == null
+          ? files.offloadRead(blockingRead)
+          : CompletableFuture.completedFuture(cachedRead.get());
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    } catch (CachedRegionReader.WouldBlockException exception) {
+      return files.offloadRead(blockingRead);
     }
   }
 

@@ -2,32 +2,29 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
-import io.purgedb.index.postings.PostingList;
+import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.BloomFilter;
 import io.purgedb.model.Encoding;
-import io.purgedb.runtime.io.FileEraser;
-import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Writes a {@link Segment} file from terms in ascending order. Blocks. */
 final class SegmentWriter {
-  private static final int WRITE_SIZE_BYTES = 128 << 10;
+
   private static final int HASH_GROUP_SIZE = 256;
 
-  private final FileHandle file;
+  private final RegionWriter output;
+  private final PostingWriter postings;
   private final int blockSizeBytes;
   private final int suffixLength;
   private final long[] bloomWords;
   private final long[] stemHashes = new long[HASH_GROUP_SIZE];
-  private final ByteBuilder output = new ByteBuilder(4096);
+
   private final ByteBuilder block = new ByteBuilder(1024);
-  private final ByteBuilder encodedPostings = new ByteBuilder(1024);
-  private final ByteBuilder pageEntries = new ByteBuilder(0);
+
   private final ByteBuilder previousTerm = new ByteBuilder(64);
   private final ByteBuilder separators = new ByteBuilder(256);
   private final LongArrayList blockOffsets = new LongArrayList();
@@ -38,15 +35,37 @@ final class SegmentWriter {
   private int termCount;
   private int stemCount;
 
-  SegmentWriter(FileHandle file, int blockSizeBytes, int suffixLength, long[] bloomWords) {
-    this.file = file;
+  SegmentWriter(RegionWriter output, int blockSizeBytes, int suffixLength, long[] bloomWords) {
+    this.output = output;
+    this.postings = new PostingWriter(output, blockSizeBytes / 2);
     this.blockSizeBytes = blockSizeBytes;
     this.suffixLength = suffixLength;
     this.bloomWords = bloomWords;
   }
 
-  /** Adds a padded term with at least one posting. */
-  void addTerm(byte[] term, int offset, int length, PostingList postings) throws IOException {
+  /** Adds the current term of {@code merger}, with its postings, to a text index. */
+  void addTerm(TermIterator term, TermMerger merger) throws IOException {
+    appendTerm(term.term, term.termOffset, term.termLength);
+    merger.copyPostings(postings);
+    postings.finishList(block);
+  }
+
+  /** Adds the term of the next document to an index in term order, and returns its number. */
+  int addDocumentTerm(TermIterator term) throws IOException {
+    appendTerm(term.term, term.termOffset, term.termLength);
+    block.appendVarLong(1);
+    block.appendVarLong(termCount - 1);
+    return termCount - 1;
+  }
+
+  int getTermCount() {
+    return termCount;
+  }
+
+  private void appendTerm(byte[] term, int offset, int length) throws IOException {
+    if (block.size >= blockSizeBytes) {
+      finishBlock();
+    }
     int sharedLength =
         Bytes.countCommonPrefix(
             previousTerm.bytes, 0, term, offset, Math.min(previousTerm.size, length));
@@ -71,15 +90,7 @@ final class SegmentWriter {
     int position = Encoding.writeVarLong(bytes, block.size, sharedLength);
     position = Encoding.writeVarLong(bytes, position, restLength);
     Bytes.copyPadded(term, offset + sharedLength, bytes, position, restLength);
-    block.size = Encoding.writeVarLong(bytes, position + restLength, postings.count);
-    if (postings.count == 1) {
-      block.size = Encoding.writeVarLong(bytes, block.size, postings.numbers[0]);
-    } else {
-      appendPostings(postings);
-    }
-    if (block.size >= blockSizeBytes) {
-      finishBlock();
-    }
+    block.size = position + restLength;
   }
 
   /** The cache misses of a group of hashes overlap. */
@@ -89,25 +100,8 @@ final class SegmentWriter {
     }
   }
 
-  private void appendPostings(PostingList postings) throws IOException {
-    postings.encodeTo(encodedPostings, pageEntries);
-    boolean isExternal = pageEntries.size > 0 || encodedPostings.size > blockSizeBytes / 2;
-    block.appendVarLong(2L * encodedPostings.size + (isExternal ? 1 : 0));
-    if (isExternal) {
-      block.appendVarLong(writeRegion(encodedPostings));
-      if (pageEntries.size > 0) {
-        writeRegion(pageEntries);
-      }
-    } else {
-      block.appendPadded(encodedPostings.bytes, 0, encodedPostings.size);
-    }
-  }
-
-  /**
-   * Writes the remaining regions, erases the rest of a reused file, syncs the file and returns the
-   * metadata.
-   */
-  byte[] finishSegment(int[] ordinals, ByteBuilder keys, List<Section> sections)
+  /** Ends the terms, and returns the metadata that all versions have. */
+  ByteBuilder finishTerms(int[] ordinals, ByteBuilder keys, List<Section> sections)
       throws IOException {
     if (block.size > 0) {
       finishBlock();
@@ -116,7 +110,7 @@ final class SegmentWriter {
     separatorOffsets.add(separators.size);
     addStemHashes(stemCount % HASH_GROUP_SIZE);
     ByteBuilder metadata = new ByteBuilder(4096);
-    metadata.appendLong(writeRegion(keys));
+    metadata.appendLong(output.writeRegion(keys));
     metadata.appendInt(stemCount);
     metadata.appendInt(sections.size());
     sections.forEach(section -> section.write(metadata));
@@ -128,39 +122,44 @@ final class SegmentWriter {
     appendInts(metadata, separatorOffsets.toIntArray());
     metadata.appendInt(separators.size);
     metadata.append(separators.bytes, 0, separators.size);
+    return metadata;
+  }
+
+  /** Writes the regions that only a text index has, and extends {@code metadata}. */
+  void addTextColumns(
+      ByteBuilder metadata,
+      byte[] lengthCodes,
+      char[] keyPrefixes,
+      int[] partitionHashes,
+      ValuePages values)
+      throws IOException {
+    ByteBuilder hashes = new ByteBuilder(0);
+    appendInts(hashes, partitionHashes);
+    metadata.appendLong(output.writeRegion(hashes));
+    metadata.append(lengthCodes, 0, lengthCodes.length);
+    for (char prefix : keyPrefixes) {
+      Bytes.setChar(metadata.reserve(Character.BYTES), metadata.size, prefix);
+      metadata.size += Character.BYTES;
+    }
+    appendInts(metadata, values.firstNumbers());
+    appendLongs(metadata, values.offsets());
+  }
+
+  /** Completes and syncs the file. */
+  void finishSegment(ByteBuilder metadata, int version) throws IOException {
     ByteBuilder footer = new ByteBuilder(Segment.FOOTER_LENGTH);
     footer.appendInt(Segment.MAGIC);
-    footer.appendInt(Segment.VERSION);
-    footer.appendLong(writeRegion(metadata));
+    footer.appendInt(version);
+    footer.appendLong(output.writeRegion(metadata));
     footer.appendInt(metadata.size);
-    writeRegion(footer);
-    writeOutput();
-    FileEraser.eraseTail(file, writtenBytes);
-    file.sync();
-    return metadata.bytes;
+    output.writeRegion(footer);
+    output.finishFile();
   }
 
   private void finishBlock() throws IOException {
-    blockOffsets.add(writeRegion(block));
+    blockOffsets.add(output.writeRegion(block));
     blockLengths.add(block.size);
     block.size = 0;
-  }
-
-  /** Returns the file offset of the region. */
-  private long writeRegion(ByteBuilder payload) throws IOException {
-    if (output.size >= WRITE_SIZE_BYTES) {
-      writeOutput();
-    }
-    int start = output.size;
-    output.append(payload.bytes, 0, payload.size);
-    output.appendChecksum(start);
-    return writtenBytes + start;
-  }
-
-  private void writeOutput() throws IOException {
-    file.write(ByteBuffer.wrap(output.bytes, 0, output.size), writtenBytes);
-    writtenBytes += output.size;
-    output.size = 0;
   }
 
   private static void appendInts(ByteBuilder target, int[] values) {

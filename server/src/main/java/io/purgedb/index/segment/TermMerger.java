@@ -2,16 +2,17 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.IndexPart;
-import io.purgedb.index.postings.PostingList;
+import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Visits the distinct terms of at most 32 parts in order, with their combined postings. */
 final class TermMerger {
   private final TermIterator[] iterators;
-  private final int[][] newNumbers;
 
   /** The first eight bytes of each iterator's term in signed order, or the maximum at its end. */
   private final long[] prefixes;
@@ -23,15 +24,15 @@ final class TermMerger {
   private int currentMask;
 
   TermMerger(List<? extends IndexPart> inputs, int[][] newNumbers) {
-    this.iterators = inputs.stream().map(IndexPart::iterateTerms).toArray(TermIterator[]::new);
-    this.newNumbers = newNumbers;
+    this.iterators = new TermIterator[inputs.size()];
+    Arrays.setAll(iterators, index -> inputs.get(index).iterateTerms(newNumbers[index]));
     this.prefixes = new long[iterators.length];
     this.activeMask = -1 >>> (Integer.SIZE - iterators.length);
     this.currentMask = activeMask;
   }
 
-  /** Refills {@code postings}, and returns an iterator at the next term, or null at the end. */
-  @Nullable TermIterator readNextTerm(PostingList postings) throws IOException {
+  /** Returns an iterator at the next term, or null at the end. */
+  @Nullable TermIterator readNextTerm() throws IOException {
     for (int mask = currentMask; mask != 0; mask &= mask - 1) {
       advanceIterator(Integer.numberOfTrailingZeros(mask));
     }
@@ -47,13 +48,35 @@ final class TermMerger {
       long difference = prefixes[index] ^ minPrefix;
       candidateMask |= (int) (((difference - 1) & ~difference) >>> 63) << index;
     }
-    TermIterator least = selectLeast(candidateMask & activeMask);
-    postings.count = 0;
+    return selectLeast(candidateMask & activeMask);
+  }
+
+  /** Returns the lowest new number of the current term, or {@link PostingCursor#END}. */
+  int getFirstNumber() {
+    int number = PostingCursor.END;
     for (int mask = currentMask; mask != 0; mask &= mask - 1) {
-      int index = Integer.numberOfTrailingZeros(mask);
-      iterators[index].collectPostings(newNumbers[index], postings);
+      number = Math.min(number, iterators[Integer.numberOfTrailingZeros(mask)].nextNumber);
     }
-    return least;
+    return number;
+  }
+
+  /** Passes the postings of the current term to {@code sink}, in runs from one part each. */
+  void copyPostings(PostingSink sink) throws IOException {
+    while (true) {
+      // Each is a number above the index of its iterator.
+      long least = (long) PostingCursor.END << 32;
+      long second = least;
+      for (int mask = currentMask; mask != 0; mask &= mask - 1) {
+        int index = Integer.numberOfTrailingZeros(mask);
+        long next = (long) iterators[index].nextNumber << 32 | index;
+        second = Math.min(second, Math.max(least, next));
+        least = Math.min(least, next);
+      }
+      if (least >>> 32 == PostingCursor.END) {
+        return;
+      }
+      iterators[(int) least].copyPostings((int) (second >>> 32), sink);
+    }
   }
 
   private TermIterator selectLeast(int candidateMask) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.search.SearchOptions;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -88,13 +89,11 @@ final class DesignEditTest {
                 .getQueries(getNodeIds(name + ":p").getFirst())
                 .search(
                     cluster.getDatabase(),
-                    new Partition(name),
                     DESIGN_ID,
                     "text",
-                    "asthma",
-                    5,
-                    null,
-                    () -> false));
+                    new SearchOptions(
+                        "asthma", new Partition(name), 5, List.of(), List.of(), 0, List.of()),
+                    null));
 
     assertThat(hits.totalCount()).isEqualTo(1);
   }
@@ -111,7 +110,12 @@ final class DesignEditTest {
             cluster
                 .getQueries(0)
                 .search(
-                    stale, new Partition("c"), DESIGN_ID, "text", "asthma", 5, null, () -> false));
+                    stale,
+                    DESIGN_ID,
+                    "text",
+                    new SearchOptions(
+                        "asthma", new Partition("c"), 5, List.of(), List.of(), 0, List.of()),
+                    null));
 
     assertThat(hits.totalCount()).isZero();
   }

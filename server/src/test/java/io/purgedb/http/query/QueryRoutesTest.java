@@ -189,19 +189,23 @@ class QueryRoutesTest {
     assertThat(client.sendGet(SEARCH_PATH + "?q=asthma").status()).isEqualTo(404);
     cluster.write("_design/search", SEARCH_DESIGN);
     cluster.write("b", "{\"note\":\"Asthma in Köln\"}");
-    Reply reply = client.sendPost(SEARCH_PATH, "{\"q\":\"asthma AND köln\"}");
+    Reply reply = client.sendPost(SEARCH_PATH, "{\"q\":\"asthma AND köln\",\"sort\":\"<doc>\"}");
     String bookmark = reply.json().get("bookmark").stringValue();
     assertJson(
         reply,
-        "{\"total_hits\":1,\"bookmark\":\"%s\",\"hits\":[{\"id\":\"b\",\"rev\":\"<b>\"}]}"
+        """
+        {"total_hits":1,"total_hits_relation":"EQUAL_TO","bookmark":"%s","hits":[{"id":"b","rev":"<b>",
+          "order":[{"@type":"string","value":"b"}],"fields":{}}]}
+        """
             .formatted(bookmark));
     assertJson(
         client.sendGet(SEARCH_PATH + "?q=asthma&limit=0&include_docs=true"),
-        "{\"total_hits\":4,\"bookmark\":\"nil\",\"hits\":[]}");
+        "{\"total_hits\":4,\"total_hits_relation\":\"EQUAL_TO\",\"bookmark\":\"nil\",\"hits\":[]}");
     assertJson(
-        client.sendPost(SEARCH_PATH, "{\"q\":\"köln\",\"include_docs\":true}"),
+        client.sendPost(SEARCH_PATH, "{\"q\":\"köln\",\"sort\":\"<doc>\",\"include_docs\":true}"),
         """
-        {"total_hits":1,"bookmark":"%s","hits":[{"id":"b","rev":"<b>",
+        {"total_hits":1,"total_hits_relation":"EQUAL_TO","bookmark":"%s","hits":[{"id":"b","rev":"<b>",
+          "order":[{"@type":"string","value":"b"}],"fields":{},
           "doc":{"_id":"b","_rev":"<b>","note":"Asthma in Köln"}}]}
         """
             .formatted(bookmark));
@@ -252,7 +256,7 @@ class QueryRoutesTest {
   void unsupportedSearchSyntaxGets400WithItsOffset() {
     cluster.write("_design/search", SEARCH_DESIGN);
     for (String query :
-        List.of("\"a b", "age:[1 TO 2]", "age:>5", "a~", "a*b", "-a", "a && b", "(a")) {
+        List.of("\"a b", "age:[1 TO 2]", "age:>5", "a~3", "a*b", "-a", "a && b", "(a")) {
       Reply reply = client.sendGet(SEARCH_PATH + "?q=" + URLEncoder.encode(query, UTF_8));
       assertThat(reply.status()).as(query).isEqualTo(400);
       assertThat(reply.json().get("reason").stringValue()).startsWith("Invalid query at offset");
@@ -353,7 +357,7 @@ class QueryRoutesTest {
             "_design/search/_nouveau/text",
             "_design/search/_nouveau/text?q=a&bookmark=x",
             "_design/search/_nouveau/text?q=a&limit=10001",
-            "_design/search/_nouveau/text?q=a&sort=%22note%22")) {
+            "_design/search/_nouveau/text?q=a&sort=[1]")) {
       assertThat(client.sendGet("/patients/" + suffix).status()).as(suffix).isEqualTo(400);
     }
   }

@@ -3,24 +3,26 @@ package io.purgedb.index.buffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.JsonStrings;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.StringValueCursor;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.analysis.TermQuery;
 import io.purgedb.index.analysis.WordTokenizer;
+import io.purgedb.index.postings.BitWriter;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
-import io.purgedb.index.postings.PostingList;
+import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
+import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -34,7 +36,7 @@ class WordBufferTest {
   private static final List<String> FIELDS = List.of("a", "b");
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final WordBuffer buffer = new WordBuffer(random, WordBuffer.allocateTable(0));
+  private final WordBuffer buffer = new WordBuffer(1);
   private final Map<Term, TreeSet<Integer>> expectedPostings = new HashMap<>();
 
   private record Term(String word, String field) {}
@@ -42,7 +44,8 @@ class WordBufferTest {
   @BeforeEach
   void addDocuments() {
     for (int number = 0; number < DOCUMENT_COUNT; number++) {
-      buffer.addDocument(0, number, new DocumentKey(number, 0));
+      buffer.addDocument(
+          0, number, Document.createAbsent(new DocumentKey(number, 0)), Analyzer.NO_VALUES);
       TermList terms = new TermList();
       for (int count = random.nextInt(300); count > 0; count--) {
         String word =
@@ -61,7 +64,7 @@ class WordBufferTest {
   }
 
   @Test
-  void findsWordsAndPrefixesInOneFieldAndInAll() {
+  void findsWordsAndPrefixesInOneFieldAndInAll() throws IOException {
     for (Term term : expectedPostings.keySet()) {
       verifyQuery(term.field + ":" + term.word, term::equals);
       if (random.nextInt(20) == 0) {
@@ -74,42 +77,46 @@ class WordBufferTest {
 
   @Test
   void iteratesEveryTermOnceInOrder() throws IOException {
-    TermIterator iterator = buffer.iterateTerms();
-    int[] newNumbers = IntStream.range(0, DOCUMENT_COUNT).toArray();
-    PostingList postings = new PostingList(DOCUMENT_COUNT, DOCUMENT_COUNT);
+    TermIterator iterator = buffer.iterateTerms(IntStream.range(0, DOCUMENT_COUNT).toArray());
+    List<Integer> numbers = new ArrayList<>();
+    PostingSink sink =
+        new PostingSink() {
+          @Override
+          public BitWriter getPositions() {
+            return new BitWriter();
+          }
+
+          @Override
+          public void addPosting(int number, int frequency) {
+            numbers.add(number);
+          }
+        };
     List<String> words = new ArrayList<>();
     while (iterator.advanceTerm()) {
       int wordLength = iterator.termLength - 1 - WordTokenizer.FIELD_HASH_BYTES;
       words.add(new String(iterator.term, iterator.termOffset, wordLength, UTF_8));
       long fieldHash = Bytes.getLong(iterator.term, iterator.termOffset + wordLength + 1);
       String field = fieldHash == StringValueCursor.computeFieldHash("a") ? "a" : "b";
-      postings.count = 0;
-      iterator.collectPostings(newNumbers, postings);
-      assertThat(Arrays.copyOf(postings.numbers, postings.count))
-          .isEqualTo(toArray(expectedPostings.remove(new Term(words.getLast(), field))));
+      numbers.clear();
+      iterator.copyPostings(PostingCursor.END, sink);
+      assertThat(numbers)
+          .isEqualTo(List.copyOf(expectedPostings.remove(new Term(words.getLast(), field))));
     }
     assertThat(words).isSorted();
     assertThat(expectedPostings).isEmpty();
   }
 
-  private void verifyQuery(String text, Predicate<Term> isMatch) {
+  private void verifyQuery(String text, Predicate<Term> isMatch) throws IOException {
     TreeSet<Integer> expected = new TreeSet<>();
     expectedPostings.forEach(
         (term, numbers) -> expected.addAll(isMatch.test(term) ? numbers : List.of()));
-    DocumentSet actual = buffer.findDocuments((TermQuery) Query.parse(text), null);
-    assertThat(actual.listRange(0, DOCUMENT_COUNT, DOCUMENT_COUNT))
-        .as(text)
-        .isEqualTo(toArray(expected));
-    int[] numbers =
-        random.ints(1 + random.nextInt(20), 0, DOCUMENT_COUNT).distinct().sorted().toArray();
-    DocumentSet candidates = DocumentSet.wrapSorted(numbers.clone(), numbers.length);
-    DocumentSet limited = buffer.findDocuments((TermQuery) Query.parse(text), candidates);
-    assertThat(candidates.intersectWith(limited).listRange(0, DOCUMENT_COUNT, DOCUMENT_COUNT))
-        .as(text)
-        .isEqualTo(Arrays.stream(numbers).filter(expected::contains).toArray());
-  }
-
-  private static int[] toArray(Set<Integer> numbers) {
-    return numbers.stream().mapToInt(number -> number).toArray();
+    DocumentSet.Builder union =
+        DocumentSet.wrapBitmap(buffer.liveBits, DOCUMENT_COUNT, 0).createBuilder();
+    buffer
+        .openReader()
+        .visitTerms((TermQuery) Query.parse(text), (_, postings) -> postings.addDocumentsTo(union));
+    List<Integer> actual = new ArrayList<>();
+    union.build().visitMembers(actual::add);
+    assertThat(actual).as(text).isEqualTo(List.copyOf(expected));
   }
 }

@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.index.analysis.IdAnalyzer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,9 @@ class MergePolicyTest {
   }
 
   private static Segment createSegment(int documentCount) {
-    Segment segment = new Segment(Path.of("0.segment"), null, 0, Segment.VERSION, new byte[64]);
+    Segment segment =
+        new Segment(
+            Path.of("0.segment"), null, 0, Segment.getVersion(IdAnalyzer.INSTANCE), new byte[64]);
     segment.documentCount = documentCount;
     segment.liveCount = documentCount;
     return segment;

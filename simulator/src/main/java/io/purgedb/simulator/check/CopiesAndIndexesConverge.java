@@ -133,13 +133,12 @@ final class CopiesAndIndexesConverge implements Checker {
   private Set<DocumentKey> search(SimulatedCopy copy, String text) {
     IndexManager indexes = copy.worker().getIndexManager();
     long indexId = cluster.getDatabase().indexes().getFirst().id();
-    SearchRequest request = new SearchRequest(indexId, Query.parse(text), null, (_, _) -> 8192);
-    SearchResult result =
-        await(copy, () -> indexes.search(List.of(copy.store()), request)).getFirst();
-    if (result == null) {
+    SearchRequest request = SearchRequest.createInKeyOrder(indexId, Query.parse(text), null, 8192);
+    List<SearchResult> results = await(copy, () -> indexes.search(List.of(copy.store()), request));
+    if (results.isEmpty()) {
       throw DatabaseException.createUnavailable("its text index declined the search");
     }
-    return new TreeSet<>(result.keys());
+    return new TreeSet<>(results.getFirst().listKeys());
   }
 
   private <T> T await(SimulatedCopy copy, Supplier<CompletableFuture<T>> request) {

@@ -1,0 +1,128 @@
+package io.purgedb.http.query;
+
+import io.purgedb.coordinator.search.SearchOptions;
+import io.purgedb.http.Parameters;
+import io.purgedb.http.Request;
+import io.purgedb.index.analysis.Highlighter;
+import io.purgedb.model.DatabaseException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the parameters of a text search. An invalid one gets status 400. */
+final class SearchParameters {
+  private static final int DEFAULT_HIT_COUNT = 25;
+  private static final int MAX_HIT_COUNT = 10_000;
+  private static final int MAX_FIELD_COUNT = 32;
+  private static final int MAX_RANGE_COUNT = 256;
+  private static final int MAX_TAG_LENGTH = 128;
+  private static final String RANGES_FORMAT =
+      "an object with an array of {label, min, max, min_inclusive, max_inclusive} for each field";
+
+  private SearchParameters() {}
+
+  static SearchOptions readOptions(Request request, Parameters parameters) {
+    String text = parameters.findString(parameters.findString("q") != null ? "q" : "query");
+    if (text == null) {
+      throw DatabaseException.createBadRequest("The parameter `q` is required.");
+    }
+    return new SearchOptions(
+        text,
+        PartitionScope.findPartition(request, parameters.findString("partition")),
+        parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
+        readNames(parameters, "sort"),
+        readNames(parameters, "counts"),
+        parameters.getInt("top_n", 10, 1, 1000),
+        readRanges(parameters.findJson("ranges")));
+  }
+
+  /** Returns null unless the request names a field to highlight. */
+  static Highlighter.@Nullable Options findHighlighting(Parameters parameters) {
+    List<String> fields = readNames(parameters, "highlight_fields");
+    return fields.isEmpty()
+        ? null
+        : new Highlighter.Options(
+            fields,
+            readTag(parameters, "highlight_pre_tag", "<em>"),
+            readTag(parameters, "highlight_post_tag", "</em>"),
+            parameters.getInt("highlight_number", 1, 1, 100),
+            parameters.getInt("highlight_size", 100, 1, 10_000));
+  }
+
+  /** Takes a JSON string, or the text itself, as a JSON body delivers it. */
+  private static String readTag(Parameters parameters, String name, String defaultTag) {
+    String text = Objects.requireNonNullElse(parameters.findString(name), defaultTag);
+    String tag = text.startsWith("\"") ? parameters.findJsonString(name) : text;
+    if (tag == null || tag.length() > MAX_TAG_LENGTH) {
+      throw Parameters.createError(name, "at most " + MAX_TAG_LENGTH + " characters");
+    }
+    return tag;
+  }
+
+  /** Takes a JSON array of strings, a JSON string, or one name without quotes. */
+  private static List<String> readNames(Parameters parameters, String name) {
+    String text = parameters.findString(name);
+    if (text == null) {
+      return List.of();
+    }
+    if (!text.isBlank() && "[\"{".indexOf(text.strip().charAt(0)) < 0) {
+      return List.of(text);
+    }
+    JsonNode value = Objects.requireNonNull(parameters.findJson(name));
+    List<JsonNode> elements = value.isArray() ? value.valueStream().toList() : List.of(value);
+    if (elements.size() > MAX_FIELD_COUNT || !elements.stream().allMatch(JsonNode::isString)) {
+      throw Parameters.createError(name, "a field name, or an array of at most " + MAX_FIELD_COUNT);
+    }
+    return elements.stream().map(JsonNode::stringValue).toList();
+  }
+
+  private static List<SearchOptions.Range> readRanges(@Nullable JsonNode rangesByField) {
+    if (rangesByField == null) {
+      return List.of();
+    }
+    requireRanges(rangesByField.isObject(), RANGES_FORMAT);
+    List<SearchOptions.Range> ranges = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> field : rangesByField.properties()) {
+      requireRanges(field.getValue().isArray(), RANGES_FORMAT);
+      Set<String> labels = new HashSet<>();
+      for (JsonNode range : field.getValue()) {
+        requireRanges(range.path("label").isString(), RANGES_FORMAT);
+        String label = range.path("label").stringValue();
+        requireRanges(labels.add(label), "distinct labels for each field");
+        requireRanges(ranges.size() < MAX_RANGE_COUNT, "at most " + MAX_RANGE_COUNT + " ranges");
+        ranges.add(
+            new SearchOptions.Range(
+                field.getKey(),
+                label,
+                readBound(range.path("min"), Double.NEGATIVE_INFINITY),
+                readInclusion(range.path("min_inclusive")),
+                readBound(range.path("max"), Double.POSITIVE_INFINITY),
+                readInclusion(range.path("max_inclusive"))));
+      }
+    }
+    return ranges;
+  }
+
+  private static double readBound(JsonNode bound, double defaultBound) {
+    requireRanges(bound.isMissingNode() || bound.isNumber(), "a number as `min` and `max`");
+    return bound.isNumber() ? bound.numberValue().doubleValue() : defaultBound;
+  }
+
+  private static boolean readInclusion(JsonNode flag) {
+    requireRanges(
+        flag.isMissingNode() || flag.isBoolean(),
+        "a boolean as `min_inclusive` and `max_inclusive`");
+    return flag.isMissingNode() || flag.booleanValue();
+  }
+
+  private static void requireRanges(boolean isValid, String expected) {
+    if (!isValid) {
+      throw Parameters.createError("ranges", expected);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.purgedb.index.buffer;
+
+import io.purgedb.index.postings.BitWriter;
+import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.PostingSink;
+import io.purgedb.index.postings.TermIterator;
+import io.purgedb.index.postings.TermRecords;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Turns the tokens of a {@link WordBuffer} into postings with positions, by a counting sort. It
+ * visits the documents in their new order, so each term's postings come out sorted.
+ */
+final class TokenInverter extends TermIterator {
+  /** Documents are cut into slices, so that a slice and an offset in it fit one integer. */
+  private static final int SLICE_BITS = 12;
+
+  private static final int SLICE_LENGTH = 1 << SLICE_BITS;
+  private static final int WIDTH_BITS = 8;
+
+  private final TermRecords records;
+  private final int[] sortedRecords;
+
+  /** By term id, the end of its range of {@link #occurrences}. */
+  private final int[] termEnds;
+
+  private final int[] occurrences;
+
+  /** By slice: its first position (32), its document's new number (24) and position width (8). */
+  private final long[] slices;
+
+  private int recordIndex;
+  private int occurrenceIndex;
+  private int occurrenceEnd;
+
+  TokenInverter(TermTable table, IntPages tokens, int[] tokenStarts, int[] newNumbers) {
+    records = table.createRecords();
+    sortedRecords = records.sortRecords(0, records.getCount());
+    termEnds = new int[table.getEndId()];
+    LongArrayList sliceList = new LongArrayList(newNumbers.length);
+    IntArrayList tokenRanges = new IntArrayList(2 * newNumbers.length);
+    for (int number : listInNewOrder(newNumbers)) {
+      int start = tokenStarts[number];
+      int end = tokenStarts[number + 1];
+      int width = LengthCodes.getPositionWidth(LengthCodes.encodeLength(end - start));
+      for (int token = start; token < end; token = tokenRanges.topInt()) {
+        sliceList.add(
+            (long) (token - start) << 32 | (long) newNumbers[number] << WIDTH_BITS | width);
+        int pageEnd = (token | IntPages.OFFSET_MASK) + 1;
+        tokenRanges.add(token);
+        tokenRanges.add(Math.min(end, Math.min(token + SLICE_LENGTH, pageEnd)));
+      }
+    }
+    slices = sliceList.elements();
+    occurrences = new int[countOccurrences(tokens, tokenRanges)];
+    for (int slice = 0; slice < sliceList.size(); slice++) {
+      int start = tokenRanges.getInt(2 * slice);
+      int length = tokenRanges.getInt(2 * slice + 1) - start;
+      distributeSlice(slice, tokens.getPage(start), start & IntPages.OFFSET_MASK, length);
+    }
+  }
+
+  private static int[] listInNewOrder(int[] newNumbers) {
+    int[] numbers = new int[newNumbers.length];
+    Arrays.fill(numbers, -1);
+    for (int number = 0; number < newNumbers.length; number++) {
+      if (newNumbers[number] != PostingCursor.END) {
+        numbers[newNumbers[number]] = number;
+      }
+    }
+    return Arrays.stream(numbers).filter(number -> number >= 0).toArray();
+  }
+
+  /** Sets each element of {@link #termEnds} to the start of its range, and returns the total. */
+  private int countOccurrences(IntPages tokens, IntArrayList tokenRanges) {
+    for (int index = 0; index < tokenRanges.size(); index += 2) {
+      int start = tokenRanges.getInt(index);
+      int length = tokenRanges.getInt(index + 1) - start;
+      countSlice(tokens.getPage(start), start & IntPages.OFFSET_MASK, length);
+    }
+    int totalCount = 0;
+    for (int id = 0; id < termEnds.length; id++) {
+      int count = termEnds[id];
+      termEnds[id] = totalCount;
+      totalCount += count;
+    }
+    return totalCount;
+  }
+
+  private void countSlice(int[] termIds, int offset, int length) {
+    for (int index = 0; index < length; index++) {
+      termEnds[termIds[offset + index]]++;
+    }
+  }
+
+  private void distributeSlice(int slice, int[] termIds, int offset, int length) {
+    for (int index = 0; index < length; index++) {
+      occurrences[termEnds[termIds[offset + index]]++] = slice << SLICE_BITS | index;
+    }
+  }
+
+  @Override
+  public boolean advanceTerm() {
+    if (recordIndex == sortedRecords.length) {
+      return false;
+    }
+    int record = sortedRecords[recordIndex++];
+    records.exposeTerm(record, this);
+    int termId = records.getValue(record);
+    occurrenceIndex = termEnds[termId - 1];
+    occurrenceEnd = termEnds[termId];
+    nextNumber = getNumber(occurrenceIndex);
+    return true;
+  }
+
+  private int getNumber(int index) {
+    return index == occurrenceEnd
+        ? PostingCursor.END
+        : (int) slices[occurrences[index] >>> SLICE_BITS] >>> WIDTH_BITS;
+  }
+
+  @Override
+  public void copyPostings(int endNumber, PostingSink sink) throws IOException {
+    BitWriter positions = sink.getPositions();
+    int index = occurrenceIndex;
+    int firstIndex = index;
+    int number = nextNumber;
+    while (number < endNumber) {
+      int occurrence = occurrences[index++];
+      long slice = slices[occurrence >>> SLICE_BITS];
+      positions.appendBits((slice >>> 32) + (occurrence & (SLICE_LENGTH - 1)), (byte) slice);
+      int followingNumber = getNumber(index);
+      if (followingNumber != number) {
+        sink.addPosting(number, index - firstIndex);
+        firstIndex = index;
+        number = followingNumber;
+      }
+    }
+    occurrenceIndex = index;
+    nextNumber = number;
+  }
+}

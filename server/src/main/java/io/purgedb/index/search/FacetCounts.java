@@ -1,0 +1,75 @@
+package io.purgedb.index.search;
+
+import io.purgedb.index.analysis.ValueFields;
+import io.purgedb.index.analysis.ValueRange;
+import io.purgedb.index.postings.ValueCursor;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Counts of matching documents.
+ *
+ * @param valueCounts by {@link ValueFields} entry; incomplete above {@link #MAX_VALUE_COUNT}
+ * @param rangeCounts for each requested range
+ */
+public record FacetCounts(Map<ByteBuffer, long[]> valueCounts, long[] rangeCounts) {
+  public static final int MAX_VALUE_COUNT = 32_768;
+
+  /** The {@code countedFields} have one bit for each index in {@link ValueFields}. */
+  public record Request(long countedFields, List<ValueRange> ranges) {
+    public static final Request NONE = new Request(0, List.of());
+
+    public boolean isEmpty() {
+      return countedFields == 0 && ranges.isEmpty();
+    }
+
+    public FacetCounts createCounts() {
+      return new FacetCounts(new LinkedHashMap<>(), new long[ranges.size()]);
+    }
+  }
+
+  /** Counts the current document of {@code values}. */
+  void addDocument(Request request, ValueCursor values) {
+    byte[] bytes = values.bytes;
+    for (int offset = values.start;
+        offset < values.end;
+        offset = ValueFields.getEntryEnd(bytes, offset)) {
+      if ((request.countedFields >>> bytes[offset] & 1) != 0) {
+        addEntry(bytes, offset, 1);
+      }
+    }
+    for (int index = 0; index < rangeCounts.length; index++) {
+      rangeCounts[index] += request.ranges.get(index).matchesDocument(values) ? 1 : 0;
+    }
+  }
+
+  /** Adds {@code count} for the entry at {@code offset}. */
+  public void addEntry(byte[] entries, int offset, long count) {
+    int end = ValueFields.getEntryEnd(entries, offset);
+    long[] sum = valueCounts.get(ByteBuffer.wrap(entries, offset, end - offset));
+    if (sum != null) {
+      sum[0] += count;
+    } else if (valueCounts.size() <= MAX_VALUE_COUNT) {
+      valueCounts.put(
+          ByteBuffer.wrap(Arrays.copyOfRange(entries, offset, end)), new long[] {count});
+    }
+  }
+
+  public void visitEntries(BiConsumer<byte[], Long> visitor) {
+    valueCounts.forEach(
+        (buffer, count) -> {
+          byte[] entry = new byte[buffer.remaining()];
+          buffer.get(0, entry);
+          visitor.accept(entry, count[0]);
+        });
+  }
+
+  public void addAll(FacetCounts other) {
+    other.visitEntries((entry, count) -> addEntry(entry, 0, count));
+    Arrays.setAll(rangeCounts, index -> rangeCounts[index] + other.rangeCounts[index]);
+  }
+}

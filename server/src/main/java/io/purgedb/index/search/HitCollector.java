@@ -1,0 +1,230 @@
+package io.purgedb.index.search;
+
+import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.model.DocumentKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The second phase of a search: it counts the matches of some parts, and keeps the first ones.
+ *
+ * <p>A score needs no positions, so once counting has stopped it verifies only the documents that
+ * would be among the first. It knows only the prefix of each document key, and keeps all documents
+ * whose rank the rest of the key decides.
+ */
+final class HitCollector {
+  /** Returns the key of a live document. */
+  @FunctionalInterface
+  interface KeyLookup {
+    DocumentKey getKey(int shard, int ordinal);
+  }
+
+  /** The key of {@code hit} is only a prefix. */
+  private record Candidate(SearchResult.Hit hit, int ordinal) {}
+
+  /** Up to this many times the count limit, verifying all documents is cheap enough. */
+  private static final int VERIFICATIONS_PER_COUNTED_MATCH = 16;
+
+  private final SearchRequest request;
+  private final SortOrder order;
+  private final List<PartMatches> parts;
+  private final ScoreWeights.Statistics statistics;
+  private final ScoreWeights weights;
+  private final FacetCounts facets;
+  private final long countLimit;
+  private final int[] frequencies;
+  private final byte[] @Nullable [] noValues;
+  private final boolean usesValues;
+
+  /** Whether the order is by descending score, which is constant if the order has no key. */
+  private final boolean isScoreOrder;
+
+  private final SortOrder.@Nullable Position afterPrefix;
+
+  /** The documents that may precede the start position, so that they do not count as hits yet. */
+  private final List<Candidate> startCandidates = new ArrayList<>();
+
+  private final List<Candidate> candidates = new ArrayList<>();
+  private long maxCandidateCount;
+
+  /** At least as many candidates as the limit precede or equal it. */
+  private SortOrder.@Nullable Position threshold;
+
+  private long matchCount;
+  private boolean isCountExact = true;
+
+  HitCollector(
+      SearchRequest request,
+      List<PartMatches> parts,
+      ScoreWeights.Statistics statistics,
+      int shardCount) {
+    this.statistics = statistics;
+    this.request = request;
+    this.order = request.order();
+    this.parts = parts;
+    frequencies = new int[statistics.documentFrequencies().length];
+    long possibleCount = 0;
+    for (PartMatches part : parts) {
+
+      matchCount += part.getCertainMatches().getSize();
+      possibleCount += part.getPossibleMatches().getSize();
+    }
+
+    weights = Objects.requireNonNullElseGet(request.weights(), statistics::computeWeights);
+    facets = request.facets().createCounts();
+    long requestedLimit = (long) request.countLimitPerShard() * shardCount;
+    boolean isCheap =
+        possibleCount - matchCount <= VERIFICATIONS_PER_COUNTED_MATCH * requestedLimit;
+    countLimit = isCheap ? Long.MAX_VALUE : Math.max(request.limit(), requestedLimit);
+    noValues = new byte[order.keys().size()][];
+    usesValues = order.usesValues();
+    isScoreOrder = order.equals(SortOrder.RELEVANCE) || order.keys().isEmpty();
+    SortOrder.Position after = request.after();
+    afterPrefix =
+        after == null
+            ? null
+            : createPosition(
+                after.score(), after.values(), (char) (after.documentKey().high() >>> 48));
+    maxCandidateCount = request.limit();
+  }
+
+  private static SortOrder.Position createPosition(
+      double score, byte[] @Nullable [] values, char keyPrefix) {
+    return new SortOrder.Position(score, values, new DocumentKey((long) keyPrefix << 48, 0));
+  }
+
+  /** Returns the number of documents that {@link #collectHits} will visit. */
+  long countVisits() {
+    long count = 0;
+    for (PartMatches part : parts) {
+      count += needsVisit(part) ? part.getPossibleMatches().getSize() : 0;
+    }
+    return count;
+  }
+
+  private boolean needsVisit(PartMatches part) {
+    return request.limit() > 0 || !request.facets().isEmpty() || !isExact(part);
+  }
+
+  private static boolean isExact(PartMatches part) {
+    return part.getPossibleMatches().getSize() == part.getCertainMatches().getSize();
+  }
+
+  HitCollector collectHits() throws IOException {
+    for (PartMatches part : parts) {
+      if (needsVisit(part)) {
+        DocumentSet certain = part.getCertainMatches();
+        boolean isExact = isExact(part);
+        part.getPossibleMatches()
+            .visitMembers(
+                number -> visitDocument(part, number, isExact || certain.contains(number)));
+      }
+    }
+    truncateCandidates();
+    return this;
+  }
+
+  private void visitDocument(PartMatches part, int number, boolean isCertain) throws IOException {
+    boolean isMatch = isCertain;
+    if (!isCertain && matchCount < countLimit) {
+      if (!part.verifyMatch(number)) {
+        return;
+      }
+      matchCount++;
+      isMatch = true;
+    }
+    isCountExact &= isMatch;
+    if (!request.facets().isEmpty()) {
+      facets.addDocument(request.facets(), part.seekValues(number));
+    }
+    if (request.limit() == 0) {
+      return;
+    }
+    for (int clause = 0; clause < frequencies.length; clause++) {
+      frequencies[clause] = part.scoredMatches[clause].readFrequency(number);
+    }
+    if (isCompetitive(part, number) && (isMatch || part.verifyMatch(number))) {
+      offerMatch(part, number);
+    }
+  }
+
+  /** The score is an upper bound here, because it assumes that each phrase matches. */
+  private boolean isCompetitive(PartMatches part, int number) {
+    if (threshold == null || !isScoreOrder) {
+      return true;
+    }
+    double score = weights.computeScore(part.lengthCodes[number], frequencies);
+    return score > threshold.score()
+        || (score == threshold.score()
+            && part.keyPrefixes[number] <= threshold.documentKey().high() >>> 48);
+  }
+
+  private void offerMatch(PartMatches part, int number) throws IOException {
+    for (int clause = 0; clause < frequencies.length; clause++) {
+      ClauseMatches matches = part.scoredMatches[clause];
+      if (matches.needsPositions() && !matches.matchesDocument(number)) {
+        frequencies[clause] = 0;
+      }
+    }
+    byte lengthCode = part.lengthCodes[number];
+    SortOrder.Position position =
+        createPosition(
+            weights.computeScore(lengthCode, frequencies),
+            usesValues ? order.readValues(part.seekValues(number)) : noValues,
+            part.keyPrefixes[number]);
+    int startOrder = afterPrefix == null ? 1 : order.compare(position, afterPrefix);
+    if (startOrder < 0 || (threshold != null && order.compare(position, threshold) > 0)) {
+      return;
+    }
+    SearchResult.Hit hit =
+        new SearchResult.Hit(
+            part.getShard.applyAsInt(number), position, lengthCode, frequencies.clone());
+    (startOrder == 0 ? startCandidates : candidates).add(new Candidate(hit, part.ordinals[number]));
+    if (candidates.size() > maxCandidateCount) {
+      truncateCandidates();
+    }
+  }
+
+  private void truncateCandidates() {
+    if (candidates.size() <= request.limit()) {
+      return;
+    }
+    candidates.sort((first, second) -> order.compare(first.hit.position(), second.hit.position()));
+    SortOrder.Position last = candidates.get(request.limit() - 1).hit.position();
+    while (order.compare(candidates.getLast().hit.position(), last) > 0) {
+      candidates.removeLast();
+    }
+    threshold = last;
+    maxCandidateCount = candidates.size() * 3L / 2;
+  }
+
+  /** Runs on the event loop, while the ordinals of the hits are still valid. */
+  SearchResult createResult(long[] updateSequences, KeyLookup keys) {
+    candidates.addAll(startCandidates);
+    SortOrder.Position after = request.after();
+    List<SearchResult.Hit> hits = new ArrayList<>(candidates.size());
+    for (Candidate candidate : candidates) {
+      SearchResult.Hit hit = candidate.hit;
+      SortOrder.Position position =
+          new SortOrder.Position(
+              hit.position().score(),
+              hit.position().values(),
+              keys.getKey(hit.shard(), candidate.ordinal));
+      if (after == null || order.compare(position, after) > 0) {
+        hits.add(new SearchResult.Hit(hit.shard(), position, hit.lengthCode(), hit.frequencies()));
+      }
+    }
+    hits.sort((first, second) -> order.compare(first.position(), second.position()));
+    return new SearchResult(
+        updateSequences,
+        matchCount,
+        isCountExact,
+        statistics,
+        weights,
+        hits.subList(0, Math.min(hits.size(), request.limit())),
+        facets);
+  }
+}

@@ -1,0 +1,214 @@
+package io.purgedb.index.search;
+
+import io.purgedb.index.analysis.PartReader;
+import io.purgedb.index.analysis.PartitionTerms;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TermQuery;
+import io.purgedb.index.analysis.ValueRange;
+import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.ValueCursor;
+import io.purgedb.index.segment.SegmentReader;
+import io.purgedb.model.Partition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first phase of a search in one part: what the document numbers of the postings decide. The
+ * result does not change with the part, and one thread at a time may use it.
+ */
+final class PartMatches {
+  /**
+   * The documents that match a clause.
+   *
+   * @param verifier decides on those that are {@code possible} but not {@code certain}
+   */
+  private record Bounds(
+      DocumentSet possible, DocumentSet certain, DocumentSet.MemberTest verifier) {
+    static final Bounds NONE = new Bounds(DocumentSet.EMPTY, DocumentSet.EMPTY, _ -> false);
+
+    boolean isExact() {
+      return possible.getSize() == certain.getSize();
+    }
+
+    boolean matchesDocument(int number) throws IOException {
+      return certain.contains(number) || (possible.contains(number) && verifier.test(number));
+    }
+  }
+
+  final int[] ordinals;
+  final byte[] lengthCodes;
+  final char[] keyPrefixes;
+  final IntUnaryOperator getShard;
+
+  /** The number and the total length of the documents of the requested partition, if any. */
+  int partitionCount;
+
+  long partitionLength;
+
+  final ClauseMatches[] scoredMatches;
+
+  private final PartReader reader;
+  private final List<Query> scoredClauses;
+
+  /** The searched documents. Only the constructor uses it, because it may wrap the live bits. */
+  private final SearchScope scope;
+
+  private final List<ClauseMatches> allMatches = new ArrayList<>();
+
+  private final Bounds root;
+  private @Nullable ValueCursor values;
+
+  PartMatches(
+      SearchRequest request,
+      List<Query> scoredClauses,
+      IndexPart part,
+      PartReader reader,
+      SearchScope shardScope)
+      throws IOException {
+    this.ordinals = part.ordinals;
+    this.lengthCodes = part.lengthCodes;
+    this.keyPrefixes = part.keyPrefixes;
+    this.getShard = part.createShardLookup();
+    this.reader = reader;
+    this.scoredClauses = scoredClauses;
+    Partition partition = request.partition();
+    scope =
+        partition == null
+            ? shardScope
+            : new SearchScope(part, findPartition(partition, shardScope), null);
+    scoredMatches = new ClauseMatches[scoredClauses.size()];
+    for (int clause = 0; clause < scoredMatches.length; clause++) {
+      scoredMatches[clause] = findMatches(scoredClauses.get(clause));
+    }
+    root = evaluateQuery(request.query());
+  }
+
+  private DocumentSet findPartition(Partition partition, SearchScope shardScope)
+      throws IOException {
+    DocumentSet documents =
+        ClauseMatches.findMatches(
+                List.of(PartitionTerms.createQuery(partition)), reader, shardScope)
+            .documents
+            .narrowRange();
+    partitionCount = documents.getSize();
+    documents.visitMembers(
+        number -> partitionLength += LengthCodes.decodeLength(lengthCodes[number]));
+    return documents;
+  }
+
+  private ClauseMatches findMatches(Query clause) throws IOException {
+    ClauseMatches matches = ClauseMatches.findMatches(clause.getWords(), reader, scope);
+    allMatches.add(matches);
+    return matches;
+  }
+
+  private Bounds evaluateQuery(Query query) throws IOException {
+    return switch (query) {
+      case TermQuery _, Query.Phrase _ -> {
+        int index = scoredClauses.indexOf(query);
+        ClauseMatches matches = index >= 0 ? scoredMatches[index] : findMatches(query);
+        yield new Bounds(
+            matches.documents,
+            matches.needsPositions() ? DocumentSet.EMPTY : matches.documents,
+            matches::matchesDocument);
+      }
+      case ValueRange range ->
+          new Bounds(
+              scope.getDocuments().createCopy(),
+              DocumentSet.EMPTY,
+              number -> range.matchesDocument(seekValues(number)));
+      case Query.All() -> negateBounds(Bounds.NONE);
+      case Query.Not(Query clause) -> negateBounds(evaluateQuery(clause));
+      case Query.And(List<Query> clauses) -> combineClauses(clauses, true);
+      case Query.Or(List<Query> clauses) -> combineClauses(clauses, false);
+    };
+  }
+
+  private Bounds negateBounds(Bounds bounds) throws IOException {
+    DocumentSet all = scope.getDocuments();
+    DocumentSet possible =
+        bounds.certain.isEmpty() ? all.createCopy() : all.subtract(bounds.certain);
+    return new Bounds(
+        possible,
+        bounds.isExact() ? possible : all.subtract(bounds.possible),
+        number -> !bounds.verifier.test(number));
+  }
+
+  private Bounds combineClauses(List<Query> clauses, boolean needsAll) throws IOException {
+    BinaryOperator<DocumentSet> operator =
+        needsAll ? DocumentSet::intersectWith : DocumentSet::unionWith;
+    // The exact clauses cannot decide on a document between the combined bounds.
+    List<Bounds> inexactClauses = new ArrayList<>();
+    DocumentSet possible = DocumentSet.EMPTY;
+    DocumentSet certain = DocumentSet.EMPTY;
+    for (int index = 0; index < clauses.size(); index++) {
+      Bounds next = evaluateQuery(clauses.get(index));
+      if (!next.isExact()) {
+        inexactClauses.add(next);
+      }
+      possible = index == 0 ? next.possible : operator.apply(possible, next.possible);
+      if (inexactClauses.isEmpty()) {
+        certain = possible;
+      } else {
+        certain = index == 0 ? next.certain : operator.apply(certain, next.certain);
+      }
+      if (needsAll && possible.isEmpty()) {
+        return Bounds.NONE;
+      }
+    }
+    return new Bounds(
+        possible,
+        certain,
+        number -> {
+          for (Bounds clause : inexactClauses) {
+            if (clause.matchesDocument(number) != needsAll) {
+              return !needsAll;
+            }
+          }
+          return needsAll;
+        });
+  }
+
+  /** Returns a superset of the matches. */
+  DocumentSet getPossibleMatches() {
+    return root.possible;
+  }
+
+  /** Returns a subset of the matches. */
+  DocumentSet getCertainMatches() {
+    return root.certain;
+  }
+
+  /** Reads positions and values to decide on a possible match that is not certain. */
+  boolean verifyMatch(int number) throws IOException {
+    return root.verifier.test(number);
+  }
+
+  ValueCursor seekValues(int number) throws IOException {
+    ValueCursor cursor = values == null ? reader.openValues() : values;
+    values = cursor;
+    cursor.seekDocument(number);
+    return cursor;
+  }
+
+  boolean mayBlock() {
+    return reader instanceof SegmentReader segmentReader
+        && segmentReader.mayBlock()
+        && !root.possible.isEmpty();
+  }
+
+  /** Prepares a new pass over the documents, on a thread that may block. */
+  void restartBlocking() {
+    allMatches.forEach(ClauseMatches::rewindCursors);
+    values = null;
+    if (reader instanceof SegmentReader segmentReader) {
+      segmentReader.allowBlocking();
+    }
+  }
+}

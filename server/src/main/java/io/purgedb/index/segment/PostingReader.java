@@ -1,0 +1,313 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.postings.BitWriter;
+import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.PostingCursor;
+import io.purgedb.index.postings.PostingSink;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the lists of a {@link PostingWriter}, one at a time. It reads only the needed pages. */
+final class PostingReader implements PostingCursor {
+  private static final byte[] NO_BYTES = {};
+
+  private final Segment segment;
+  private final RegionReader reader;
+  private final byte[] lengthCodes;
+  private final RegionWindow documentWindow;
+  private final RegionWindow positionWindow;
+
+  @SuppressWarnings("NullAway.Init") // Every use follows openList.
+  private StoredPostings list;
+
+  /** Is empty for a list of one page. */
+  private byte[] table = NO_BYTES;
+
+  private int pageCount;
+
+  /** The file offsets at which the two windows stop reading ahead. */
+  private long documentLimit;
+
+  private long positionLimit;
+
+  // The current page.
+  private int page;
+  private byte[] documentPart = NO_BYTES;
+  private int count;
+  private int gapWidth;
+  private int gapOffset;
+  private int documentPartEnd;
+  private int frequencyWidth;
+  private long frequencyBitOffset;
+  private int[] numbers = {};
+  private int lastNumber;
+
+  /** The current posting of the page. */
+  private int index;
+
+  /** Is empty until a position of the page is needed. */
+  private byte[] positionPart = NO_BYTES;
+
+  /** The positions of posting {@link #positionIndex} start at {@link #positionBitOffset}. */
+  private int positionIndex;
+
+  private long positionBitOffset;
+
+  PostingReader(Segment segment, RegionReader reader, int minReadBytes) {
+    this.segment = segment;
+    this.reader = reader;
+    this.lengthCodes = segment.lengthCodes;
+    this.documentWindow = new RegionWindow(segment, reader, minReadBytes);
+    this.positionWindow = new RegionWindow(segment, reader, minReadBytes);
+  }
+
+  /** Moves before the first posting of {@code newList}. */
+  void openList(StoredPostings newList, boolean readsLaterLists) throws IOException {
+    list = newList;
+    pageCount = Math.max(1, list.pageCount());
+    long tableOffset = getDocumentOffset() + list.documentBytes();
+    table =
+        pageCount == 1
+            ? NO_BYTES
+            : reader.read(segment, tableOffset, pageCount * PostingWriter.TABLE_ENTRY_BYTES);
+    documentLimit = readsLaterLists ? segment.sizeBytes : tableOffset;
+    positionLimit = readsLaterLists ? segment.sizeBytes : getDocumentOffset();
+    page = -1;
+    lastNumber = -1;
+  }
+
+  private long getDocumentOffset() {
+    return list.offset() + list.positionBytes();
+  }
+
+  private int getLastNumber(int tablePage) {
+    return tablePage < 0 ? -1 : Bytes.getInt(table, tablePage * PostingWriter.TABLE_ENTRY_BYTES);
+  }
+
+  private long getDocumentEnd(int tablePage) {
+    if (tablePage < 0 || pageCount == 1) {
+      return getDocumentOffset() + (tablePage < 0 ? 0 : list.documentBytes());
+    }
+    return getDocumentOffset()
+        + Bytes.getInt(table, tablePage * PostingWriter.TABLE_ENTRY_BYTES + 4);
+  }
+
+  private long getPositionEnd(int tablePage) {
+    if (tablePage < 0 || pageCount == 1) {
+      return list.offset() + (tablePage < 0 ? 0 : list.positionBytes());
+    }
+    return list.offset() + Bytes.getLong(table, tablePage * PostingWriter.TABLE_ENTRY_BYTES + 8);
+  }
+
+  /** Returns the first later page that ends at or after {@code number}, or else the last page. */
+  private int findPage(int number) {
+    int low = page + 1;
+    int high = pageCount - 1;
+    if (low >= high || getLastNumber(low) >= number) {
+      return low;
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getLastNumber(middle) < number) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private void loadPage(int newPage) throws IOException {
+    page = newPage;
+    int start;
+    if (list.pageCount() == 0) {
+      documentPart = list.block();
+      start = (int) list.offset();
+      documentPartEnd = start + list.documentBytes();
+    } else {
+      long offset = getDocumentEnd(page - 1);
+      long endOffset = getDocumentEnd(page);
+      start = documentWindow.loadRegion(offset, endOffset, documentLimit);
+      documentPart = documentWindow.bytes;
+      documentPartEnd = start + (int) (endOffset - offset) - Integer.BYTES;
+    }
+    count = Byte.toUnsignedInt(documentPart[start]) + 1;
+    gapWidth = Byte.toUnsignedInt(documentPart[start + 1]);
+    frequencyWidth = documentPart[start + 2];
+    frequencyBitOffset = (long) Byte.SIZE * (start + PostingWriter.HEADER_BYTES);
+    gapOffset = start + PostingWriter.HEADER_BYTES + ((count * frequencyWidth + 7) >>> 3);
+    index = 0;
+    positionPart = NO_BYTES;
+  }
+
+  private void decodeNumbers() {
+    if (numbers.length < count) {
+      numbers = new int[Math.min(PostingWriter.PAGE_LENGTH, 2 * count)];
+    }
+    int[] target = numbers;
+    byte[] bytes = documentPart;
+    int number = getLastNumber(page - 1);
+    if (gapWidth == PostingWriter.BITMAP) {
+      int base = (number + 1) & -Long.SIZE;
+      int position = 0;
+      for (int offset = gapOffset; offset < documentPartEnd; offset += Long.BYTES) {
+        for (long word = Bytes.getLong(bytes, offset); word != 0; word &= word - 1) {
+          target[position++] = base + Long.numberOfTrailingZeros(word);
+        }
+        base += Long.SIZE;
+      }
+    } else {
+      int width = gapWidth;
+      long bitOffset = (long) Byte.SIZE * gapOffset;
+      for (int position = 0; position < count; position++, bitOffset += width) {
+        number += 1 + (int) BitWriter.readBits(bytes, bitOffset, width);
+        target[position] = number;
+      }
+    }
+    lastNumber = target[count - 1];
+  }
+
+  /** Adds the postings of a newly opened list. */
+  void addDocumentsTo(DocumentSet.Builder documents) throws IOException {
+    int lastPage = findPage(documents.end - 1);
+    documentLimit = getDocumentEnd(lastPage);
+    for (int next = findPage(documents.start); next <= lastPage; next++) {
+      loadPage(next);
+      if (gapWidth == PostingWriter.BITMAP) {
+        documents.addBitmap(
+            documentPart,
+            gapOffset,
+            (documentPartEnd - gapOffset) / Long.BYTES,
+            (getLastNumber(page - 1) + 1) & -Long.SIZE);
+      } else {
+        decodeNumbers();
+        documents.addNumbers(numbers, count);
+      }
+    }
+  }
+
+  @Override
+  public int advanceTo(int target) throws IOException {
+    if (target > lastNumber && !advancePage(target)) {
+      return END;
+    }
+    int position = index;
+    while (numbers[position] < target) {
+      position++;
+    }
+    index = position;
+    return numbers[position];
+  }
+
+  /** Moves to the page with the first posting from {@code target} on, or returns false. */
+  private boolean advancePage(int target) throws IOException {
+    if (page + 1 < pageCount) {
+      loadPage(findPage(target));
+      decodeNumbers();
+    }
+    return target <= lastNumber;
+  }
+
+  @Override
+  public int getFrequency() {
+    return readFrequency(index);
+  }
+
+  private int readFrequency(int position) {
+    long bitOffset = frequencyBitOffset + (long) position * frequencyWidth;
+    return 1 + (int) BitWriter.readBits(documentPart, bitOffset, frequencyWidth);
+  }
+
+  private int getPositionWidth(int position) {
+    return LengthCodes.getPositionWidth(lengthCodes[numbers[position]]);
+  }
+
+  /** Returns the bit offset of the current posting's positions in {@link #positionPart}. */
+  private long seekPositions() throws IOException {
+    if (positionPart.length == 0) {
+      int start = documentPartEnd;
+      if (list.pageCount() > 0) {
+        start =
+            positionWindow.loadRegion(
+                getPositionEnd(page - 1), getPositionEnd(page), positionLimit);
+      }
+      positionPart = list.pageCount() > 0 ? positionWindow.bytes : documentPart;
+      positionBitOffset = (long) Byte.SIZE * start;
+      positionIndex = 0;
+    }
+    long bitOffset = positionBitOffset;
+    for (int position = positionIndex; position < index; position++) {
+      bitOffset += (long) readFrequency(position) * getPositionWidth(position);
+    }
+    positionIndex = index;
+    positionBitOffset = bitOffset;
+    return bitOffset;
+  }
+
+  @Override
+  public void readPositions(IntArrayList positions) throws IOException {
+    long bitOffset = seekPositions();
+    int width = getPositionWidth(index);
+    positions.clear();
+    for (int remaining = getFrequency(); remaining > 0; remaining--, bitOffset += width) {
+      positions.add((int) BitWriter.readBits(positionPart, bitOffset, width));
+    }
+  }
+
+  @Override
+  public void retainPositions(IntArrayList positions, int distance) throws IOException {
+    long bitOffset = seekPositions();
+    int width = getPositionWidth(index);
+    long endOffset = bitOffset + (long) getFrequency() * width;
+    int[] elements = positions.elements();
+    int keptCount = 0;
+    int stored = Integer.MIN_VALUE;
+    for (int position = 0; position < positions.size(); position++) {
+      int expected = elements[position] + distance;
+      for (; stored < expected && bitOffset < endOffset; bitOffset += width) {
+        stored = (int) BitWriter.readBits(positionPart, bitOffset, width);
+      }
+      elements[keptCount] = elements[position];
+      keptCount += stored == expected ? 1 : 0;
+    }
+    positions.size(keptCount);
+  }
+
+  /**
+   * Passes the next postings to {@code sink} under their {@code newNumbers}, while those are below
+   * {@code endNumber}, and returns the new number at which it stopped. It skips dropped documents.
+   * {@code sink} may be null if {@code endNumber} is 0.
+   */
+  int copyPostings(int[] newNumbers, int endNumber, @Nullable PostingSink sink) throws IOException {
+    while (true) {
+      if (page < 0 || index == count) {
+        if (page + 1 == pageCount) {
+          return END;
+        }
+        loadPage(page + 1);
+        decodeNumbers();
+      }
+      long bitOffset = seekPositions();
+      for (int position = index; position < count; position++) {
+        int newNumber = newNumbers[numbers[position]];
+        int frequency = readFrequency(position);
+        long endOffset = bitOffset + (long) frequency * getPositionWidth(position);
+        if (newNumber < endNumber) {
+          Objects.requireNonNull(sink).getPositions().copyBits(positionPart, bitOffset, endOffset);
+          sink.addPosting(newNumber, frequency);
+        } else if (newNumber != END) {
+          index = position;
+          positionIndex = position;
+          positionBitOffset = bitOffset;
+          return newNumber;
+        }
+        bitOffset = endOffset;
+      }
+      index = count;
+    }
+  }
+}

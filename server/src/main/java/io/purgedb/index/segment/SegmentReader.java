@@ -1,0 +1,82 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.PartReader;
+import io.purgedb.index.analysis.TermMatcher;
+import io.purgedb.index.analysis.TermQuery;
+import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.ValueCursor;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * One search's access to a segment. It starts with the reader of the event loop, and can continue
+ * on another thread after {@link #allowBlocking}.
+ */
+public final class SegmentReader implements PartReader, RegionReader {
+  /** After this many terms with a prefix that cannot match, a scan seeks beyond that prefix. */
+  private static final int MAX_SKIPPED_TERM_COUNT = 16;
+
+  private final Segment segment;
+  private RegionReader delegate;
+
+  public SegmentReader(Segment segment, RegionReader delegate) {
+    this.segment = segment;
+    this.delegate = delegate;
+  }
+
+  public boolean mayBlock() {
+    return delegate.equals(RegionReader.BLOCKING);
+  }
+
+  /** Cursors whose read was abandoned must be opened again. */
+  public void allowBlocking() {
+    delegate = RegionReader.BLOCKING;
+  }
+
+  @Override
+  public void readUnverified(Segment source, long offset, byte[] target, int length)
+      throws IOException {
+    delegate.readUnverified(source, offset, target, length);
+  }
+
+  @Override
+  public void visitTerms(TermQuery query, TermVisitor visitor) throws IOException {
+    if (query.isExact() && !segment.mightContainStem(query.stemHash)) {
+      return;
+    }
+    SegmentCursor cursor = new SegmentCursor(segment, this);
+    TermMatcher matcher = query.createMatcher();
+    boolean hasTerm = cursor.seekTerm(query.bytes, query.length);
+    while (hasTerm && query.hasLeadingBytes(cursor.term, 0, cursor.termLength)) {
+      if (matcher.matchesTerm(cursor.term, 0, cursor.termLength)) {
+        visitor.visitTerm(
+            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), cursor.getPostings());
+      }
+      hasTerm = skipPrefix(cursor, matcher.getRejectedPrefixLength());
+    }
+  }
+
+  /** Moves beyond the terms that share {@code length} bytes with the current one, if not 0. */
+  private static boolean skipPrefix(SegmentCursor cursor, int length) throws IOException {
+    if (length == 0) {
+      return cursor.advanceTerm();
+    }
+    byte[] bound = Arrays.copyOf(cursor.term, length + Bytes.PADDING);
+    // UTF-8 never contains the byte 0xFF.
+    bound[length - 1]++;
+    for (int count = 0; count < MAX_SKIPPED_TERM_COUNT; count++) {
+      if (!cursor.advanceTerm()) {
+        return false;
+      }
+      if (Bytes.compare(cursor.term, 0, cursor.termLength, bound, 0, length) >= 0) {
+        return true;
+      }
+    }
+    return cursor.seekTerm(bound, length);
+  }
+
+  @Override
+  public ValueCursor openValues() {
+    return segment.valuePages.openCursor(segment, this);
+  }
+}

@@ -1,0 +1,180 @@
+package io.purgedb.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.TextIndexOptions;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.search.FacetCounts;
+import io.purgedb.index.search.SearchRequest;
+import io.purgedb.index.search.SearchResult;
+import io.purgedb.index.search.SortOrder;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Partition;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Lists of several pages in buffers and merged segments, with updates, purges and restarts. */
+class RankingTest {
+  private static final int ID_COUNT = 2500;
+  private static final int PARTITION_COUNT = 5;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final RankingModel model = new RankingModel(random);
+  private final IndexFixture fixture =
+      new IndexFixture(1, IndexFixture.createConfig(400, 4096, 100_000));
+  private final Map<DocumentKey, RankingModel.Entry> entries = new TreeMap<>();
+
+  @Test
+  void scoresCountsAndValuesEqualThoseOfTheLiveDocuments() {
+    TextIndexOptions options =
+        new TextIndexOptions(false, List.of(new TextIndexOptions.ValueField("age", true)));
+    fixture.setDefinitions(
+        List.of(
+            new IndexDefinition(
+                8, "_design/a", "text", IndexDefinition.Type.TEXT, List.of("*"), options)));
+    for (int round = 0; round < 4; round++) {
+      for (int count = 0; count < 1500; count++) {
+        applyRandomChange();
+      }
+      if (round == 2) {
+        fixture.waitUntilIdle();
+        fixture.crash(false);
+        fixture.open();
+      }
+      for (int count = 0; count < 40; count++) {
+        Partition partition =
+            random.nextBoolean() ? null : new Partition("p" + random.nextInt(PARTITION_COUNT));
+        verifySearch(model.drawSearch(), partition);
+      }
+    }
+  }
+
+  private void applyRandomChange() {
+    int number = random.nextInt(ID_COUNT);
+    String id = "p" + number % PARTITION_COUNT + ":" + number;
+    if (random.nextInt(8) == 0) {
+      fixture.purge(id);
+      entries.remove(IndexFixture.toKey(id));
+    } else {
+      RankingModel.Entry entry = model.drawEntry(id);
+      fixture.write(id, IndexFixture.createContent(entry.createBody()));
+      entries.put(IndexFixture.toKey(id), entry);
+    }
+  }
+
+  private void verifySearch(RankingModel.Search search, Partition partition) {
+    Map<String, Double> expected =
+        RankingModel.computeScores(
+            search,
+            entries.values().stream()
+                .filter(entry -> partition == null || entry.id().startsWith(partition.name()))
+                .toList());
+    int limit = random.nextInt(1, 30);
+    for (int countLimit : List.of(SearchRequest.NO_COUNT_LIMIT, 2)) {
+      SearchResult result = runSearch(search, partition, SortOrder.RELEVANCE, limit, countLimit);
+      Map<String, Double> hits = new LinkedHashMap<>();
+      result
+          .hits()
+          .forEach(
+              hit ->
+                  hits.put(entries.get(hit.position().documentKey()).id(), hit.position().score()));
+      RankingModel.verifyHits(hits, expected, limit);
+      assertThat(result.isCountExact() || countLimit == 2).isTrue();
+      assertThat((int) result.totalHitCount())
+          .isBetween(result.isCountExact() ? expected.size() : limit, expected.size());
+    }
+    SortOrder byAge = new SortOrder(List.of(new SortOrder.Key(0, true)));
+    assertThat(runSearch(search, partition, byAge, limit, SearchRequest.NO_COUNT_LIMIT).listKeys())
+        .isEqualTo(
+            entries.keySet().stream()
+                .filter(key -> expected.containsKey(entries.get(key).id()))
+                .sorted(Comparator.comparingInt(key -> -entries.get(key).age()))
+                .limit(limit)
+                .toList());
+  }
+
+  private SearchResult runSearch(
+      RankingModel.Search search, Partition partition, SortOrder order, int limit, int countLimit) {
+    IndexDefinition index = fixture.definitions.getFirst();
+    Query query = Query.parse(search.createText(), new TextAnalyzer(index));
+    SearchRequest request =
+        new SearchRequest(
+            index.id(),
+            query,
+            partition,
+            order,
+            null,
+            limit,
+            null,
+            FacetCounts.Request.NONE,
+            countLimit);
+    return fixture.await(fixture.manager.search(List.of(fixture.copy), request)).getFirst();
+  }
+
+  @Test
+  void phraseReadsNoDocument() {
+    for (int number = 0; number < 1000; number++) {
+      fixture.write("id" + number, number % 2 == 0 ? "J45.909" : "909 J45");
+    }
+    fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
+    fixture.waitUntilIdle();
+    fixture.storeDisk.setCacheMissRate(1);
+    long readCount = fixture.storeDisk.getBlockingReadCount();
+
+    assertThat(fixture.countHits("J45.909")).isEqualTo(500);
+    assertThat(fixture.storeDisk.getBlockingReadCount()).isEqualTo(readCount);
+  }
+
+  @Test
+  void fuzzyTermMatchesTheWordsWithinItsEditDistance() {
+    List<String> words = Stream.generate(this::drawShortWord).limit(1500).toList();
+    for (int number = 0; number < words.size(); number++) {
+      fixture.write("p:" + number, words.get(number));
+    }
+    for (int round = 0; round < 100; round++) {
+      String word = drawShortWord();
+      int maxCount = random.nextInt(3);
+      assertThat(fixture.countHits(word + "~" + maxCount))
+          .as(word + "~" + maxCount)
+          .isEqualTo(words.stream().filter(other -> countEdits(word, other) <= maxCount).count());
+    }
+  }
+
+  private String drawShortWord() {
+    return random
+        .ints(random.nextInt(1, 7), 0, 4)
+        .mapToObj(index -> "abéж".substring(index, index + 1))
+        .collect(Collectors.joining());
+  }
+
+  private static int countEdits(String first, String second) {
+    int[][] counts = new int[first.length() + 1][second.length() + 1];
+    for (int row = 0; row <= first.length(); row++) {
+      for (int column = 0; column <= second.length(); column++) {
+        int count = row + column;
+        if (row > 0 && column > 0) {
+          count = 1 + Math.min(counts[row - 1][column], counts[row][column - 1]);
+          boolean isEqual = first.charAt(row - 1) == second.charAt(column - 1);
+          count = Math.min(count, counts[row - 1][column - 1] + (isEqual ? 0 : 1));
+        }
+        if (row > 1
+            && column > 1
+            && first.charAt(row - 1) == second.charAt(column - 2)
+            && first.charAt(row - 2) == second.charAt(column - 1)) {
+          count = Math.min(count, counts[row - 2][column - 2] + 1);
+        }
+        counts[row][column] = count;
+      }
+    }
+    return counts[first.length()][second.length()];
+  }
+}
