@@ -84,7 +84,8 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
         defaults.compactionBytesPerSecond(),
         defaults.registryFlushCount(),
         reader.readEnum("storage.compression", defaults.compression()),
-        defaults.maxOpenFileCount());
+        defaults.maxOpenFileCount(),
+        defaults.maxCacheBytes());
   }
 
   private static int readMaxCatchUpRate(SettingReader reader, int defaultRate) {

@@ -18,6 +18,8 @@ import java.util.concurrent.TimeUnit;
  * @param registryFlushCount a copy with this many keys without leaves in memory moves them to a
  *     registry file
  * @param maxOpenFileCount the number of log and registry files that stay open between accesses
+ * @param maxCacheBytes the size of the cache of decoded documents, which also stays within 1% of
+ *     the heap
  */
 public record StoreConfig(
     int minSegmentBytes,
@@ -30,7 +32,8 @@ public record StoreConfig(
     long compactionBytesPerSecond,
     int registryFlushCount,
     Compression compression,
-    int maxOpenFileCount) {
+    int maxOpenFileCount,
+    long maxCacheBytes) {
   private static final int DEFAULT_MAX_OPEN_FILE_COUNT = 2048;
 
   public static final StoreConfig DEFAULT =
@@ -45,7 +48,8 @@ public record StoreConfig(
           128L << 20,
           4096,
           Compression.COMPACTION,
-          DEFAULT_MAX_OPEN_FILE_COUNT);
+          DEFAULT_MAX_OPEN_FILE_COUNT,
+          64L << 20);
 
   public StoreConfig {
     checkAtLeast("minSegmentBytes", minSegmentBytes, 512);
@@ -59,7 +63,7 @@ public record StoreConfig(
     checkAtLeast("registryFlushCount", registryFlushCount, 1);
   }
 
-  /** Creates the settings of a store that compresses nothing. */
+  /** Creates the settings of a store that compresses and caches nothing. */
   public StoreConfig(
       int minSegmentBytes,
       int maxSegmentBytes,
@@ -81,7 +85,8 @@ public record StoreConfig(
         compactionBytesPerSecond,
         registryFlushCount,
         Compression.NONE,
-        DEFAULT_MAX_OPEN_FILE_COUNT);
+        DEFAULT_MAX_OPEN_FILE_COUNT,
+        0);
   }
 
   public StoreConfig withCompression(Compression newCompression) {
@@ -96,7 +101,24 @@ public record StoreConfig(
         compactionBytesPerSecond,
         registryFlushCount,
         newCompression,
-        maxOpenFileCount);
+        maxOpenFileCount,
+        maxCacheBytes);
+  }
+
+  public StoreConfig withMaxCacheBytes(long newMaxCacheBytes) {
+    return new StoreConfig(
+        minSegmentBytes,
+        maxSegmentBytes,
+        commitIntervalNanos,
+        maintenancePeriodNanos,
+        snapshotIntervalBytes,
+        minFreeBytes,
+        maxUnsyncedBytes,
+        compactionBytesPerSecond,
+        registryFlushCount,
+        compression,
+        maxOpenFileCount,
+        newMaxCacheBytes);
   }
 
   /** Uses at most a quarter of {@code workerDescriptorCount}. A log file may have two. */
@@ -112,7 +134,8 @@ public record StoreConfig(
         compactionBytesPerSecond,
         registryFlushCount,
         compression,
-        Math.clamp(workerDescriptorCount / 8, 1, maxOpenFileCount));
+        Math.clamp(workerDescriptorCount / 8, 1, maxOpenFileCount),
+        maxCacheBytes);
   }
 
   private static void checkAtLeast(String name, long value, long minimum) {

@@ -140,10 +140,17 @@ final class SegmentShard implements ShardStore {
     }
     long position = keys.getPosition(ordinal);
     if (parts.isEmpty()) {
+      Document cached = store.documentCache.findDocument(key, position);
+      if (cached != null && (!needsFullHistory || cached.hasFullHistory())) {
+        return CompletableFuture.completedFuture(cached);
+      }
       LogRecord record = log.tryRead(position, keys.getSizeBytes(ordinal));
       if (record != null) {
-        return finishLoad(
-            ordinal, DecodedState.decode(key, needsFullHistory, parts, List.of(record)));
+        DecodedState decoded = DecodedState.decode(key, needsFullHistory, parts, List.of(record));
+        if (decoded instanceof DecodedState.Intact(Document document)) {
+          store.documentCache.offerDocument(document, position, record.getSizeBytes());
+        }
+        return finishLoad(ordinal, decoded);
       }
     }
     long[] positions = new long[1 + parts.size()];
@@ -445,6 +452,10 @@ final class SegmentShard implements ShardStore {
     DataRecords.appendDocument(
         log, state, ordinal, previous, document, previousPosition, compressesPayload);
     changes.add(state.updateSequence, ordinal);
+    store.documentCache.offerDocument(
+        DataRecords.unloadArchives(document),
+        keys.getPosition(ordinal),
+        keys.getSizeBytes(ordinal));
     lastChangeEndPosition = log.getEndPosition();
   }
 

@@ -60,6 +60,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   final Compactor compactor;
   final Snapshotter snapshotter;
   final RegistryMaintenance registries;
+  final DocumentCache documentCache;
   private final Scrubber scrubber;
   private final BadBlocks badBlocks;
   private final Eraser eraser;
@@ -108,6 +109,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     this.compactor = new Compactor(loop, log, state, stateRecords, this, config);
     this.snapshotter = new Snapshotter(this, fileSystem, directory, config, recovery);
     this.registries = new RegistryMaintenance(this, fileSystem, directory, config);
+    this.documentCache =
+        new DocumentCache(
+            Math.min(config.maxCacheBytes(), loop.getMemoryBudget().getMaxHeapBytes() / 100));
     this.scrubber = new Scrubber(this, directory);
     this.eraser = new Eraser(loop, log, this, config.maintenancePeriodNanos());
   }
@@ -220,6 +224,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     }
     sortedShards = null;
     shard.markDropped();
+    documentCache.removeEntries();
     state.shards.remove(shard.state.handle);
     stateRecords.appendDrop(shard.state.handle);
     unreachablePosition = log.getEndPosition();

@@ -278,7 +278,7 @@ public final class DataRecords {
   }
 
   /** Returns {@code document} as its record holds it: without the hashes of its archives. */
-  static Document unloadArchives(Document document) {
+  public static Document unloadArchives(Document document) {
     for (Leaf leaf : document.leaves()) {
       if (leaf.archive().revisionCount() > 0 && leaf.archive().hashes() != null) {
         return mapArchives(

@@ -52,6 +52,16 @@ class SegmentStoreCrashTest {
   }
 
   @Test
+  void keepsEveryAcknowledgedChangeAndErasesEveryPurgeWithDocumentCache() {
+    forEachSeed(
+        seed ->
+            runWithCrashes(
+                new StoreFixture(
+                    seed,
+                    createFixture(seed, 2).config.withMaxCacheBytes(1L << (10 + seed % 10)))));
+  }
+
+  @Test
   void keepsEveryAcknowledgedChangeAcrossIoErrorsAndLaterPowerLosses() {
     forEachSeed(seed -> runWithIoErrors(createFixture(seed, 1 << (seed % 8))));
   }
