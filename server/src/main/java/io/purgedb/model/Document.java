@@ -21,12 +21,8 @@ import org.jspecify.annotations.Nullable;
  * every edit is admitted by two copies with equal state and increments {@code version}, so a leaf
  * with a version at or below {@code stemVersion} that this state lacks was superseded or never
  * saved.
- *
- * @param id the UTF-8 id; empty exactly when there are no leaves
- * @param leaves the winner first, then by descending rank; none is covered
  */
-public record Document(
-    DocumentKey key, byte[] id, List<Leaf> leaves, Covers covers, long version, long stemVersion) {
+public final class Document {
   /** The digest of a key that a copy knows nothing about. */
   public static final long ABSENT_DIGEST = 0;
 
@@ -54,6 +50,58 @@ public record Document(
           .thenComparing(Leaf::isDeleted)
           .thenComparing(Leaf::revision)
           .reversed();
+
+  private final DocumentKey key;
+  private final byte[] id;
+  private final List<Leaf> leaves;
+  private final Covers covers;
+  private final long version;
+  private final long stemVersion;
+
+  /** Computed on first use. Every thread computes the same value, so a race is harmless. */
+  private long cachedDigest = ABSENT_DIGEST;
+
+  /** Takes ownership of {@code leaves}, which must not change afterwards. */
+  public Document(
+      DocumentKey key,
+      byte[] id,
+      List<Leaf> leaves,
+      Covers covers,
+      long version,
+      long stemVersion) {
+    this.key = key;
+    this.id = id;
+    this.leaves = leaves;
+    this.covers = covers;
+    this.version = version;
+    this.stemVersion = stemVersion;
+  }
+
+  public DocumentKey key() {
+    return key;
+  }
+
+  /** Returns the UTF-8 id, which is empty exactly when there are no leaves. */
+  public byte[] id() {
+    return id;
+  }
+
+  /** Returns the winner first, and then the others by descending rank. None is covered. */
+  public List<Leaf> leaves() {
+    return leaves;
+  }
+
+  public Covers covers() {
+    return covers;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public long stemVersion() {
+    return stemVersion;
+  }
 
   public static Document createAbsent(DocumentKey key) {
     return new Document(key, NO_ID, List.of(), Covers.NONE, 0, 0);
@@ -213,15 +261,18 @@ public record Document(
 
   /** Returns a hash of the whole state, seeded by the key. It needs no loaded archive. */
   public long computeDigest() {
-    if (leaves.isEmpty() && covers.isEmpty()) {
-      return ABSENT_DIGEST;
+    long digest = cachedDigest;
+    if (digest != ABSENT_DIGEST || (leaves.isEmpty() && covers.isEmpty())) {
+      return digest;
     }
     long hash = Hashing.mix(Hashing.mix(key.high(), key.low()), version);
     hash = covers.mixInto(Hashing.mix(hash, stemVersion));
     for (Leaf leaf : leaves) {
       hash = leaf.mixInto(hash);
     }
-    return hash == ABSENT_DIGEST ? 1 : hash;
+    digest = hash == ABSENT_DIGEST ? 1 : hash;
+    cachedDigest = digest;
+    return digest;
   }
 
   /**
@@ -334,5 +385,26 @@ public record Document(
       }
     }
     return true;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof Document other
+        && key.equals(other.key)
+        && Arrays.equals(id, other.id)
+        && leaves.equals(other.leaves)
+        && covers.equals(other.covers)
+        && version == other.version
+        && stemVersion == other.stemVersion;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(computeDigest());
+  }
+
+  @Override
+  public String toString() {
+    return "Document" + List.of(key, leaves, covers, version, stemVersion);
   }
 }

@@ -7,7 +7,15 @@ public final class DocumentSizes {
   private static final int ANCESTOR_BYTES = 16;
   private static final int COVER_BYTES = 24;
 
+  private static final int MAX_SHORT_HISTORY_BYTES = 64 << 10;
+
   private DocumentSizes() {}
+
+  /** Returns whether a purge of {@code document} hashes too many revisions for an event loop. */
+  public static boolean hasLongHistory(Document document) {
+    return estimateEncodedBytes(document) - document.getContentSizeBytes()
+        > MAX_SHORT_HISTORY_BYTES;
+  }
 
   /** Returns the approximate size of {@code document} with its full history. */
   public static long estimateEncodedBytes(Document document) {

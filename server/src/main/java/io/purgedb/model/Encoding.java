@@ -36,6 +36,8 @@ public final class Encoding {
   public static void writeVarLong(ByteBuf buffer, long value) {
     if ((value & ~0x7FL) == 0) {
       buffer.writeByte((int) value);
+    } else if ((value & ~0x3FFFL) == 0) {
+      buffer.writeShort((int) ((value | 0x80) << Byte.SIZE | value >>> 7));
     } else {
       byte[] bytes = new byte[MAX_VAR_LONG_BYTES];
       buffer.writeBytes(bytes, 0, writeVarLong(bytes, 0, value));

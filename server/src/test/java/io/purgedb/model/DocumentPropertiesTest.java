@@ -71,6 +71,7 @@ class DocumentPropertiesTest {
             ByteBuf buffer = Unpooled.wrappedBuffer(bytes);
             assertThat(DocumentCodec.readDocument(buffer, document.key()))
                 .usingRecursiveComparison()
+                .ignoringFields("cachedDigest")
                 .isEqualTo(document);
             assertThat(buffer.isReadable()).isFalse();
             ByteBuf prefix = Unpooled.wrappedBuffer(bytes, 0, Math.floorMod(seed, bytes.length));

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -194,17 +195,20 @@ public final class CopyWriter {
    */
   public CompletableFuture<Document> loadSynced(
       ShardCopy copy, DocumentKey key, boolean needsFullHistory) {
-    return copy.store
-        .load(key, needsFullHistory)
-        .thenCompose(
-            document ->
-                copy.store
-                    .awaitSync(key)
-                    .thenCompose(
-                        _ ->
-                            copy.store.getDigest(key) == document.computeDigest()
-                                ? CompletableFuture.completedFuture(document)
-                                : loadSynced(copy, key, needsFullHistory)));
+    CompletableFuture<Document> load = copy.store.load(key, needsFullHistory);
+    boolean isImmediate = load.isDone();
+    return load.thenCompose(
+        document -> {
+          CompletableFuture<Void> sync = copy.store.awaitSync(key);
+          if (isImmediate && sync.state() == Future.State.SUCCESS) {
+            return load;
+          }
+          return sync.thenCompose(
+              _ ->
+                  copy.store.getDigest(key) == document.computeDigest()
+                      ? CompletableFuture.completedFuture(document)
+                      : loadSynced(copy, key, needsFullHistory));
+        });
   }
 
   /**

@@ -81,7 +81,9 @@ public final class EditAdmission {
     }
   }
 
-  private record CachedVerdict(long documentDigest, Verdict verdict) {}
+  /** {@code nextState} is the result of an admitted purge, and otherwise null. */
+  private record CachedVerdict(
+      long documentDigest, Verdict verdict, @Nullable Document nextState) {}
 
   private record Attempt(Verdict.Admitted verdict, Proposal proposal) {}
 
@@ -168,9 +170,7 @@ public final class EditAdmission {
       restart();
     } else if (isBlocked(document)) {
       abandonPurge(document);
-    } else if (cachedVerdict == null
-        && request.edit() instanceof Edit.Update update
-        && update.getContentSizeBytes() > MAX_INLINE_CONTENT_BYTES) {
+    } else if (cachedVerdict == null && isExpensive(document)) {
       offloadEvaluation(document);
     } else if (!isAssumptionValid(document)
         || !(evaluate(document) instanceof Verdict.Admitted admitted)) {
@@ -221,17 +221,41 @@ public final class EditAdmission {
         this::fail);
   }
 
+  private boolean isExpensive(Document document) {
+    return request.edit() instanceof Edit.Update update
+        ? update.getContentSizeBytes() > MAX_INLINE_CONTENT_BYTES
+        : request.edit() instanceof Edit.Purge && DocumentSizes.hasLongHistory(document);
+  }
+
   /** The state may change meanwhile, so the edit then starts again. */
   private void offloadEvaluation(Document document) {
-    long digest = document.computeDigest();
     int revsLimit = copy.revsLimit;
     context.handleOutcome(
-        context.loop().offload(() -> EditRules.evaluate(document, request.edit(), revsLimit)),
+        context
+            .loop()
+            .offload(
+                () -> {
+                  Verdict verdict = EditRules.evaluate(document, request.edit(), revsLimit);
+                  return new CachedVerdict(
+                      document.computeDigest(),
+                      verdict,
+                      verdict instanceof Verdict.Admitted(Mutation.AddCovers covers, _)
+                          ? covers.applyTo(document)
+                          : null);
+                }),
         verdict -> {
-          cachedVerdict = new CachedVerdict(digest, verdict);
-          loadAndEvaluate(false);
+          cachedVerdict = verdict;
+          loadAndEvaluate(EditRules.needsFullHistory(request.edit()));
         },
         this::fail);
+  }
+
+  private Document applyMutation(Document document, Mutation mutation) {
+    return cachedVerdict != null
+            && cachedVerdict.nextState() != null
+            && cachedVerdict.documentDigest() == document.computeDigest()
+        ? cachedVerdict.nextState()
+        : mutation.applyTo(document);
   }
 
   private void propose(Document document, Verdict.Admitted admitted) {
@@ -244,13 +268,13 @@ public final class EditAdmission {
       return;
     }
     Mutation mutation = admitted.mutation();
+    Document next = applyMutation(document, mutation);
     if (request.edit() instanceof Edit.Purge purge && copy.getVote().isSoleCopy()) {
       // A sole copy is its own quorum, so it stores both phases in one commit.
-      mutation =
-          new Mutation.AddCovers(
-              purge.id(), PurgeRules.computeSecondPhase(mutation.applyTo(document), purge));
+      mutation = new Mutation.AddCovers(purge.id(), PurgeRules.computeSecondPhase(next, purge));
+      next = mutation.applyTo(document);
     }
-    Document next = mutation.applyTo(document);
+
     CompletableFuture<Void> preparation =
         services.writer().prepareEdit(copy, document, mutation, next);
     if (preparation != null) {

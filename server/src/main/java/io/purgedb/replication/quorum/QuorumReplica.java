@@ -3,6 +3,7 @@ package io.purgedb.replication.quorum;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.UnresolvedPurges;
@@ -138,7 +139,7 @@ public final class QuorumReplica {
     try {
       ShardCopy copy = getServingCopy(request.shard());
       context.handleOutcome(
-          applyProposal(copy, request, false),
+          applyProposal(copy, request, false, null),
           response -> {
             ProposalProtocol.Outcome answer =
                 new ProposalProtocol.Answered(entry.index(), response);
@@ -156,9 +157,16 @@ public final class QuorumReplica {
     }
   }
 
-  /** Completes in the task that applies or refuses {@code request}. */
+  /**
+   * Completes in the task that applies or refuses {@code request}.
+   *
+   * @param knownResult the result of the mutation on the expected state, if it was computed
+   */
   private CompletableFuture<StoreResponse> applyProposal(
-      ShardCopy copy, ProposeRequest request, boolean needsFullHistory) {
+      ShardCopy copy,
+      ProposeRequest request,
+      boolean needsFullHistory,
+      @Nullable Document knownResult) {
     gate.checkNotDeleting(request.shard().databaseId());
     Mutation mutation = request.mutation();
     writer.checkCapacity(copy, mutation);
@@ -184,13 +192,24 @@ public final class QuorumReplica {
                         stamps.getPromisedStamp(request.key())));
               }
               if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
-                return applyProposal(copy, request, true);
+                return applyProposal(copy, request, true, knownResult);
               }
-              Document next = mutation.applyTo(document);
+              if (knownResult == null
+                  && mutation instanceof Mutation.AddCovers
+                  && document.hasFullHistory()
+                  && DocumentSizes.hasLongHistory(document)) {
+                return writer
+                    .getContext()
+                    .loop()
+                    .offload(() -> mutation.applyTo(document))
+                    .thenCompose(result -> applyProposal(copy, request, true, result));
+              }
+              Document next = knownResult != null ? knownResult : mutation.applyTo(document);
               CompletableFuture<Void> preparation =
                   writer.prepareEdit(copy, document, mutation, next);
               if (preparation != null) {
-                return preparation.thenCompose(_ -> applyProposal(copy, request, needsFullHistory));
+                return preparation.thenCompose(
+                    _ -> applyProposal(copy, request, needsFullHistory, knownResult));
               }
               stamps.reserveStamp(ContentStamps.getStamp(mutation));
               writer.putEdit(copy, document, next, mutation.id());
