@@ -66,7 +66,10 @@ defineTest('_purge_diff names the purged revisions, their ancestors and their ed
 defineTest('a receipt counts the devices without a later check, and still becomes erased', async ({ database, clinic }) => {
   const earlyCheck = await clinic.fetchJson('POST', '/_devices/tablet/check', {});
   await clinic.fetchJson('POST', '/_devices/lost/check', {});
-  const readReceipt = await saveOrder(database, ['c1:patient']);
+  await database.getPartition('c2').fetchJson('POST', '/_devices/tablet/check', {});
+  const readReceipt = await saveOrder(clinic, ['c1:patient']);
+  const readDatabaseReceipt = await saveOrder(database, ['c1:other']);
+  assert.equal((await readDatabaseReceipt()).unconfirmed_device_count, 3);
   await clinic.fetchJson('POST', '/_devices/tablet/confirmation', earlyCheck);
   await waitUntil(async () => (await readReceipt()).state === 'erased');
   assert.equal((await readReceipt()).unconfirmed_device_count, 2);

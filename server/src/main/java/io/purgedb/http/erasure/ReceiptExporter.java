@@ -8,9 +8,11 @@ import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.http.device.DeviceRegistry;
+import io.purgedb.model.Partition;
 import io.purgedb.runtime.EventLoop;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Signs a receipt when it is read, so no key and no signature is stored. Thread-safe. */
@@ -46,8 +48,13 @@ public final class ReceiptExporter {
     if (!database.isPartitioned() || receipt.savedAt() == null) {
       return completedFuture(json);
     }
+    DigestKey key = DigestKey.deriveForOrder(database.hashKey(), receipt.id());
+    String expectedDigest = receipt.partitionDigest();
+    Predicate<Partition> isAffected =
+        partition ->
+            expectedDigest == null || expectedDigest.equals(key.digestPartition(partition.name()));
     return devices
-        .countUnconfirmed(database, receipt.shards(), _ -> true, Instant.parse(receipt.savedAt()))
+        .countUnconfirmed(database, receipt.shards(), isAffected, Instant.parse(receipt.savedAt()))
         .handle((count, _) -> json.put("unconfirmed_device_count", count));
   }
 }
