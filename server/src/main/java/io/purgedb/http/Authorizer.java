@@ -126,6 +126,11 @@ public final class Authorizer {
       }
 
       @Override
+      public boolean isExhausted() {
+        return source.isExhausted();
+      }
+
+      @Override
       public void close() {
         source.close();
       }

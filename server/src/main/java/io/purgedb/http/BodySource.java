@@ -21,4 +21,9 @@ public interface BodySource {
   default boolean isFeed() {
     return false;
   }
+
+  /** Returns true if the next chunk is known to be the empty one. */
+  default boolean isExhausted() {
+    return false;
+  }
 }

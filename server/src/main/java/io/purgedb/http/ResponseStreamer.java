@@ -78,6 +78,11 @@ final class ResponseStreamer {
     if (chunk.length == 0) {
       close();
       exchange.writeLast(encoder.encodeChunk(chunk), encoder.keepsAlive());
+    } else if (source.isExhausted()) {
+      close();
+      exchange.writeLast(
+          Unpooled.wrappedBuffer(encoder.encodeChunk(chunk), encoder.encodeChunk(new byte[0])),
+          encoder.keepsAlive());
     } else {
       exchange.writeChunk(encoder.encodeChunk(chunk), this::readChunk);
     }

@@ -68,6 +68,11 @@ final class TimedFeedStream implements BodySource {
   }
 
   @Override
+  public boolean isExhausted() {
+    return isComplete && writer.getSizeBytes() == 0;
+  }
+
+  @Override
   public CompletableFuture<byte[]> readChunk() {
     CompletableFuture<byte[]> read = new CompletableFuture<>();
     pendingRead = read;

@@ -26,11 +26,23 @@ import tools.jackson.databind.json.JsonMapper;
  * starts when its read or write is due, and includes all retries.
  */
 public final class LiveTraffic {
-  /** Latencies in nanoseconds, of the requests that were due in one period. */
+  public static final int FAILING_NODE_INDEX = 2;
+
+  /**
+   * Latencies in nanoseconds, of the requests that were due in one period.
+   *
+   * @param otherNodeReads the reads of the clients that did not start on {@link
+   *     #FAILING_NODE_INDEX}
+   */
   public record Phase(
-      Histogram reads, Histogram writes, Histogram deliveries, LongAdder repeatedRowCount) {
+      Histogram reads,
+      Histogram otherNodeReads,
+      Histogram writes,
+      Histogram deliveries,
+      LongAdder repeatedRowCount) {
     Phase() {
       this(
+          new ConcurrentHistogram(3),
           new ConcurrentHistogram(3),
           new ConcurrentHistogram(3),
           new ConcurrentHistogram(3),
@@ -147,10 +159,14 @@ public final class LiveTraffic {
   }
 
   private void readDocument(LoadClient.Connection connection, long dueNanos) {
-    Histogram latencies = phase.reads;
+    Phase duePhase = phase;
     records.readDocument(
         connection, ThreadLocalRandom.current().nextInt(records.getDocumentCount()));
-    latencies.recordValue(System.nanoTime() - dueNanos);
+    long latencyNanos = System.nanoTime() - dueNanos;
+    duePhase.reads.recordValue(latencyNanos);
+    if (connection.firstNodeIndex != FAILING_NODE_INDEX) {
+      duePhase.otherNodeReads.recordValue(latencyNanos);
+    }
   }
 
   private void writeDocument(LoadClient.Connection connection, int number, long dueNanos) {

@@ -89,7 +89,8 @@ public final class LoadClient implements AutoCloseable {
   /** One request at a time to one node. After a failure it connects to a random other node. */
   final class Connection implements AutoCloseable {
     private final EventLoop loop = loops.next();
-    private int nodeIndex = connectionCount.getAndIncrement() % addresses.size();
+    final int firstNodeIndex = connectionCount.getAndIncrement() % addresses.size();
+    private int nodeIndex = firstNodeIndex;
     private @Nullable ChannelFuture connecting;
     private CompletableFuture<Void> completion = completedFuture(null);
     private Consumer<ByteBuf> contentConsumer = _ -> {};

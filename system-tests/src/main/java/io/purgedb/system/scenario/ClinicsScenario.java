@@ -140,7 +140,7 @@ final class ClinicsScenario extends ClusterScenario {
     LiveTraffic.Phase healthy = runPhase("healthy", traffic, client);
     CompletableFuture<Void> kill =
         CompletableFuture.runAsync(
-            cluster.getNode(2)::killProcess,
+            cluster.getNode(LiveTraffic.FAILING_NODE_INDEX)::killProcess,
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
     LiveTraffic.Phase degraded = runPhase("node killed", traffic, client);
     kill.join();
@@ -157,6 +157,8 @@ final class ClinicsScenario extends ClusterScenario {
     checkLatency("healthy, reads", healthy.reads(), 15);
     printProgress("node killed, writes: " + formatLatencies(degraded.writes()));
     printProgress("node killed, deliveries: " + formatLatencies(degraded.deliveries()));
+    printProgress(
+        "node killed, reads through the others: " + formatLatencies(degraded.otherNodeReads()));
     checkLatency("node killed, reads", degraded.reads(), 50);
   }
 
