@@ -31,7 +31,6 @@ final class SegmentWriter {
   private final IntArrayList blockLengths = new IntArrayList();
   private final IntArrayList firstTermIndexes = new IntArrayList();
   private final IntArrayList separatorOffsets = new IntArrayList();
-  private long writtenBytes;
   private int termCount;
   private int stemCount;
 
