@@ -91,6 +91,10 @@ public final class ChangesEvaluator
           shard, changes, position, pendingCount, scannedCount, isComplete, sweep);
     }
 
+    ShardChanges withPendingCount(long count) {
+      return new ShardChanges(shard, changes, end, count, scannedCount, isComplete, sweep);
+    }
+
     static ShardChanges read(ByteBuf buffer) {
       return new ShardChanges(
           Encoding.readVarInt(buffer),
@@ -136,6 +140,12 @@ public final class ChangesEvaluator
   /** Loading this many documents is faster than waiting for the indexes of their partitions. */
   private static final int MAX_UNINDEXED_CHANGE_COUNT = 32;
 
+  /** Up to this size, the pending count of a partition is exact. */
+  private static final int MAX_SMALL_PARTITION_COUNT = 4096;
+
+  /** Ordering this many ordinals takes as long as loading one document. */
+  private static final int ORDINALS_PER_LOAD = 200;
+
   private final IndexManager indexes;
   private final ChangeCursors cursors;
   private final PeerPositions peerPositions;
@@ -170,7 +180,56 @@ public final class ChangesEvaluator
           evaluation, parameters, PartitionOrdinals.fromRecentChanges(copy, sequence));
     }
     return PartitionOrdinals.read(indexes, evaluation.getLoader(), copy, partition)
-        .thenCompose(ordinals -> scanCopies(evaluation, parameters, ordinals));
+        .thenCompose(
+            ordinals ->
+                scanPartition(
+                    evaluation,
+                    parameters,
+                    ordinals,
+                    copy.estimateChangeCount(parameters.isDescending() ? 0 : sequence)));
+  }
+
+  /**
+   * Orders the partition's documents by sequence. If it is a large part of the shard, testing the
+   * next of the shard's {@code changeCount} changes is faster.
+   */
+  private CompletableFuture<List<ShardChanges>> scanPartition(
+      Evaluation evaluation, Parameters parameters, PartitionOrdinals ordinals, long changeCount) {
+    ShardRange range = parameters.ranges().getFirst();
+    long memberCount = ordinals.countMembers();
+    long candidateCount =
+        Math.ceilDiv(
+            (long) range.maxCandidateCount() * evaluation.getCopies().getFirst().getOrdinalCount(),
+            memberCount + 1);
+    if (memberCount
+        <= Math.max(
+            MAX_SMALL_PARTITION_COUNT, ORDINALS_PER_LOAD * Math.min(candidateCount, changeCount))) {
+      return scanCopies(evaluation, parameters, ordinals);
+    }
+    ShardRange widened =
+        new ShardRange(
+            range.shard(),
+            range.start(),
+            range.maxRowCount(),
+            (int) Math.min(candidateCount, changeCount),
+            range.sweep());
+    return scanCopies(
+            evaluation,
+            new Parameters(
+                List.of(widened),
+                parameters.includesBodies(),
+                parameters.filter(),
+                parameters.isDescending()),
+            null)
+        .thenApply(
+            results -> {
+              ShardChanges result = results.getFirst();
+              return List.of(
+                  result.withPendingCount(
+                      result.isComplete() && (range.sweep() == null || parameters.isDescending())
+                          ? 0
+                          : memberCount));
+            });
   }
 
   /** Scans the first copy in the current task, in which {@code partition} is complete. */
@@ -217,7 +276,7 @@ public final class ChangesEvaluator
         .thenApply(candidates -> scans.stream().map(scan -> scan.finish(candidates)).toList())
         .thenCompose(
             results ->
-                parameters.isDescending() || partition != null
+                parameters.isDescending() || filter.partition() != null
                     ? CompletableFuture.completedFuture(results)
                     : peerPositions.advancePositions(evaluation, results));
   }

@@ -56,6 +56,10 @@ record PartitionOrdinals(int[] live, int[] deleted, int[] changed, int[] unteste
         NO_ORDINALS, NO_ORDINALS, NO_ORDINALS, listChanges(copy, sequence));
   }
 
+  long countMembers() {
+    return (long) live.length + deleted.length + changed.length;
+  }
+
   /** May repeat an ordinal. */
   IntStream streamCandidates() {
     return IntStream.concat(streamMembers(), Arrays.stream(untested));

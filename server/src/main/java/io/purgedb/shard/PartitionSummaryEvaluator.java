@@ -5,6 +5,7 @@ import io.purgedb.index.IndexManager;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.Partition;
 import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,9 @@ public final class PartitionSummaryEvaluator
               buffer -> new Partition(Encoding.readString(buffer))),
           Codec.createForList(PartitionSummary::write, PartitionSummary::read));
 
+  /** PouchDB reads the summary for each batch, so the size of more documents is sampled. */
+  private static final int MAX_SAMPLE_COUNT = 4096;
+
   private final IndexManager indexes;
   private final ChangeCursors cursors;
 
@@ -67,10 +71,19 @@ public final class PartitionSummaryEvaluator
                           head,
                           ordinals.live().length,
                           ordinals.deleted().length,
-                          ordinals
-                              .streamMembers()
-                              .mapToLong(ordinal -> copy.getRecordSizeBytes(copy.getKey(ordinal)))
-                              .sum()));
+                          estimateSizeBytes(copy, ordinals.live())
+                              + estimateSizeBytes(copy, ordinals.deleted())));
         });
+  }
+
+  private static long estimateSizeBytes(ShardStore copy, int[] ordinals) {
+    int sampleCount = Math.min(ordinals.length, MAX_SAMPLE_COUNT);
+    long sizeBytes = 0;
+    for (long index = 0; index < sampleCount; index++) {
+      sizeBytes +=
+          copy.getRecordSizeBytes(
+              copy.getKey(ordinals[(int) (index * ordinals.length / sampleCount)]));
+    }
+    return sizeBytes * ordinals.length / Math.max(1, sampleCount);
   }
 }

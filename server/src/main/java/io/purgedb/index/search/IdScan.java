@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One scan of an {@link IdRange} on the id-order index or a JSON index. */
@@ -106,14 +105,18 @@ public final class IdScan {
             (_, segment, liveBits, reader) -> {
               SegmentCursor cursor = new SegmentCursor(segment, reader);
               int endRank = findRank(cursor, segment, RANGE_END);
-              return IntStream.range(findRank(cursor, segment, RANGE_START), endRank)
-                  .filter(number -> Bitmaps.isSet(liveBits, number))
-                  .map(number -> segment.ordinals[number])
-                  .toArray();
+              int startRank = findRank(cursor, segment, RANGE_START);
+              IntArrayList selected = new IntArrayList(Math.max(0, endRank - startRank));
+              for (int number = startRank; number < endRank; number++) {
+                if (Bitmaps.isSet(liveBits, number)) {
+                  selected.add(segment.ordinals[number]);
+                }
+              }
+              return selected;
             })
         .thenApply(
             results -> {
-              results.forEach(result -> ordinals.addElements(ordinals.size(), result));
+              results.forEach(ordinals::addAll);
               return ordinals;
             });
   }

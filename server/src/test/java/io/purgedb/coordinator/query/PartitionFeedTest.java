@@ -16,8 +16,10 @@ import io.purgedb.shard.ChangeFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -71,6 +73,27 @@ class PartitionFeedTest {
 
     assertThat(getIds(cluster.await(feed.readBatch()))).containsExactly("b:1");
     assertThat(feed.isFinished()).isTrue();
+  }
+
+  @Test
+  void pagesOfALargePartitionBoundThePendingCountByItsSize() {
+    for (int round = 0; round < 5; round++) {
+      cluster.write(createIds("b:" + round, 900), "{}");
+      cluster.write(createIds("a:" + round, 100), "{}");
+    }
+    List<String> receivedIds = new ArrayList<>();
+    Set<Long> pendingCounts = new HashSet<>();
+    for (String since = "0"; !pendingCounts.contains(0L); ) {
+      ChangeFeed feed = openFeed(1, "b", since, 17);
+      receivedIds.addAll(getIds(readPass(feed)));
+      pendingCounts.add(feed.getPendingCount());
+      since = getToken(feed);
+    }
+
+    assertThat(receivedIds)
+        .hasSize(4500)
+        .isEqualTo(getIds(readPass(openFeed(1, "b", "0", NO_LIMIT))));
+    assertThat(pendingCounts).containsOnly(4500L, 0L);
   }
 
   @Test

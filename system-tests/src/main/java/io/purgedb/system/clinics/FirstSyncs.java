@@ -48,15 +48,18 @@ public final class FirstSyncs {
         / (System.nanoTime() - startNanos);
   }
 
-  /** Sends PouchDB's requests for each batch: the changes, their revisions, and a checkpoint. */
+  /**
+   * Sends PouchDB's requests for each batch: the summary, the changes, their revisions, and a
+   * checkpoint.
+   */
   private void pullClinic(int clinic) {
     String path = ClinicRecords.formatClinicPath(clinic);
     List<Integer> receivedNumbers = new ArrayList<>();
     try (LoadClient.Connection connection = client.createConnection()) {
-      assertThat(connection.fetchJson(HttpMethod.GET, path, "").required("doc_count").intValue())
-          .isEqualTo(records.getDocumentCount(clinic));
       String since = "0";
       while (true) {
+        assertThat(connection.fetchJson(HttpMethod.GET, path, "").required("doc_count").intValue())
+            .isEqualTo(records.getDocumentCount(clinic));
         JsonNode changes =
             connection.fetchJson(
                 HttpMethod.GET,
