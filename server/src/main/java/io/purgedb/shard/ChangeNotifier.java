@@ -119,13 +119,15 @@ public final class ChangeNotifier {
     // The listener runs in the middle of a write, so the response is a task of its own.
     WorkClass workClass = loop.getWorkClass();
     return wait.whenCompleteAsync(
-        (_, _) -> removeWait(heads, wait), task -> loop.execute(workClass, task));
+        (_, _) -> removeCompletedWaits(heads), task -> loop.execute(workClass, task));
   }
 
-  private void removeWait(List<Head> heads, CompletableFuture<Boolean> wait) {
+  private void removeCompletedWaits(List<Head> heads) {
     for (Head head : heads) {
       waitsByShard.computeIfPresent(
-          head.shard, (_, waits) -> waits.remove(wait) && waits.isEmpty() ? null : waits);
+          head.shard,
+          (_, waits) ->
+              waits.removeIf(CompletableFuture::isDone) && waits.isEmpty() ? null : waits);
     }
   }
 
