@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       ImportCommand.class,
       ExportCommand.class,
       SafeToStopCommand.class,
+      FeatureLevelCommand.class,
       DeclareLostCommand.class,
       AcceptLossCommand.class
     })

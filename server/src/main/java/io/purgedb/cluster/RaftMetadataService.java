@@ -90,6 +90,7 @@ public final class RaftMetadataService implements MetadataService {
 
   private final Revocations revocations = new Revocations();
   private final FenceTimers fenceTimers;
+  private final FeatureLevelService featureLevels;
   private final VoterHost voterHost;
   private final VoterReplacement voterReplacement;
   private final SingleFlight<String, ClusterMetadata> readAttempts = new SingleFlight<>();
@@ -148,6 +149,7 @@ public final class RaftMetadataService implements MetadataService {
 
     lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
     cache = new MetadataCache(loop, fileSystem, directory, localNodeId, nodes, lostDisks);
+    featureLevels = new FeatureLevelService(loop, rpc, this, fileSystem, directory);
     divergedNodes = new DivergedNodes(cache, lostDisks, localNodeId);
     MachineToken machineToken = new MachineToken(fileSystem.openMarker(directory), secureRandom);
     distributor =
@@ -187,6 +189,10 @@ public final class RaftMetadataService implements MetadataService {
    */
   public CompletableFuture<Void> awaitFirstPolls() {
     return firstPolls.copy();
+  }
+
+  public FeatureLevelService getFeatureLevels() {
+    return featureLevels;
   }
 
   @Override

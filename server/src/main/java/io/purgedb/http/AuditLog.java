@@ -36,6 +36,8 @@ public final class AuditLog {
               HttpMethod.POST,
               "/_cluster/accept_loss",
               List.of("database", "dry_run")),
+          new Operation(
+              "raise_feature_level", HttpMethod.POST, "/_cluster/feature_level/raise", List.of()),
           new Operation("change_nodes", HttpMethod.POST, "/_cluster/nodes", List.of()),
           new Operation(
               "expire_checkpoints",

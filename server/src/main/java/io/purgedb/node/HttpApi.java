@@ -2,6 +2,7 @@ package io.purgedb.node;
 
 import io.netty.handler.ssl.SslContext;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RaftMetadataService;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
@@ -35,6 +36,7 @@ import io.purgedb.http.erasure.ReceiptExporter;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.SecurityRoutes;
+import io.purgedb.http.topology.FeatureLevelRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
@@ -66,7 +68,7 @@ final class HttpApi {
       @Nullable Supplier<SslContext> tls,
       NodeConfig config,
       Path spoolPath,
-      MetadataService metadata,
+      RaftMetadataService metadata,
       List<EpollEventLoop> loops,
       List<Worker> workers,
       MachineMetrics machineMetrics,
@@ -117,6 +119,7 @@ final class HttpApi {
     new BackupRoutes(backups, metadata, admin).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
     new SecurityRoutes(metadata, pipeline, authenticator).addTo(routes);
+    FeatureLevelRoutes.addTo(routes, metadata.getFeatureLevels());
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
     boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= 2 * loops.size();

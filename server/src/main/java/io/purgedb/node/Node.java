@@ -208,6 +208,7 @@ public final class Node implements AutoCloseable {
                         directory.getMetadataDirectory(),
                         members,
                         new SecureRandom())));
+    transport.getClusterFence().setFeatureLevels(metadata.getFeatureLevels()::getLocalLevels);
     metadata.addListener(
         (ClusterMetadata state) -> {
           if (state.version() > 0) {

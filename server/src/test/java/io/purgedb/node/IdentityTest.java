@@ -110,6 +110,7 @@ final class IdentityTest {
             signToken(generateEcKey(), createClaims()),
             signToken(publicKeyAsSecret, createClaims()),
             createBearerHeader(new PlainJWT(createClaims().build()).serialize()),
+            createBearerHeader("bnVsbA.bnVsbA.AA"),
             createBearerHeader("not.a.token"))) {
       cluster.sendGet(0, headers, "/_session").expectStatus(401);
     }

@@ -91,7 +91,8 @@ public final class TokenVerifier {
     JWTClaimsSet claims;
     try {
       claims = processor.process(token, null);
-    } catch (ParseException _) {
+    } catch (ParseException | NullPointerException _) {
+      // The library throws the latter for a header that is the JSON value null.
       throw createUnauthorized("The bearer token is not a JSON Web Token.");
     } catch (RateLimitReachedException _) {
       throw DatabaseException.createUnavailable(

@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
+import io.purgedb.model.FeatureLevels;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Separates nodes that share a secret but whose data directories belong to different clusters.
- * Their database ids collide, so they would merge each other's documents. Thread-safe.
+ * Their database ids collide, so they would merge each other's documents. It also holds the feature
+ * levels, of which a peer must support one. Thread-safe.
  */
 public final class ClusterFence {
   /** The sockets that were admitted before this node knew its cluster. */
@@ -18,7 +21,17 @@ public final class ClusterFence {
 
   private long clusterHash;
 
+  private volatile Supplier<FeatureLevels> featureLevels = () -> FeatureLevels.SUPPORTED;
+
   ClusterFence() {}
+
+  public void setFeatureLevels(Supplier<FeatureLevels> featureLevels) {
+    this.featureLevels = featureLevels;
+  }
+
+  FeatureLevels getFeatureLevels() {
+    return featureLevels.get();
+  }
 
   /** Sets this node's cluster, and closes the connections to nodes of any other. */
   public synchronized void setClusterId(String clusterId) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
+import io.purgedb.model.FeatureLevels;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -16,7 +17,8 @@ import javax.crypto.spec.SecretKeySpec;
  *
  * <pre>
  * int32     magic number, "PRGD"
- * int32     protocol version
+ * int16     the number of further feature levels that the sender supports
+ * int16     its lowest feature level, which is also the protocol version
  * int32     node id of the sender
  * int32     lane index
  * int64     hash of the cluster id, or 0 if the sender has no metadata yet
@@ -25,8 +27,6 @@ import javax.crypto.spec.SecretKeySpec;
  */
 record HandshakeMessage(
     int version, int nodeId, int laneIndex, long clusterHash, byte[] challenge) {
-  /** Increase it in each release that changes a message. Release 0.1.0 has version 1. */
-  static final int PROTOCOL_VERSION = 5;
 
   static final int PROOF_BYTES = 32;
 
@@ -40,8 +40,9 @@ record HandshakeMessage(
   static HandshakeMessage create(TcpTransport transport, int laneIndex) {
     byte[] challenge = new byte[CHALLENGE_BYTES];
     RANDOM.nextBytes(challenge);
+    FeatureLevels levels = transport.getClusterFence().getFeatureLevels();
     return new HandshakeMessage(
-        PROTOCOL_VERSION,
+        ((levels.max() - levels.min()) << Short.SIZE) | levels.min(),
         transport.getNodeId(),
         laneIndex,
         transport.getClusterFence().getClusterHash(),
@@ -72,7 +73,10 @@ record HandshakeMessage(
    * remote}.
    */
   void checkCompatibility(HandshakeMessage remote) {
-    checkEqual("protocol version", remote.version, version);
+    if (!getLevels().overlapsRange(remote.getLevels())) {
+      throw new DecoderException(
+          "the peer's protocol version is " + remote.getLevels() + ", expected " + getLevels());
+    }
 
     checkEqual("lane index", remote.laneIndex, laneIndex);
     if (remote.nodeId == nodeId) {
@@ -102,6 +106,11 @@ record HandshakeMessage(
       throw new DecoderException(
           "the peer's " + name + " is " + remoteValue + ", expected " + expectedValue);
     }
+  }
+
+  private FeatureLevels getLevels() {
+    int minLevel = version & 0xFFFF;
+    return new FeatureLevels(minLevel, minLevel + (version >>> Short.SIZE));
   }
 
   private byte[] toBytes() {

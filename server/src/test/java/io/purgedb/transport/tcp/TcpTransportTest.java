@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
@@ -313,8 +314,7 @@ class TcpTransportTest {
 
   @Test
   void refusesTheHandshakeOfRelease010() {
-    HandshakeMessage local =
-        new HandshakeMessage(HandshakeMessage.PROTOCOL_VERSION, 0, 0, 0, new byte[16]);
+    HandshakeMessage local = new HandshakeMessage(FeatureLevels.FIRST_LEVEL, 0, 0, 0, new byte[16]);
     assertThatThrownBy(
             () -> local.checkCompatibility(new HandshakeMessage(1, 1, 0, 0, new byte[16])))
         .hasMessageContaining("protocol version is 1");

@@ -40,8 +40,17 @@ public final class Launcher {
 
   /** Starts a command, and appends its standard output and error to {@code logFile}. */
   public static Process startCommand(Path logFile, List<String> arguments) {
+    return startCommand(checkout, logFile, arguments);
+  }
+
+  static Path getCheckout() {
+    return checkout;
+  }
+
+  /** As the other overload, for the checkout or release in {@code home}. */
+  static Process startCommand(Path home, Path logFile, List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(checkout.resolve("bin", "purgedb").toString());
+    command.add(home.resolve("bin", "purgedb").toString());
     command.addAll(arguments);
     return startProgram(logFile, command);
   }

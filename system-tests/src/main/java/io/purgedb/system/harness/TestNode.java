@@ -81,10 +81,15 @@ public final class TestNode {
 
   /** Starts {@code bin/purgedb server}, without waiting for the node to serve. */
   public void startProcess() {
+    startProcess(Launcher.getCheckout());
+  }
+
+  /** As the other overload, for the checkout or release in {@code home}. */
+  public void startProcess(Path home) {
     assertThat(isRunning()).as("%s is running", this).isFalse();
     List<String> arguments =
         List.of("server", "--config", directory.resolve("node.yaml").toString());
-    process = Launcher.startCommand(getLogFile(), arguments).toHandle();
+    process = Launcher.startCommand(home, getLogFile(), arguments).toHandle();
   }
 
   /** Runs a command of {@code bin/purgedb} against this node, and returns its output. */

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       ClinicsScenario.class,
       TopologyScenario.class,
       UpgradeScenario.class,
+      RollingUpgradeScenario.class,
       RecordCommand.class,
       CheckCommand.class
     })

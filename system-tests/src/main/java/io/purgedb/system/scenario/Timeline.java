@@ -34,6 +34,17 @@ record Timeline(List<JsonNode> seconds, IntPredicate isSelected) {
         isSelected);
   }
 
+  /** Removes the seconds that overlap the time from {@code startMillis} to {@code endMillis}. */
+  Timeline removeSeconds(long startMillis, long endMillis) {
+    return new Timeline(
+        seconds.stream()
+            .filter(
+                second ->
+                    getEndMillis(second) < startMillis || getEndMillis(second) - 1000 > endMillis)
+            .toList(),
+        isSelected);
+  }
+
   /** Keeps the seconds with an index in [{@code startIndex}, {@code endIndex}). */
   Timeline selectIndexes(int startIndex, int endIndex) {
     return new Timeline(seconds.stream().limit(endIndex).skip(startIndex).toList(), isSelected);

@@ -1,0 +1,27 @@
+package io.purgedb.model;
+
+/**
+ * An inclusive range of feature levels. A level names the messages and file formats that a cluster
+ * uses. A release that changes one of them adds a level, and uses the former ones until the
+ * cluster's level is raised.
+ */
+public record FeatureLevels(int min, int max) {
+  /** The level of a cluster that was never raised: that of release 0.5.0. */
+  public static final int FIRST_LEVEL = 5;
+
+  /** The levels at which this build can run. */
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(5, 5);
+
+  public boolean containsLevel(int level) {
+    return min <= level && level <= max;
+  }
+
+  public boolean overlapsRange(FeatureLevels other) {
+    return min <= other.max && other.min <= max;
+  }
+
+  @Override
+  public String toString() {
+    return min == max ? Integer.toString(min) : min + " to " + max;
+  }
+}
