@@ -30,10 +30,32 @@ public record ClusterMetadata(
     long voterEpoch,
     SortedMap<Integer, NodeInfo> nodes,
     List<Integer> removedNodeIds,
-    SortedMap<String, DatabaseInfo> databases,
+    DatabaseTable databases,
     Map<String, String> properties,
     List<MetadataHistory.Timeline> timelines,
     Map<Integer, Long> voterTokens) {
+
+  public ClusterMetadata(
+      long version,
+      String clusterId,
+      long voterEpoch,
+      SortedMap<Integer, NodeInfo> nodes,
+      List<Integer> removedNodeIds,
+      Map<String, DatabaseInfo> databases,
+      Map<String, String> properties,
+      List<MetadataHistory.Timeline> timelines,
+      Map<Integer, Long> voterTokens) {
+    this(
+        version,
+        clusterId,
+        voterEpoch,
+        nodes,
+        removedNodeIds,
+        DatabaseTable.copyOf(databases),
+        properties,
+        timelines,
+        voterTokens);
+  }
 
   public MetadataHistory getHistory() {
     return new MetadataHistory(version, timelines);
@@ -50,7 +72,7 @@ public record ClusterMetadata(
   }
 
   public Optional<DatabaseInfo> findDatabase(long id) {
-    return databases.values().stream().filter(database -> database.id() == id).findFirst();
+    return Optional.ofNullable(databases.findById(id));
   }
 
   /** Throws status 404 unless the database exists. */
@@ -116,7 +138,7 @@ public record ClusterMetadata(
         voterTokens);
   }
 
-  ClusterMetadata withDatabases(SortedMap<String, DatabaseInfo> newDatabases) {
+  ClusterMetadata withDatabases(Map<String, DatabaseInfo> newDatabases) {
     return new ClusterMetadata(
         version,
         clusterId,

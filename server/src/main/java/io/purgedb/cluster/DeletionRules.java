@@ -3,11 +3,9 @@ package io.purgedb.cluster;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DatabaseException;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +53,7 @@ public final class DeletionRules {
    */
   public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
     Set<Long> ids = new TreeSet<>();
-    for (DatabaseInfo database : state.databases().values()) {
+    for (DatabaseInfo database : state.databases().listHidden()) {
       if (isDeleting(database) || database.getState().isStaging()) {
         ids.add(database.id());
         listRetained(state, database.hashKey()).forEach(retained -> ids.add(retained.id()));
@@ -64,7 +62,7 @@ public final class DeletionRules {
     return ids;
   }
 
-  static SortedMap<String, DatabaseInfo> beginDeletion(ClusterMetadata state, String name) {
+  static Map<String, DatabaseInfo> beginDeletion(ClusterMetadata state, String name) {
     if (findDeleting(state, name) != null) {
       return state.databases();
     }
@@ -91,7 +89,7 @@ public final class DeletionRules {
   }
 
   /** Returns the databases after {@code retained} has become the new, empty database. */
-  static SortedMap<String, DatabaseInfo> inheritRegistry(
+  static Map<String, DatabaseInfo> inheritRegistry(
       ClusterMetadata state, DatabaseInfo retained, MetadataCommand.CreateDatabase command) {
     if (command.shardCount() != retained.getShardCount()) {
       throw createConflict(command.name(), "it needs q=" + retained.getShardCount());
@@ -138,14 +136,14 @@ public final class DeletionRules {
   }
 
   /** Also drops the indexes and the settings. */
-  private static SortedMap<String, DatabaseInfo> renameDatabase(
+  private static Map<String, DatabaseInfo> renameDatabase(
       ClusterMetadata state, DatabaseInfo database, DatabaseState next) {
-    SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    Map<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     databases.remove(database.name());
     DatabaseInfo renamed =
         database.withLifecycle(database.lifecycle().withoutOrigin(next), List.of(), Map.of());
     databases.put(renamed.name(), renamed);
-    return Collections.unmodifiableSortedMap(databases);
+    return databases;
   }
 
   private static DatabaseException createConflict(String name, String cause) {

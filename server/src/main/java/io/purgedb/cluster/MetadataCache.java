@@ -1,5 +1,7 @@
 package io.purgedb.cluster;
 
+import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.StateFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -52,6 +55,43 @@ final class MetadataCache {
             return new StoredState(state.version(), state);
           });
 
+  /** A change that drops no database and no index, which the file would have to erase. */
+  private static final class AppendedDelta implements StateFile.ChangeCodec<StoredState> {
+    @Override
+    public byte @Nullable [] encodeChange(StoredState previous, StoredState next) {
+      ClusterMetadata base = previous.state();
+      ClusterMetadata state = next.state();
+      if (base == null || state == null) {
+        return null;
+      }
+      List<String> names = state.databases().listChangedNames(base.databases());
+      return names.size() <= DatabaseChangeLog.MAX_CHANGE_COUNT
+              && names.stream()
+                  .noneMatch(
+                      name -> dropsData(base.databases().get(name), state.databases().get(name)))
+          ? Codecs.encode(MetadataDelta.CODEC.writer(), MetadataDelta.createForNames(state, names))
+          : null;
+    }
+
+    @Override
+    public StoredState applyChange(StoredState previous, ByteBuf change) {
+      ClusterMetadata state =
+          MetadataDelta.CODEC
+              .reader()
+              .apply(change)
+              .applyTo(Objects.requireNonNull(previous.state()))
+              .orElseThrow();
+      return new StoredState(state.version(), state);
+    }
+
+    private static boolean dropsData(@Nullable DatabaseInfo previous, @Nullable DatabaseInfo next) {
+      return previous != null
+          && (next == null
+              || next.id() != previous.id()
+              || !next.indexes().containsAll(previous.indexes()));
+    }
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
 
   /** A node with a full disk must still learn of a deleted database, which frees space. */
@@ -71,6 +111,7 @@ final class MetadataCache {
 
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private final LostDisks lostDisks;
+  private final DatabaseChangeLog changeLog;
   private boolean wasCorrupt;
   private boolean storesOnlyVersion;
   private volatile ClusterMetadata current;
@@ -92,7 +133,7 @@ final class MetadataCache {
     this.localNodeId = localNodeId;
     this.lostDisks = lostDisks;
     marker = fileSystem.openMarker(directory);
-    file = new StateFile<>(loop, fileSystem, directory, "cache", CODEC);
+    file = new StateFile<>(loop, fileSystem, directory, "cache", CODEC, new AppendedDelta());
     StoredState stored = null;
     try {
       stored = file.read();
@@ -105,6 +146,12 @@ final class MetadataCache {
     storesOnlyVersion = removedVersion > 0;
     newest = state != null ? state : MetadataRules.createEmpty(0, "", nodes);
     current = newest;
+    changeLog = new DatabaseChangeLog(newest);
+  }
+
+  /** See {@link DatabaseChangeLog#createDelta}. */
+  MetadataDelta createDelta(ClusterMetadata state, long knownVersion) {
+    return changeLog.createDelta(state, knownVersion);
   }
 
   ClusterMetadata getCurrent() {
@@ -209,6 +256,7 @@ final class MetadataCache {
     }
     if (state.version() > newest.version()) {
       newest = state;
+      changeLog.recordState(state);
       storesOnlyVersion |= FormerDisks.isRemovedAndErased(state, localNodeId);
       file.write(new StoredState(state.version(), storesOnlyVersion ? null : state));
       CompletableFuture<Void> publication = new CompletableFuture<>();
@@ -221,7 +269,9 @@ final class MetadataCache {
       if (!file.isBacklogged()) {
         file.runWhenDurable(task);
       }
-      loop.schedule(WRITE_TIMEOUT_NANOS, task);
+      CompletableFuture<Void> timeout = loop.delay(WRITE_TIMEOUT_NANOS);
+      timeout.thenRun(task);
+      publication.thenRun(() -> timeout.cancel(false));
     }
     return state.version() <= current.version()
         ? CompletableFuture.completedFuture(current)

@@ -77,7 +77,7 @@ final class MetadataCodec {
     writeList(
         buffer.writeLong(state.voterEpoch()), state.nodes().values(), MetadataCodec::writeNode);
     writeIntegers(buffer, state.removedNodeIds());
-    writeList(buffer, state.databases().values(), MetadataCodec::writeDatabase);
+    state.databases().writeDatabases(buffer);
     Encoding.writeStringMap(buffer, state.properties());
     MetadataHistory.writeTimelines(buffer, state.timelines());
     Codecs.LONGS_BY_NODE_ID.writer().accept(buffer, state.voterTokens());
@@ -290,7 +290,7 @@ final class MetadataCodec {
     return readImmutableList(buffer, Encoding::readVarInt);
   }
 
-  private static void writeDatabase(ByteBuf buffer, DatabaseInfo database) {
+  static void writeDatabase(ByteBuf buffer, DatabaseInfo database) {
     writeString(buffer.writeLong(database.id()), database.name());
     writeBytes(buffer, database.hashKey());
     writeList(buffer, database.placement(), MetadataCodec::writeIntegers);
@@ -302,7 +302,7 @@ final class MetadataCodec {
     DatabaseLifecycle.writeLifecycle(buffer, database.lifecycle());
   }
 
-  private static DatabaseInfo readDatabase(ByteBuf buffer, boolean isLegacy) {
+  static DatabaseInfo readDatabase(ByteBuf buffer, boolean isLegacy) {
     long id = buffer.readLong();
     String name = readString(buffer);
     byte[] hashKey = readBytes(buffer);

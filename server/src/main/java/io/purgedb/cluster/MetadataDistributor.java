@@ -39,7 +39,7 @@ final class MetadataDistributor {
    * @param machineToken see {@link ClusterMetadata#voterTokens}
    */
   record PollResponse(
-      Optional<ClusterMetadata> otherState,
+      Optional<MetadataDelta> otherState,
       long publishedVersion,
       boolean isProven,
       boolean isValidated,
@@ -64,21 +64,28 @@ final class MetadataDistributor {
     }
   }
 
-  private static final Codec<Optional<ClusterMetadata>> OPTIONAL_STATE =
-      Codecs.createOptional(MetadataCodec.STATE);
+  private static final Codec<Optional<MetadataDelta>> OPTIONAL_STATE =
+      Codecs.createOptional(MetadataDelta.CODEC);
 
-  /** Returns the receiver's machine token. */
-  private static final Method<ClusterMetadata, Long> PUSH =
-      new Method<>(66, MetadataCodec.STATE, Codec.LONG);
+  /** Returns the receiver's machine token, or empty if it needs the whole state. */
+  private static final Method<MetadataDelta, Optional<Long>> PUSH =
+      new Method<>(66, MetadataDelta.CODEC, Codecs.createOptional(Codec.LONG));
 
   /**
-   * Takes the caller's {@link MetadataCache#getKnownStateId}, which has version 0 in an empty
-   * directory.
+   * {@code known} is {@link MetadataCache#getKnownStateId}, with version 0 in an empty directory.
    */
-  private static final Method<StateId, PollResponse> POLL =
+  private record PollRequest(StateId known, boolean needsWholeState) {}
+
+  private static final Method<PollRequest, PollResponse> POLL =
       new Method<>(
           67,
-          StateId.CODEC,
+          new Codec<>(
+              (buffer, request) -> {
+                StateId.CODEC.writer().accept(buffer, request.known());
+                buffer.writeBoolean(request.needsWholeState());
+              },
+              buffer ->
+                  new PollRequest(StateId.CODEC.reader().apply(buffer), buffer.readBoolean())),
           new Codec<>(
               (buffer, response) -> {
                 OPTIONAL_STATE.writer().accept(buffer, response.otherState());
@@ -117,6 +124,7 @@ final class MetadataDistributor {
   private final long machineToken;
   private final SingleFlight<String, Set<Integer>> broadcasts = new SingleFlight<>();
   private final Map<Integer, Long> reportedRoundTripsByNodeId = new TreeMap<>();
+  private final Map<Integer, Long> pushedVersionsByNodeId = new TreeMap<>();
   private final long[] roundTripSamples = new long[ROUND_TRIP_SAMPLE_COUNT];
   private long answeredPollCount;
   private long pollCount;
@@ -136,9 +144,8 @@ final class MetadataDistributor {
     this.lostDisks = lostDisks;
     this.divergedNodes = divergedNodes;
     this.machineToken = machineToken;
-    rpc.register(
-        PUSH, (nodeId, state, _) -> acceptState(nodeId, state).thenApply(_ -> machineToken));
-    rpc.register(POLL, (nodeId, stateId, _) -> servePoll(nodeId, stateId));
+    rpc.register(PUSH, (nodeId, delta, _) -> servePush(nodeId, delta));
+    rpc.register(POLL, (nodeId, request, _) -> servePoll(nodeId, request));
   }
 
   /** Starts to poll. Completes once every node has answered one poll, or has timed out. */
@@ -205,10 +212,41 @@ final class MetadataDistributor {
 
   /** Sends {@code state} to one node, once, and returns the token of its machine. */
   CompletableFuture<Long> pushState(int nodeId, ClusterMetadata state) {
-    return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS + getRoundTripNanos());
+    return pushDelta(
+        nodeId, state, pushedVersionsByNodeId.getOrDefault(nodeId, state.version() - 1));
   }
 
-  private CompletableFuture<PollResponse> servePoll(int nodeId, StateId known) {
+  private CompletableFuture<Long> pushDelta(int nodeId, ClusterMetadata state, long knownVersion) {
+    return rpc.call(
+            nodeId,
+            PUSH,
+            cache.createDelta(state, knownVersion),
+            POLL_PERIOD_NANOS + getRoundTripNanos())
+        .thenCompose(
+            token -> {
+              if (token.isEmpty()) {
+                return pushDelta(nodeId, state, 0);
+              }
+              pushedVersionsByNodeId.put(nodeId, state.version());
+              return CompletableFuture.completedFuture(token.get());
+            });
+  }
+
+  private CompletableFuture<Optional<Long>> servePush(int nodeId, MetadataDelta delta) {
+    ClusterMetadata newest = cache.getNewest();
+    boolean isKnown =
+        delta.header().clusterId().equals(newest.clusterId())
+            && newest.getHistory().includesState(delta.header().getHistory());
+    Optional<ClusterMetadata> state = delta.applyTo(newest);
+    if (state.isEmpty() && !isKnown) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return (state.isPresent() ? acceptState(nodeId, state.get()) : cache.advanceTo(newest))
+        .thenApply(_ -> Optional.of(machineToken));
+  }
+
+  private CompletableFuture<PollResponse> servePoll(int nodeId, PollRequest request) {
+    StateId known = request.known();
     ClusterMetadata current = cache.getCurrent();
     long diskGeneration = known.version() == 0 ? lostDisks.admitEmptyDirectory(current, nodeId) : 0;
     boolean hasOtherTimeline = known.timelineId() != current.getHistory().getStateId().timelineId();
@@ -223,7 +261,10 @@ final class MetadataDistributor {
     return CompletableFuture.completedFuture(
         new PollResponse(
             Optional.of(current)
-                .filter(state -> state.version() > known.version() || hasOtherTimeline),
+                .filter(state -> state.version() > known.version() || hasOtherTimeline)
+                .map(
+                    state ->
+                        cache.createDelta(state, request.needsWholeState() ? 0 : known.version())),
             cache.getPublishedVersion(),
             hasOneHistory && cache.isProven(),
             hasOneHistory && cache.isValidated(),
@@ -290,20 +331,34 @@ final class MetadataDistributor {
    * {@link DivergedNodes}.
    */
   CompletableFuture<PollResponse> pollNode(int nodeId, long timeoutNanos) {
-    return rpc.call(nodeId, POLL, cache.getKnownStateId(), timeoutNanos + getRoundTripNanos())
+    return pollNode(nodeId, timeoutNanos, false);
+  }
+
+  private CompletableFuture<PollResponse> pollNode(
+      int nodeId, long timeoutNanos, boolean needsWholeState) {
+    ClusterMetadata known = cache.getCurrent();
+    return rpc.call(
+            nodeId,
+            POLL,
+            new PollRequest(cache.getKnownStateId(), needsWholeState),
+            timeoutNanos + getRoundTripNanos())
         .thenCompose(
             response -> {
               reportedRoundTripsByNodeId.put(nodeId, response.roundTripNanos());
+              Optional<ClusterMetadata> otherState =
+                  response.otherState().flatMap(delta -> delta.applyTo(known));
+              if (otherState.isEmpty() && response.otherState().isPresent()) {
+                return pollNode(nodeId, timeoutNanos, true);
+              }
               return lostDisks
                   .adoptGeneration(response.diskGeneration())
-                  .thenCompose(_ -> acceptResponse(nodeId, response))
+                  .thenCompose(_ -> acceptResponse(nodeId, otherState))
                   .thenApply(_ -> response);
             });
   }
 
-  private CompletableFuture<?> acceptResponse(int nodeId, PollResponse response) {
-    return response
-        .otherState()
+  private CompletableFuture<?> acceptResponse(int nodeId, Optional<ClusterMetadata> otherState) {
+    return otherState
         .map(state -> acceptState(nodeId, state))
         .orElseGet(() -> CompletableFuture.completedFuture(cache.getCurrent()))
         .thenRun(() -> divergedNodes.removeNode(nodeId))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Encoding;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -152,6 +153,10 @@ public final class MetadataLimits {
   }
 
   private static int measureState(ClusterMetadata state) {
-    return Codecs.encode(MetadataCodec::writeState, state).length;
+    // The header includes a count of 0 databases, which takes one byte.
+    return Codecs.encode(MetadataCodec::writeState, state.withDatabases(Map.of())).length
+        - 1
+        + Codecs.encode(Encoding::writeVarLong, (long) state.databases().size()).length
+        + state.databases().getSizeBytes();
   }
 }

@@ -128,7 +128,7 @@ final class MetadataRules {
         if (!state.databases().containsKey(name)) {
           throw createNoDatabaseError();
         }
-        yield removeDatabases(state, replaceEntry(state.databases(), name, null));
+        yield removeDatabases(state, state.databases().withoutName(name));
       }
       case MetadataCommand.BeginDeletion(String name) ->
           createNext(state, DeletionRules.beginDeletion(state, name), state.properties());
@@ -233,7 +233,7 @@ final class MetadataRules {
         state.version() + 1,
         lifecycle.state().getNamePrefix() + name,
         hashKey,
-        Placement.placeShards(state.getActiveNodes(), state.databases().values(), shardCount),
+        Placement.placeShards(state.getActiveNodes(), state.databases(), shardCount),
         Collections.nCopies(shardCount, 0),
         Collections.emptySortedMap(),
         revsLimit,
@@ -269,8 +269,7 @@ final class MetadataRules {
 
   /** The unfinished erasure orders of a retained registry must wait for the dropped files. */
   private static ClusterMetadata finishDeletion(ClusterMetadata state, DatabaseInfo deleting) {
-    ClusterMetadata next =
-        removeDatabases(state, replaceEntry(state.databases(), deleting.name(), null));
+    ClusterMetadata next = removeDatabases(state, state.databases().withoutName(deleting.name()));
     if (DeletionRules.findRetained(state, deleting.getPublicName()) == null) {
       return next;
     }
@@ -310,7 +309,7 @@ final class MetadataRules {
   }
 
   private static ClusterMetadata removeDatabases(
-      ClusterMetadata state, SortedMap<String, DatabaseInfo> remaining) {
+      ClusterMetadata state, Map<String, DatabaseInfo> remaining) {
     return state.isTopologyStable()
         ? createNext(state, remaining, state.properties())
         : new TopologyRules(state, remaining).continueRebalancing();
@@ -379,14 +378,11 @@ final class MetadataRules {
   }
 
   private static ClusterMetadata putDatabase(ClusterMetadata state, DatabaseInfo database) {
-    return createNext(
-        state, replaceEntry(state.databases(), database.name(), database), state.properties());
+    return createNext(state, state.databases().withDatabase(database), state.properties());
   }
 
   private static ClusterMetadata createNext(
-      ClusterMetadata state,
-      SortedMap<String, DatabaseInfo> databases,
-      Map<String, String> properties) {
+      ClusterMetadata state, Map<String, DatabaseInfo> databases, Map<String, String> properties) {
     return new ClusterMetadata(
         state.version() + 1,
         state.clusterId(),

@@ -64,14 +64,15 @@ public final class Placement {
    * slots never holds a shard twice, and a replica set changes only where a node's run ends.
    */
   public static List<List<Integer>> placeShards(
-      Collection<NodeInfo> nodes, Collection<DatabaseInfo> databases, int shardCount) {
+      Collection<NodeInfo> nodes, Map<String, DatabaseInfo> databases, int shardCount) {
     int copyCount = getCopyCount(nodes.size());
     if (nodes.size() < copyCount) {
       throw DatabaseException.createBadRequest(
           "A cluster needs 1 node or at least 3 nodes, but has " + nodes.size() + ".");
     }
     List<Candidate> candidates = interleaveDomains(nodes);
-    Map<Integer, Integer> quotas = computeQuotas(candidates, databases, shardCount, copyCount);
+    Map<Integer, Integer> quotas =
+        computeQuotas(candidates, DatabaseTable.copyOf(databases), shardCount, copyCount);
     // Nodes that are adjacent in the interleaved order get equal quotas. This order gives them the
     // same shards too, so they form one replica set.
     candidates.sort(
@@ -98,15 +99,10 @@ public final class Placement {
 
   /** Gives each new copy to the node with the fewest copies whose domain is below its limit. */
   private static Map<Integer, Integer> computeQuotas(
-      List<Candidate> candidates,
-      Collection<DatabaseInfo> databases,
-      int shardCount,
-      int copyCount) {
+      List<Candidate> candidates, DatabaseTable databases, int shardCount, int copyCount) {
     Map<Integer, Integer> loads = new HashMap<>();
-    for (DatabaseInfo database : databases) {
-      database
-          .placement()
-          .forEach(copies -> copies.forEach(id -> loads.merge(id, 1, Integer::sum)));
+    for (Candidate candidate : candidates) {
+      loads.put(candidate.node().id(), databases.getCopyCount(candidate.node().id()));
     }
     int domainCount = (int) candidates.stream().filter(candidate -> candidate.rank() == 0).count();
     int domainLimit = shardCount * Math.ceilDiv(copyCount, domainCount);

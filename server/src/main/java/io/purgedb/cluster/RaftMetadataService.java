@@ -31,14 +31,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link MetadataService} of a node: its cache, its voter if it is one, and its client. */
 public final class RaftMetadataService implements MetadataService {
-  /** The state that the caller of a read has already. */
+  /** The state that the caller of a read has already. Version 0 asks for the whole state. */
   private record KnownState(String clusterId, StateId stateId) {
     KnownState(ClusterMetadata state) {
       this(state.clusterId(), state.getHistory().getStateId());
     }
   }
 
-  private record Reply(Outcome outcome, ClusterMetadata state) {}
+  private record Reply(Outcome outcome, MetadataDelta delta) {}
+
+  /** The reply is a delta against {@code knownVersion}. */
+  private record ProposalRequest(MetadataProposal proposal, long knownVersion) {}
 
   /** This node's part in the Raft group of one voter epoch. */
   private record Group(
@@ -48,7 +51,7 @@ public final class RaftMetadataService implements MetadataService {
     }
   }
 
-  private static final Method<KnownState, Optional<ClusterMetadata>> READ =
+  private static final Method<KnownState, Optional<MetadataDelta>> READ =
       new Method<>(
           68,
           new Codec<>(
@@ -59,17 +62,23 @@ public final class RaftMetadataService implements MetadataService {
               buffer ->
                   new KnownState(
                       Encoding.readString(buffer), StateId.CODEC.reader().apply(buffer))),
-          Codecs.createOptional(MetadataCodec.STATE));
-  private static final Method<MetadataProposal, Reply> PROPOSE =
+          Codecs.createOptional(MetadataDelta.CODEC));
+  private static final Method<ProposalRequest, Reply> PROPOSE =
       new Method<>(
           69,
-          MetadataProposal.CODEC,
+          new Codec<>(
+              (buffer, request) -> {
+                MetadataProposal.write(buffer, request.proposal());
+                buffer.writeLong(request.knownVersion());
+              },
+              buffer -> new ProposalRequest(MetadataProposal.read(buffer), buffer.readLong())),
           new Codec<>(
               (buffer, reply) -> {
                 Outcome.write(buffer, reply.outcome());
-                MetadataCodec.writeState(buffer, reply.state());
+                MetadataDelta.CODEC.writer().accept(buffer, reply.delta());
               },
-              buffer -> new Reply(Outcome.read(buffer), MetadataCodec.readState(buffer))));
+              buffer ->
+                  new Reply(Outcome.read(buffer), MetadataDelta.CODEC.reader().apply(buffer))));
   private static final Duration VALIDATION_PERIOD = Duration.ofSeconds(10);
   private static final int MAX_PENDING_READ_COUNT = 16_384;
   private static final int MAX_PENDING_COMMAND_COUNT = 256;
@@ -440,14 +449,25 @@ public final class RaftMetadataService implements MetadataService {
 
   private CompletableFuture<ClusterMetadata> attemptRead() {
     ClusterMetadata known = getCurrent();
-    return leader
-        .callLeader(READ, new KnownState(known))
+    return fetchLatest(known)
         .thenApply(
-            response -> {
-              ClusterMetadata latest = response.orElse(known);
+            latest -> {
               lossGuard.checkLeaderState(known, latest);
               return latest;
             });
+  }
+
+  /** A delta does not apply to the state of another history, so the read is repeated without it. */
+  private CompletableFuture<ClusterMetadata> fetchLatest(ClusterMetadata known) {
+    return leader
+        .callLeader(READ, new KnownState(known))
+        .thenCompose(
+            response ->
+                response
+                    .map(delta -> delta.applyTo(known))
+                    .orElse(Optional.of(known))
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> fetchLatest(known.withVersion(0))));
   }
 
   private CompletableFuture<ClusterMetadata> propose(
@@ -457,22 +477,38 @@ public final class RaftMetadataService implements MetadataService {
     MetadataRules.apply(latest, command, hashKey);
     MetadataProposal proposal =
         new MetadataProposal(secureRandom.nextLong(), latest.version(), hashKey, command);
-    return leader
-        .retryUntilTimeout(() -> leader.callLeader(PROPOSE, proposal))
+    return commitProposal(proposal, latest)
         .thenCompose(
-            reply ->
-                cache
-                    .advanceTo(reply.state())
-                    .thenRun(reply.outcome()::throwIfFailed)
-                    .thenCompose(_ -> distributor.broadcastState())
+            state ->
+                distributor
+                    .broadcastState()
                     .thenCompose(
                         confirmedIds ->
-                            revocations.awaitEffect(
-                                loop, command, latest, reply.state(), confirmedIds))
-                    .thenApply(_ -> reply.state()));
+                            revocations.awaitEffect(loop, command, latest, state, confirmedIds))
+                    .thenApply(_ -> state));
   }
 
-  private CompletableFuture<Optional<ClusterMetadata>> serveRead(KnownState known) {
+  /** Returns a state that includes {@code proposal}, once the cache is at least as new. */
+  private CompletableFuture<ClusterMetadata> commitProposal(
+      MetadataProposal proposal, ClusterMetadata known) {
+    return leader
+        .retryUntilTimeout(
+            () -> leader.callLeader(PROPOSE, new ProposalRequest(proposal, known.version())))
+        .thenCompose(
+            reply ->
+                reply
+                    .delta()
+                    .applyTo(known)
+                    .map(
+                        state ->
+                            cache
+                                .advanceTo(state)
+                                .thenRun(reply.outcome()::throwIfFailed)
+                                .thenApply(_ -> state))
+                    .orElseGet(() -> commitProposal(proposal, known.withVersion(0))));
+  }
+
+  private CompletableFuture<Optional<MetadataDelta>> serveRead(KnownState known) {
     MetadataStateMachine stateMachine = group.stateMachine();
     return group
         .voter()
@@ -480,11 +516,13 @@ public final class RaftMetadataService implements MetadataService {
             () -> {
               checkEpochIsCurrent(stateMachine);
               return Optional.of(stateMachine.getState())
-                  .filter(state -> !known.equals(new KnownState(state)));
+                  .filter(state -> !known.equals(new KnownState(state)))
+                  .map(state -> cache.createDelta(state, known.stateId().version()));
             });
   }
 
-  private CompletableFuture<Reply> serveProposal(MetadataProposal proposal) {
+  private CompletableFuture<Reply> serveProposal(ProposalRequest request) {
+    MetadataProposal proposal = request.proposal();
     MetadataStateMachine stateMachine = group.stateMachine();
     return group
         .voter()
@@ -492,7 +530,9 @@ public final class RaftMetadataService implements MetadataService {
             stateMachine.encodeOperation(proposal),
             () -> {
               checkEpochIsCurrent(stateMachine);
-              return new Reply(stateMachine.getOutcome(proposal.id()), stateMachine.getState());
+              return new Reply(
+                  stateMachine.getOutcome(proposal.id()),
+                  cache.createDelta(stateMachine.getState(), request.knownVersion()));
             });
   }
 

@@ -33,7 +33,9 @@ public final class RestoreRules {
   }
 
   public static List<DatabaseInfo> listStagingDatabases(ClusterMetadata state) {
-    return state.databases().values().stream().filter(each -> each.getState().isStaging()).toList();
+    return state.databases().listHidden().stream()
+        .filter(each -> each.getState().isStaging())
+        .toList();
   }
 
   public static DatabaseException createUnknownRestoreError(long id) {
@@ -160,7 +162,7 @@ public final class RestoreRules {
   /** Throws if {@code command} would be refused even after the deletions of its hash key. */
   public static void checkRestoreAfterDeletions(
       ClusterMetadata state, MetadataCommand.BeginRestore command) {
-    SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    Map<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     if (databases.values().removeAll(DeletionRules.listDeleting(state, command.hashKey()))
         || !DeletionRules.listRetained(state, command.hashKey()).isEmpty()) {
       createStagingDatabase(state.withDatabases(databases), command);
@@ -216,17 +218,17 @@ public final class RestoreRules {
   }
 
   /** Returns the databases after the staging database {@code id} has taken its target name. */
-  static SortedMap<String, DatabaseInfo> renameStagingDatabase(ClusterMetadata state, long id) {
+  static Map<String, DatabaseInfo> renameStagingDatabase(ClusterMetadata state, long id) {
     DatabaseInfo staging = getStagingDatabase(state, id);
     String name = staging.getPublicName();
     DatabaseInfo replaced = findReplacedDatabase(state, staging);
     checkTargetName(state, name, replaced);
     DeletionRules.checkRestore(state, name, staging.hashKey());
-    SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    Map<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     databases.remove(DatabaseState.Retained.NAME_PREFIX + name);
     databases.remove(staging.name());
     databases.put(name, publishDatabase(staging, replaced));
-    return Collections.unmodifiableSortedMap(databases);
+    return databases;
   }
 
   private static DatabaseInfo publishDatabase(

@@ -243,7 +243,7 @@ final class TopologyRules {
   }
 
   private ClusterMetadata buildState() {
-    SortedMap<String, DatabaseInfo> databasesByName = new TreeMap<>();
+    Map<String, DatabaseInfo> databasesByName = new TreeMap<>();
     databases.values().forEach(database -> databasesByName.put(database.name(), database));
     return new ClusterMetadata(
         version,
@@ -251,7 +251,7 @@ final class TopologyRules {
         previous.voterEpoch(),
         Collections.unmodifiableSortedMap(new TreeMap<>(nodes)),
         List.copyOf(removedNodeIds),
-        Collections.unmodifiableSortedMap(databasesByName),
+        databasesByName,
         properties,
         previous.timelines(),
         previous.voterTokens());

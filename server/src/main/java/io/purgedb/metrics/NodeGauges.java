@@ -24,12 +24,27 @@ import java.util.stream.Collectors;
 
 /** Converts a node's report to gauges. Shards are summed, so the series do not grow with q. */
 final class NodeGauges {
-  private final List<GaugeSnapshot> gauges = new ArrayList<>();
+  private static final int MIN_ALERTING_STALL_SECONDS = 60;
 
-  private NodeGauges() {}
+  private final List<GaugeSnapshot> gauges = new ArrayList<>();
+  private final DatabaseLabels databaseLabels;
+
+  private NodeGauges(WorkerReport report) {
+    databaseLabels =
+        new DatabaseLabels(
+            report.copies().stream()
+                .collect(Collectors.toMap(CopyReport::database, CopyReport::liveBytes, Long::sum)),
+            report.checkpoints().stream()
+                .filter(
+                    each ->
+                        each.state() == CheckpointReport.State.EXPIRED
+                            || each.stalledSeconds() >= MIN_ALERTING_STALL_SECONDS)
+                .map(CheckpointReport::database)
+                .collect(Collectors.toSet()));
+  }
 
   static List<GaugeSnapshot> createGauges(WorkerReport report, List<OrderBacklog> backlogs) {
-    NodeGauges builder = new NodeGauges();
+    NodeGauges builder = new NodeGauges(report);
     builder.addNodeGauges(report);
     builder.addCatchUpGauges(report.convergence());
     builder.addCopyGauges(report.copies());
@@ -113,7 +128,9 @@ final class NodeGauges {
             .toList());
     Map<Labels, List<CopyReport>> groups =
         copies.stream()
-            .collect(Collectors.groupingBy(copy -> Labels.of("database", copy.database())));
+            .collect(
+                Collectors.groupingBy(
+                    copy -> Labels.of("database", databaseLabels.getLabel(copy.database()))));
     addSums("documents", "Undeleted documents.", groups, CopyReport::documentCount);
     addSums("live_bytes", "Bytes that compaction keeps.", groups, CopyReport::liveBytes);
     addSums("registry_entries", "Keys with purge covers.", groups, CopyReport::registryCount);
@@ -129,7 +146,7 @@ final class NodeGauges {
 
   private void addCheckpointGauges(List<CheckpointReport> checkpoints) {
     Map<Labels, List<CheckpointReport>> groups =
-        checkpoints.stream().collect(Collectors.groupingBy(NodeGauges::createLabels));
+        checkpoints.stream().collect(Collectors.groupingBy(this::createLabels));
     addSums("checkpoint_lag_records", "Purge records to apply.", groups, CheckpointReport::lag);
     addSums(
         "checkpoint_pinned_bytes",
@@ -148,10 +165,11 @@ final class NodeGauges {
         CheckpointReport::stalledSeconds);
   }
 
-  private static Labels createLabels(CheckpointReport checkpoint) {
+  private Labels createLabels(CheckpointReport checkpoint) {
     Integer peerNode = checkpoint.consumerNode();
     String consumer = peerNode == null ? checkpoint.consumer() : "node/" + peerNode;
-    return Labels.of("database", checkpoint.database(), "consumer", consumer);
+    return Labels.of(
+        "database", databaseLabels.getLabel(checkpoint.database()), "consumer", consumer);
   }
 
   private void addValue(String name, String help, Number value) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -80,7 +81,7 @@ final class PlacementTest {
   void givesEachReplicaSetOneRangeOfShards(int nodeCount, int zoneCount) {
     List<Set<Integer>> ranges = new ArrayList<>();
     for (List<Integer> copies :
-        Placement.placeShards(createNodes(nodeCount, zoneCount), List.of(), 128)) {
+        Placement.placeShards(createNodes(nodeCount, zoneCount), Map.of(), 128)) {
       if (ranges.isEmpty() || !ranges.getLast().equals(Set.copyOf(copies))) {
         ranges.add(Set.copyOf(copies));
       }
@@ -93,7 +94,7 @@ final class PlacementTest {
   @CsvSource({"3,1", "12,2", "60,2"})
   void balancesFirstCopies(int nodeCount, int maxSpread) {
     int[] firstCopyCounts = new int[nodeCount];
-    Placement.placeShards(createNodes(nodeCount, 3), List.of(), 128)
+    Placement.placeShards(createNodes(nodeCount, 3), Map.of(), 128)
         .forEach(copies -> firstCopyCounts[copies.getFirst()]++);
 
     assertThat(computeSpread(firstCopyCounts)).isLessThanOrEqualTo(maxSpread);
@@ -103,15 +104,15 @@ final class PlacementTest {
   void ignoresOrderOfNodes() {
     List<NodeInfo> nodes = createNodes(11, 4);
 
-    assertThat(Placement.placeShards(nodes.reversed(), List.of(), 16))
-        .isEqualTo(Placement.placeShards(nodes, List.of(), 16));
+    assertThat(Placement.placeShards(nodes.reversed(), Map.of(), 16))
+        .isEqualTo(Placement.placeShards(nodes, Map.of(), 16));
   }
 
   @Test
   void placesOneCopyOnOneNodeAndRefusesTwoNodes() {
-    assertThat(Placement.placeShards(createNodes(1, 0), List.of(), 2))
+    assertThat(Placement.placeShards(createNodes(1, 0), Map.of(), 2))
         .containsExactly(List.of(0), List.of(0));
-    assertThatThrownBy(() -> Placement.placeShards(createNodes(2, 0), List.of(), 2))
+    assertThatThrownBy(() -> Placement.placeShards(createNodes(2, 0), Map.of(), 2))
         .hasMessageContaining("at least 3 nodes");
   }
 

@@ -2,7 +2,6 @@ package io.purgedb.cluster.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.purgedb.model.Checksums;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileHandle;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file that holds one immutable value and is replaced atomically, off the event loop. A value
- * that is superseded before its write starts is skipped, and a failed write is retried.
- *
- * <p>Layout, big-endian: CRC-32C of the rest of the file (4 bytes), format version (4), value.
+ * A file that holds one immutable value and changes atomically, off the event loop. A value that is
+ * superseded before its write starts is skipped, and a failed write is retried. The changes of a
+ * large value are appended, until they exceed twice its size. See {@link StateFileFormat}.
  */
 public final class StateFile<T> {
   /** The file is truncated or fails its checksum. */
@@ -35,11 +34,21 @@ public final class StateFile<T> {
     }
   }
 
+  /** The binary form of the difference between two values. Any thread may call it. */
+  public interface ChangeCodec<T> {
+    /** Returns null if the file must be rewritten, which erases {@code previous}. */
+    byte @Nullable [] encodeChange(T previous, T next);
+
+    T applyChange(T previous, ByteBuf change);
+  }
+
+  /** A durable file that holds {@code value}, and to which a change may be appended. */
+  private record AppendState<T>(T value, long sizeBytes, long maxSizeBytes) {}
+
   private record Waiter(long sequence, Runnable task) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
-  private static final int FORMAT_VERSION = 1;
-  private static final int HEADER_BYTES = 8;
+  private static final int MIN_APPENDABLE_BYTES = 16 << 10;
   private static final int MAX_WAITER_COUNT = 1024;
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -48,14 +57,29 @@ public final class StateFile<T> {
   private final Path path;
   private final AtomicFile atomicFile;
   private final Codec<T> codec;
+  private final @Nullable ChangeCodec<T> changeCodec;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable T newestValue;
   private long newestSequence;
   private long durableSequence;
   private boolean isFailing;
 
+  /** Used only by the write in progress. */
+  private @Nullable AppendState<T> appendState;
+
   public StateFile(
       EventLoop loop, FileSystem fileSystem, Path directory, String name, Codec<T> codec) {
+    this(loop, fileSystem, directory, name, codec, null);
+  }
+
+  public StateFile(
+      EventLoop loop,
+      FileSystem fileSystem,
+      Path directory,
+      String name,
+      Codec<T> codec,
+      @Nullable ChangeCodec<T> changeCodec) {
+    this.changeCodec = changeCodec;
     this.loop = loop;
     this.fileSystem = fileSystem;
     this.path = directory.resolve(name);
@@ -70,25 +94,18 @@ public final class StateFile<T> {
     }
     ByteBuf content;
     try (FileHandle file = fileSystem.open(path)) {
+      // An earlier process may have appended a change without syncing it.
+      file.syncAndDropCache();
       byte[] bytes = new byte[Math.toIntExact(file.getSize())];
       file.read(ByteBuffer.wrap(bytes), 0);
       content = Unpooled.wrappedBuffer(bytes);
     }
-    if (content.readableBytes() < HEADER_BYTES) {
-      throw new CorruptFileException(path, "it has only " + content.readableBytes() + " bytes");
+    List<ByteBuf> bodies = StateFileFormat.decodeBodies(path, content);
+    T value = codec.reader().apply(bodies.getFirst());
+    for (ByteBuf change : bodies.subList(1, bodies.size())) {
+      value = Objects.requireNonNull(changeCodec).applyChange(value, change);
     }
-    int actualChecksum = computeChecksum(content);
-    int expectedChecksum = content.readInt();
-    if (actualChecksum != expectedChecksum) {
-      throw new CorruptFileException(
-          path, "its checksum is %08x, expected %08x".formatted(actualChecksum, expectedChecksum));
-    }
-    int version = content.readInt();
-    if (version != FORMAT_VERSION) {
-      throw new IOException(
-          path + " has format version " + version + ", expected " + FORMAT_VERSION);
-    }
-    return codec.reader().apply(content);
+    return value;
   }
 
   /** Starts to replace the stored value. */
@@ -121,7 +138,7 @@ public final class StateFile<T> {
   private void writeNewest() {
     T value = Objects.requireNonNull(newestValue);
     long sequence = newestSequence;
-    loop.offload(() -> replaceFile(value))
+    loop.offload(() -> storeValue(value))
         .whenComplete((_, failure) -> loop.execute(() -> finishWrite(sequence, failure)));
   }
 
@@ -144,16 +161,37 @@ public final class StateFile<T> {
     }
   }
 
-  private boolean replaceFile(T value) throws IOException {
-    ByteBuf content = Unpooled.buffer().writeInt(0).writeInt(FORMAT_VERSION);
-    codec.writer().accept(content, value);
-    content.setInt(0, computeChecksum(content));
-    atomicFile.replaceContent(content.nioBuffer());
+  private boolean storeValue(T value) throws IOException {
+    AppendState<T> previous = appendState;
+    // The end of the file is unknown after a failure.
+    appendState = null;
+    byte[] change =
+        previous != null && previous.sizeBytes() < previous.maxSizeBytes()
+            ? Objects.requireNonNull(changeCodec).encodeChange(previous.value(), value)
+            : null;
+    if (previous != null && change != null) {
+      ByteBuffer frame = StateFileFormat.encodeFrame(change);
+      long sizeBytes = previous.sizeBytes() + frame.remaining();
+      try (FileHandle file = fileSystem.open(path)) {
+        file.write(frame, previous.sizeBytes());
+        file.sync();
+      }
+      appendState = new AppendState<>(value, sizeBytes, previous.maxSizeBytes());
+    } else {
+      replaceFile(value);
+    }
     return true;
   }
 
-  private static int computeChecksum(ByteBuf content) {
-    return Checksums.computeCrc32c(
-        content.nioBuffer(Integer.BYTES, content.writerIndex() - Integer.BYTES));
+  private void replaceFile(T value) throws IOException {
+    byte[] body = Codecs.encode(codec.writer(), value);
+    if (changeCodec == null || body.length < MIN_APPENDABLE_BYTES) {
+      atomicFile.replaceContent(StateFileFormat.encodePlain(body));
+    } else {
+      ByteBuffer frame = StateFileFormat.encodeFrame(body);
+      long sizeBytes = frame.remaining();
+      atomicFile.replaceContent(frame);
+      appendState = new AppendState<>(value, sizeBytes, 3 * sizeBytes);
+    }
   }
 }

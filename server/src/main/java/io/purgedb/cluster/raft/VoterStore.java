@@ -6,6 +6,8 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +53,38 @@ final class VoterStore implements RaftStore {
                   RaftImage.CODEC.reader().apply(buffer),
                   buffer.isReadable() ? Codecs.LONGS_BY_NODE_ID.reader().apply(buffer) : Map.of()));
 
+  /** A change that only extends the log: the sequence (8 bytes) and the new entries. */
+  private static final class AppendedEntries implements StateFile.ChangeCodec<Stored> {
+    @Override
+    public byte @Nullable [] encodeChange(Stored previous, Stored next) {
+      List<LogEntry> entries =
+          next.image().entries().stream().skip(previous.image().entries().size()).toList();
+      return appendEntries(previous, next.sequence(), entries).equals(next)
+          ? Codecs.encode(
+              (buffer, _) ->
+                  Encoding.writeList(
+                      buffer.writeLong(next.sequence()), entries, RaftCodec::writeEntry),
+              next)
+          : null;
+    }
+
+    @Override
+    public Stored applyChange(Stored previous, ByteBuf change) {
+      return appendEntries(
+          previous, change.readLong(), Encoding.readList(change, RaftCodec::readEntry));
+    }
+
+    private static Stored appendEntries(Stored previous, long sequence, List<LogEntry> entries) {
+      RaftImage image = previous.image();
+      return new Stored(
+          previous.incarnation(),
+          sequence,
+          image.withLog(
+              image.snapshot(), Stream.concat(image.entries().stream(), entries.stream()).toList()),
+          previous.knownIncarnations());
+    }
+  }
+
   private final StateFile<Stored> file;
   private final Marker marker;
   private final Runnable onDurableState;
@@ -71,7 +106,7 @@ final class VoterStore implements RaftStore {
       throws IOException {
     this.onDurableState = onDurableState;
 
-    file = new StateFile<>(loop, fileSystem, directory, fileName, CODEC);
+    file = new StateFile<>(loop, fileSystem, directory, fileName, CODEC, new AppendedEntries());
     marker = fileSystem.openMarker(directory);
     Stored found = null;
     try {

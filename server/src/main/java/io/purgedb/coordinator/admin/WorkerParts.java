@@ -3,6 +3,7 @@ package io.purgedb.coordinator.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseTable;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.index.IndexManager;
 import io.purgedb.model.ShardId;
@@ -14,9 +15,7 @@ import io.purgedb.storage.Store;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +44,10 @@ public record WorkerParts(
     if (statuses.isEmpty()) {
       return List.of();
     }
-    Map<Long, DatabaseInfo> databasesById = new HashMap<>();
-    metadata.getCurrent().databases().values().forEach(each -> databasesById.put(each.id(), each));
+    DatabaseTable databases = metadata.getCurrent().databases();
     List<LocalCopy> copies = new ArrayList<>();
     for (CopyStatus status : statuses) {
-      DatabaseInfo database = databasesById.get(status.shard().databaseId());
+      DatabaseInfo database = databases.findById(status.shard().databaseId());
       ShardStore copy = store.findShard(status.shard());
       if (database != null && copy != null) {
         copies.add(new LocalCopy(database, copy, status));
@@ -61,10 +59,9 @@ public record WorkerParts(
   @Nullable LocalCopy findCopy(ShardId shard) {
     ShardStore copy = store.findShard(shard);
     CopyStatus status = replication.findCopyStatus(shard);
-    for (DatabaseInfo database : metadata.getCurrent().databases().values()) {
-      if (database.id() == shard.databaseId() && copy != null && status != null) {
-        return new LocalCopy(database, copy, status);
-      }
+    DatabaseInfo database = metadata.getCurrent().databases().findById(shard.databaseId());
+    if (database != null && copy != null && status != null) {
+      return new LocalCopy(database, copy, status);
     }
     return null;
   }

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +28,7 @@ public final class AccessLeases {
     absentDatabaseLease = new Lease(nanoClock.getAsLong());
     metadata.addListener(
         state ->
-            leasesByDatabaseId
-                .keySet()
-                .retainAll(
-                    state.databases().values().stream()
-                        .map(DatabaseInfo::id)
-                        .collect(Collectors.toSet())));
+            leasesByDatabaseId.keySet().removeIf(id -> state.databases().findById(id) == null));
   }
 
   /**

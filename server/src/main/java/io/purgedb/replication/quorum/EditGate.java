@@ -36,12 +36,12 @@ public final class EditGate {
   public void applyMetadata(ClusterMetadata metadata) {
     readOnlyIds = RestoreRules.findReadOnlyIds(metadata);
     hiddenLifecyclesById =
-        metadata.databases().values().stream()
+        metadata.databases().listHidden().stream()
             .filter(database -> !database.getState().isServing())
             .collect(Collectors.toMap(DatabaseInfo::id, DatabaseInfo::lifecycle));
     metadataVersion = metadata.version();
     deletingIds =
-        metadata.databases().values().stream()
+        metadata.databases().listHidden().stream()
             .filter(DeletionRules::isDeleting)
             .map(DatabaseInfo::id)
             .collect(Collectors.toSet());

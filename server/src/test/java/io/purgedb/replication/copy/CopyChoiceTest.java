@@ -35,7 +35,7 @@ class CopyChoiceTest {
     for (int id = 0; id < 60; id++) {
       nodes.put(id, new NodeInfo(id, hasZones ? "zone" + id / 20 : "", "localhost", 0, false));
     }
-    List<List<Integer>> placement = Placement.placeShards(nodes.values(), List.of(), 128);
+    List<List<Integer>> placement = Placement.placeShards(nodes.values(), Map.of(), 128);
     for (NodeInfo local : nodes.values()) {
       Set<Integer> targetIds = new HashSet<>();
       for (List<Integer> nodeIds : placement) {
