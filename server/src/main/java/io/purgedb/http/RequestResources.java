@@ -6,6 +6,7 @@ import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
 import io.purgedb.runtime.scheduler.RunningQueries;
+import io.purgedb.runtime.scheduler.Tenant;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -25,6 +26,9 @@ public final class RequestResources implements Executor {
 
   /** The reservation of a batch covers this much state of its reader. */
   private static final int MAX_UNRESERVED_STATE_BYTES = 512 << 10;
+
+  /** The uploads that may stall count as one tenant, so together they cannot fill a share. */
+  private static final Tenant UNFINISHED_UPLOADS = new Tenant(null, "_uploads");
 
   private final EventLoop loop;
   private final WorkClass workClass;
@@ -246,6 +250,20 @@ public final class RequestResources implements Executor {
   public CompletableFuture<Void> awaitTransferBuffers(long sizeBytes) {
     isTransfer = true;
     return awaitBuffers(bufferSizeBytes + sizeBytes);
+  }
+
+  /** As {@link #awaitTransferBuffers}, for an upload that holds no memory yet and may stall. */
+  public CompletableFuture<Void> awaitUploadBuffers(long sizeBytes) {
+    releaseReservation(buffers);
+    buffers = getShare(bufferPool).createReservation(UNFINISHED_UPLOADS);
+    return awaitTransferBuffers(sizeBytes);
+  }
+
+  /** Replaces the reservation of {@link #awaitUploadBuffers} once the whole body has arrived. */
+  public CompletableFuture<Void> awaitBuffersOfReceivedUpload() {
+    releaseReservation(buffers);
+    buffers = createTenantReservation(bufferPool);
+    return awaitBuffers(bufferSizeBytes);
   }
 
   boolean isAttachmentTransfer() {

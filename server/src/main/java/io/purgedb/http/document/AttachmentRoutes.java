@@ -198,6 +198,7 @@ final class AttachmentRoutes {
     return UploadStream.readBody(
             request,
             attachments,
+            spoolDirectory,
             id,
             (body, initialCovers) -> {
               Document owner = pipeline.getDocuments().read(database, id, false).join();

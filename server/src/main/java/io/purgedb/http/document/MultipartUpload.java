@@ -77,6 +77,7 @@ final class MultipartUpload {
   static CompletableFuture<Edit> readEdit(
       EditPipeline pipeline,
       AttachmentService attachments,
+      SpoolDirectory spoolDirectory,
       Request request,
       byte[] id,
       DeferredChunks deferred,
@@ -84,6 +85,7 @@ final class MultipartUpload {
     return UploadStream.readBody(
         request,
         attachments,
+        spoolDirectory,
         id,
         (body, initialCovers) ->
             new MultipartUpload(pipeline, attachments, request, deferred, initialCovers)

@@ -28,6 +28,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class SpoolDirectory {
   private static final long MAX_TOTAL_BYTES = 8L << 30;
+  private static final long MIN_SPARE_BYTES = 64 << 20;
   private static final int KEY_SIZE_BYTES = 32;
   private static final int BLOCK_SIZE_BYTES = 16;
   private static final int READ_BUFFER_BYTES = 64 << 10;
@@ -43,6 +44,15 @@ final class SpoolDirectory {
   static DatabaseException createIoError(IOException cause) {
     return DatabaseException.createUnavailable(
         "The node cannot spool the request body: " + cause.getClass().getSimpleName());
+  }
+
+  /** Returns whether the files take less than half of their limit. */
+  boolean hasSpareSpace() {
+    return 2 * totalBytes.get() + MIN_SPARE_BYTES < computeLimitBytes();
+  }
+
+  private long computeLimitBytes() {
+    return Math.min(MAX_TOTAL_BYTES, path.toFile().getUsableSpace());
   }
 
   SpoolFile createFile() throws IOException {
@@ -71,8 +81,7 @@ final class SpoolDirectory {
     /** Throws status 503 if all files would exceed their limit, or half of the free space. */
     void appendBytes(byte[] bytes, int length) {
       sizeBytes += length;
-      if (totalBytes.addAndGet(length)
-          > Math.min(MAX_TOTAL_BYTES, path.toFile().getUsableSpace())) {
+      if (totalBytes.addAndGet(length) > computeLimitBytes()) {
         throw DatabaseException.createUnavailable(
             "The node's disk space for request bodies is in use.");
       }

@@ -16,6 +16,7 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.security.DigestInputStream;
 import java.util.Objects;
@@ -52,22 +53,32 @@ final class UploadStream extends InputStream {
    * chunk.
    */
   static <T> CompletableFuture<T> readBody(
-      Request request, AttachmentService attachments, byte[] id, UploadReader<T> reader) {
+      Request request,
+      AttachmentService attachments,
+      SpoolDirectory spoolDirectory,
+      byte[] id,
+      UploadReader<T> reader) {
     Supplier<CompletableFuture<Covers>> readCovers =
         () -> attachments.read(request.getDatabase(), id, false).thenApply(Document::covers);
     return readCovers
         .get()
-        .thenCompose(
-            initialCovers ->
-                awaitBuffers(request, attachments)
-                    .thenApplyAsync(
-                        _ -> {
-                          T result =
-                              consumeBody(request, body -> reader.readUpload(body, initialCovers));
-                          checkCovers(initialCovers, readCovers.get().join());
-                          return result;
-                        },
-                        UploadStream::startThread));
+        .thenApplyAsync(
+            initialCovers -> {
+              try (UploadPrefix prefix = new UploadPrefix(spoolDirectory)) {
+                prefix.awaitBuffers(
+                    request, computeBufferBytes(request, attachments.getBufferSizeBytes()));
+                T result =
+                    consumeBody(
+                        request,
+                        prefix.openStream(),
+                        body -> reader.readUpload(body, initialCovers));
+                checkCovers(initialCovers, readCovers.get().join());
+                return result;
+              } catch (IOException exception) {
+                throw SpoolDirectory.createIoError(exception);
+              }
+            },
+            UploadStream::startThread);
   }
 
   /** Throws status 503 if a purge has changed {@code initialCovers}. */
@@ -75,13 +86,6 @@ final class UploadStream extends InputStream {
     if (!currentCovers.equals(initialCovers)) {
       throw DatabaseException.createUnavailable("A purge of the document overlapped the upload.");
     }
-  }
-
-  private static CompletableFuture<Void> awaitBuffers(
-      Request request, AttachmentService attachments) {
-    return request
-        .getResources()
-        .awaitTransferBuffers(computeBufferBytes(request, attachments.getBufferSizeBytes()));
   }
 
   /** Returns {@code maxSizeBytes}, or less if the body is known to need less. */
@@ -109,10 +113,15 @@ final class UploadStream extends InputStream {
    * as sent does not match a {@code Content-MD5} header. Blocks.
    */
   static <T> T consumeBody(Request request, BodyReader<T> reader) {
+    return consumeBody(request, InputStream.nullInputStream(), reader);
+  }
+
+  private static <T> T consumeBody(Request request, InputStream prefix, BodyReader<T> reader) {
     String expectedMd5 = request.findHeader(HttpHeaderNames.CONTENT_MD5);
     DigestInputStream sent =
         new DigestInputStream(
-            new UploadStream(request.getBodySource()), AttachmentUpload.createMd5());
+            new SequenceInputStream(prefix, new UploadStream(request.getBodySource())),
+            AttachmentUpload.createMd5());
     sent.on(expectedMd5 != null);
     try (InputStream body = decompress(sent, isCompressed(request))) {
       T result = reader.readBody(body);

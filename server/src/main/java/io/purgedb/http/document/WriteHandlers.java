@@ -46,6 +46,7 @@ final class WriteHandlers {
                 MultipartUpload.readEdit(
                         pipeline,
                         attachments,
+                        spoolDirectory,
                         request,
                         id,
                         deferred,
