@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.ClusterModel.Defect;
 import io.purgedb.model.RestoreMerge.Outcome;
+import io.purgedb.testing.KnownBugs;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,17 @@ class TimelinesTest {
     assertThat(merge.state().leaves()).isEmpty();
     assertThat(mergeClusters(applyEdits(ABSENT, PURGE), upgraded).outcome())
         .isEqualTo(Outcome.CONFLICT);
+  }
+
+  @Test
+  void expectedFailurePurgeOfAReplicatedRevisionIsNoConflictWithItsBackup() {
+    Document backup = applyEdits(ABSENT, CREATE);
+    Document purged = applyEdits(ABSENT, createReplicate(backup.getWinner().revision()), PURGE);
+
+    RestoreMerge merge = mergeClusters(purged, backup);
+
+    assertThat(merge.state().leaves()).isEmpty();
+    KnownBugs.expectFailure("N410", () -> assertThat(merge.keepDroppedLeaves().leaves()).isEmpty());
   }
 
   private static RestoreMerge mergeClusters(Document purged, Document source) {
