@@ -24,6 +24,9 @@ public enum Promise {
   EDIT_OF_PURGED_REVISION_IS_REFUSED,
   /** A removed revision that is sent again and does not get {@code forbidden}. */
   REPLAY_OF_PURGED_REVISION_IS_REFUSED,
+
+  /** A {@code _purge_diff} that omits a purged revision, or lists one that no purge covers. */
+  DEVICE_LEARNS_EXACTLY_THE_PURGES,
   /** A response without a saved revision or a descendant, which no purge or deletion explains. */
   SAVED_WRITE_IS_REFLECTED,
   /** An ancestor of a saved revision as a leaf. */
@@ -134,6 +137,7 @@ public enum Promise {
       case CHANGE_FEED_SKIPS_NOTHING -> checkHistory(history, ChangeFeedCheck::checkFeeds);
       case REPLAY_OF_PURGED_REVISION_IS_REFUSED ->
           checkDocuments(history, PurgeChecks::checkReplays);
+      case DEVICE_LEARNS_EXACTLY_THE_PURGES -> checkHistory(history, PurgeChecks::checkPurgeDiffs);
       case ONE_CONCURRENT_UPDATE_IS_SAVED -> checkDocuments(history, WriteChecks::checkRaces);
       case ATTACHMENT_STAYS_WITH_LEAF -> checkDocuments(history, WriteChecks::checkAttachments);
       case PURGE_FEED_SKIPS_NOTHING -> checkHistory(history, ErasureChecks::checkPurgeFeed);

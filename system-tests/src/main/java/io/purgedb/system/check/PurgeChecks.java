@@ -6,6 +6,7 @@ import io.purgedb.system.history.RecordedDocument;
 import io.purgedb.system.history.RecordedEdit;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Outcome;
+import io.purgedb.system.history.RecordedHistory;
 import io.purgedb.system.history.RecordedRevision;
 import java.util.HashSet;
 import java.util.Set;
@@ -13,10 +14,30 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** After a purge is saved, its revisions are neither returned nor edited. */
 final class PurgeChecks {
   private PurgeChecks() {}
+
+  static void checkPurgeDiffs(RecordedHistory history, Consumer<String> violations) {
+    for (RecordedExchange diff : history.listExchanges(RecordedExchange.Kind.PURGE_DIFF)) {
+      RecordedDocument document = history.getDocument(diff.ids().getFirst());
+      JsonNode path = diff.request().required(document.getId()).required(0);
+      RecordedRevision revision =
+          new RecordedRevision(
+              path.required("start").intValue(), path.requiredAt("/ids/0").stringValue());
+      boolean isListed = !diff.response().path(document.getId()).path("purged").isEmpty();
+      if (diff.status() == 200
+          && (isListed
+              ? !document.mayBePurged(revision, diff)
+              : mustBeListed(document, revision, diff))) {
+        violations.accept(
+            "%s: %s of %s has the response %s"
+                .formatted(document.getId(), diff, revision, diff.response()));
+      }
+    }
+  }
 
   static void checkObservations(RecordedDocument document, Consumer<String> violations) {
     for (Purge purge : document.getPurges()) {
@@ -84,6 +105,23 @@ final class PurgeChecks {
         }
       }
     }
+  }
+
+  /** A device that holds a common ancestor of a purged and a remaining leaf pulls the latter. */
+  private static boolean mustBeListed(
+      RecordedDocument document, RecordedRevision revision, RecordedExchange diff) {
+    return document.getPurges().stream()
+            .anyMatch(
+                purge ->
+                    purge.isSavedBefore(diff)
+                        && findCoveredRevisions(document, purge).contains(revision))
+        && diff.response()
+            .path(document.getId())
+            .path("leaves")
+            .valueStream()
+            .noneMatch(
+                leaf ->
+                    document.mayDescendFrom(RecordedRevision.parse(leaf.stringValue()), revision));
   }
 
   /** A replicator that sends a removed revision again gets a row with {@code forbidden}. */

@@ -42,6 +42,8 @@ public record RecordedExchange(
     /** {@code new_edits=false} with a revision that was read, as a replicator sends it. */
     REPLAY(201),
     PURGE(201),
+    /** {@code _purge_diff} of a revision that was read, as a device sends it. */
+    PURGE_DIFF(200),
     /** {@code GET} of a document with its history and all of its leaves. */
     READ(200, 404),
     READ_REVISION(200, 404),

@@ -130,6 +130,7 @@ public final class RecordedHistory {
       }
       case CONFLICT -> addEdit(exchange.ids().getFirst(), parseReplicatedEdit(exchange));
       case PURGE -> exchange.ids().forEach(id -> addPurge(exchange, id));
+      case PURGE_DIFF -> addPurgeDiff(exchange, exchange.ids().getFirst());
       case READ, READ_REVISION -> addRead(exchange);
       case OPEN_REVS -> {
         if (exchange.status() < 500) {
@@ -246,6 +247,15 @@ public final class RecordedHistory {
     }
   }
 
+  private void addPurgeDiff(RecordedExchange exchange, String id) {
+    if (exchange.response().has(id)) {
+      List<RecordedRevision> leaves =
+          parseRevisions(exchange.response().required(id).required("leaves"));
+      getDocument(id)
+          .addObservation(new DocumentObservation(exchange, Scope.ALL_LEAVES, leaves, null));
+    }
+  }
+
   private boolean mayHaveQuorum(RecordedExchange request) {
     return alonePeriods.stream()
         .noneMatch(
@@ -333,6 +343,9 @@ public final class RecordedHistory {
     RecordedDocument document = getDocument(id);
     document.addObservation(
         new DocumentObservation(exchange, Scope.ALL_LEAVES, parseChangedLeaves(row), null));
+    if (exchange.getParameter("include_docs").equals("false")) {
+      return;
+    }
     JsonNode body = row.required("doc");
     List<RecordedRevision> winner = List.of(parseRevision(body.required("_rev")));
     document.addObservation(

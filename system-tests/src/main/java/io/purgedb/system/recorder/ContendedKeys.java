@@ -77,7 +77,9 @@ final class ContendedKeys {
         .put("write", writeId)
         .put("subject", "subject" + writeId)
         .put("group", formatGroupTerm(key))
-        .put("note", formatGroupPhrase(key) + " after ward" + key / GROUP_SIZE);
+        .put("note", formatGroupPhrase(key) + " after ward" + key / GROUP_SIZE)
+        // Only large bodies are stored compressed.
+        .put("padding", ".".repeat(writeId.hashCode() % 4 == 0 ? 512 : 0));
   }
 
   /** Makes {@code body} a child or a sibling of {@code document}, as an offline device does. */

@@ -70,6 +70,12 @@ final class DocumentClient {
   private void useEarlierRevision(int key, JsonNode earlier) {
     String id = ContendedKeys.formatId(key);
     downloadAttachments(key, earlier);
+    client.sendRequest(
+        Kind.PURGE_DIFF,
+        List.of(id),
+        "POST",
+        "/_purge_diff",
+        Map.of(id, List.of(earlier.required("_revisions"))));
     switch (random.nextInt(3)) {
       case 0 ->
           client.searchTerm(

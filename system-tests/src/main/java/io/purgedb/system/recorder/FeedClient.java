@@ -47,7 +47,9 @@ final class FeedClient {
     Kind kind = KINDS.get(random.nextInt(KINDS.size()));
     // Under load, only its limit ends a continuous feed.
     int limit = random.nextBoolean() ? random.nextInt(1, 8) : kind == Kind.CONTINUOUS ? 30 : 200;
-    String suffix = "/_changes?style=all_docs&include_docs=true&limit=" + limit + "&since=" + token;
+    String suffix =
+        "/_changes?style=all_docs&include_docs=%b&limit=%d&since=%s"
+            .formatted(ids.isEmpty() || random.nextBoolean(), limit, token);
     if (kind != Kind.CHANGES) {
       suffix += "&timeout=200&feed=" + kind.name().toLowerCase(Locale.ROOT);
     }

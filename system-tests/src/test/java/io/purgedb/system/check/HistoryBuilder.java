@@ -220,6 +220,13 @@ final class HistoryBuilder {
         Map.of("results", rows, "last_seq", "t", "pending", 0));
   }
 
+  /** Adds a {@code _purge_diff} of 1-a. */
+  HistoryBuilder addPurgeDiff(List<String> purged, String... leaves) {
+    Object request = Map.of(ID, List.of(Map.of("start", 1, "ids", List.of("a"))));
+    return addExchange(
+        Kind.PURGE_DIFF, "", request, 200, Map.of(ID, Map.of("purged", purged, "leaves", leaves)));
+  }
+
   HistoryBuilder addForeignIdRow(Object row) {
     return addExchange(Kind.FOREIGN_ID, "", null, 200, List.of(row));
   }

@@ -1,6 +1,7 @@
 package io.purgedb.system.check;
 
 import static io.purgedb.system.check.Promise.CHANGE_FEED_SKIPS_NOTHING;
+import static io.purgedb.system.check.Promise.DEVICE_LEARNS_EXACTLY_THE_PURGES;
 import static io.purgedb.system.check.Promise.PARTITIONS_ARE_ISOLATED;
 import static io.purgedb.system.check.Promise.PURGED_REVISION_NEVER_RETURNS;
 
@@ -9,10 +10,22 @@ import io.purgedb.system.history.RecordedExchange.Kind;
 import java.util.List;
 import java.util.Map;
 
-/** The cases of {@link PromiseTest} for the feeds and the users of partitions. */
+/** The cases of {@link PromiseTest} for the feeds, users and devices of partitions. */
 final class PartitionCases {
   static final List<Case> CASES =
       List.of(
+          new Case(
+              DEVICE_LEARNS_EXACTLY_THE_PURGES,
+              "omitted revision",
+              history -> history.addPurge("1-a", 201),
+              history -> history.addPurgeDiff(List.of("1-a")),
+              history -> history.addPurgeDiff(List.of())),
+          new Case(
+              DEVICE_LEARNS_EXACTLY_THE_PURGES,
+              "live revision",
+              _ -> {},
+              history -> history.addPurgeDiff(List.of(), "1-a"),
+              history -> history.addPurgeDiff(List.of("1-a"))),
           new Case(
               CHANGE_FEED_SKIPS_NOTHING,
               "feed of a partition",
