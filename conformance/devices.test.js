@@ -91,6 +91,7 @@ async function syncAndPurgeInBrowser({ databasePath, purge }) {
   const device = new PouchDB('clinic', { adapter: 'indexeddb' });
   await device.replicate.from(url);
   await device.put({ ...await device.get('c1:edited'), note: 'secret edit' });
+  purge['c1:kept'] = [(await device.put({ ...await device.get('c1:kept'), note: 'secret draft' })).rev];
   await device.put({ _id: 'c1:unsent', note: 'retained' });
   await fetch(`${databasePath}/_purge`, { method: 'POST', headers: { 'content-type': 'application/json' }, body: JSON.stringify(purge) });
   await fetch(`${url}/c1:recreated`, { method: 'PUT', body: '{"note":"retained"}' });

@@ -34,12 +34,18 @@ async function purgePouchDbLeaves(database, id, options) {
   const docs = (await database.get(id, { open_revs: 'all', revs: true })).flatMap((row) => row.ok ?? []);
   const diff = await postJson(options, '_purge_diff', { [id]: docs.map((doc) => doc._revisions) });
   const { purged = [], leaves = [] } = diff[id] ?? {};
-  // After a purge, PouchDB 9 lists a remaining tombstone as a live document. The server keeps it.
+  if (purged.length === 0) return;
+  // After a purge, PouchDB 9 lists a remaining tombstone as a live document.
   const purgesAllLeaves = docs.every((doc) => purged.includes(doc._rev) || (doc._deleted && leaves.includes(doc._rev)));
   for (const doc of docs.filter(({ _rev }) => purgesAllLeaves || purged.includes(_rev))) {
     await options.beforePurge?.(doc);
     await database.purge(id, doc._rev);
   }
+  // A purge also removes the ancestors, which may be leaves on the server. No sync would repeat those.
+  const { missing = [] } = (await database.revsDiff({ [id]: leaves }))[id] ?? {};
+  if (missing.length === 0) return;
+  const { results } = await postJson(options, '_bulk_get?revs=true&attachments=true', { docs: missing.map((rev) => ({ id, rev })) });
+  await database.bulkDocs(results.flatMap((result) => result.docs.flatMap((row) => row.ok ?? [])), { new_edits: false });
 }
 
 module.exports = { followPouchDbPurges };
