@@ -61,6 +61,13 @@ final class ShardSubscription extends Subscription<ShardChanges> {
       long seenVersion,
       boolean includesBodies,
       long maxRowCount) {
+    private boolean hasSeenBoth(
+        @Nullable VersionedPosition start, @Nullable VersionedPosition lastChange) {
+      return start != null
+          && hasSeen(start)
+          && (lastChange == null || lastChange.version <= start.version || hasSeen(lastChange));
+    }
+
     private boolean hasSeen(VersionedPosition end) {
       return seenVersion >= end.version || position.includes(end.position);
     }
@@ -88,6 +95,14 @@ final class ShardSubscription extends Subscription<ShardChanges> {
   /** From here on, one copy has reported all changes, and {@link #partitions} records them. */
   private @Nullable VersionedPosition start;
 
+  /**
+   * The {@link #start} of the previous copy, which reported through {@link #formerEndVersion}. The
+   * clients of a failed node return with its tokens.
+   */
+  private @Nullable VersionedPosition formerStart;
+
+  private long formerEndVersion;
+
   /** Null if the next read is that of the head. */
   private @Nullable ShardPosition position;
 
@@ -104,14 +119,11 @@ final class ShardSubscription extends Subscription<ShardChanges> {
   }
 
   synchronized boolean isCurrent(Reader reader) {
-    if (start == null || !reader.hasSeen(start)) {
-      return false;
-    }
     PartitionState state = partitions.get(reader.partition.name());
-    return state == null
-        || state.lastChange == null
-        || state.lastChange.version <= start.version
-        || reader.hasSeen(state.lastChange);
+    VersionedPosition lastChange = state == null ? null : state.lastChange;
+    return reader.hasSeenBoth(start, lastChange)
+        || ((lastChange == null || lastChange.version <= formerEndVersion)
+            && reader.hasSeenBoth(formerStart, lastChange));
   }
 
   boolean tryAddWaiter(Reader reader, CompletableFuture<Wakeup> result) {
@@ -160,9 +172,11 @@ final class ShardSubscription extends Subscription<ShardChanges> {
   boolean applyResult(ShardChanges batch) {
     version = watcher.incrementVersion();
     VersionedPosition end = new VersionedPosition(version, batch.end());
-    if (position == null
-        || position.issuer() != batch.end().issuer()
-        || !batch.end().includes(position)) {
+    if (start != null
+        && position != null
+        && (position.issuer() != batch.end().issuer() || !batch.end().includes(position))) {
+      formerStart = start;
+      formerEndVersion = version - 1;
       start = null;
     }
     position = batch.end();
@@ -251,6 +265,7 @@ final class ShardSubscription extends Subscription<ShardChanges> {
     if (idleCount > MAX_IDLE_PARTITION_COUNT) {
       partitions.values().removeIf(state -> state.waiters.isEmpty());
       start = null;
+      formerStart = null;
     }
     return hasWaiters;
   }
@@ -263,6 +278,7 @@ final class ShardSubscription extends Subscription<ShardChanges> {
 
   private void discardHistory() {
     start = null;
+    formerStart = null;
     partitions.values().forEach(state -> uncheckedWaiters.addAll(state.waiters));
     partitions.clear();
   }

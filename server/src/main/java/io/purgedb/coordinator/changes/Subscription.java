@@ -110,6 +110,6 @@ abstract class Subscription<R> {
     }
     boolean isIdle = failure == null && !applyResult(result);
     CompletableFuture<Void> pause = loop.delay(PAUSE_NANOS);
-    return isIdle ? CompletableFuture.allOf(pause, awaitChange()) : pause;
+    return isIdle ? CompletableFuture.allOf(pause, awaitChange()).exceptionally(_ -> null) : pause;
   }
 }

@@ -141,20 +141,30 @@ class PartitionFeedTest {
     assertThat(readPass(openFeed(2, "b", getToken(last.feed), NO_LIMIT))).isEmpty();
   }
 
-  @Test
-  void feedSkipsItsFirstPassOnlyIfItsPartitionIsUnchanged() {
-    startFollowers(1, "a");
-    String token = getToken(openFeed(2, "b", "now", NO_LIMIT));
-    for (String id : List.of("a:1", "b:1")) {
-      cluster.write(id, "{}");
-      cluster.scheduler.runFor(Duration.ofMillis(100));
-      ChangeFeed feed = openFeed(1, "b", token, NO_LIMIT);
-
-      feed.skipPassIfCurrent();
-
-      assertThat(feed.isFinished()).isEqualTo(id.equals("a:1"));
-      assertThat(feed.startSkippedPass()).isEqualTo(id.equals("a:1"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void feedSkipsItsFirstPassOnlyIfItsPartitionIsUnchanged(boolean losesIssuer) {
+    int issuerNodeId = cluster.getDatabase().placement().getFirst().getFirst();
+    int nodeId = (issuerNodeId + 1) % 3;
+    startFollowers(nodeId, "c");
+    Map<String, String> tokens = new HashMap<>();
+    Stream.of("a", "b")
+        .forEach(name -> tokens.put(name, getToken(openFeed(0, name, "now", NO_LIMIT))));
+    cluster.write("b:1", "{}");
+    cluster.scheduler.runFor(Duration.ofMillis(100));
+    if (losesIssuer) {
+      cluster.getNode(issuerNodeId).process().crash();
     }
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+    tokens.forEach(
+        (name, token) -> {
+          ChangeFeed feed = openFeed(nodeId, name, token, NO_LIMIT);
+          feed.skipPassIfCurrent();
+
+          assertThat(feed.isFinished()).isEqualTo(name.equals("a"));
+          assertThat(feed.startSkippedPass()).isEqualTo(name.equals("a"));
+        });
   }
 
   @Test
