@@ -334,21 +334,26 @@ public final class Rpc implements Network.Listener {
                 relay.createHandler(
                     local.method(), getCallerIndex(call.callId()), callerWorkerCount));
     Q request = registration.method().requestCodec().reader().apply(message);
-    if (!registration.method().isSheddable().test(request) || workClass.runsOnArrival()) {
-      dispatchTask(workClass, () -> runHandler(registration, call, request));
+    if (workClass.runsOnArrival()) {
+      loop.runAs(workClass, () -> runHandler(registration, call, request));
+      return;
+    }
+    // No request waits longer than its caller, which bounds the queue of a copy that lags.
+    long deadlineNanos = loop.getNanos() + timeoutNanos;
+    Runnable task =
+        () -> {
+          if (loop.getNanos() - deadlineNanos >= 0) {
+            shedRequest(call);
+          } else {
+            runHandler(registration, call, request);
+          }
+        };
+    if (!registration.method().isSheddable().test(request)) {
+      loop.execute(workClass, task);
     } else if (loop.isOverloaded(workClass)) {
       shedRequest(call);
     } else {
-      long deadlineNanos = loop.getNanos() + timeoutNanos;
-      loop.executeRequest(
-          workClass,
-          () -> {
-            if (loop.getNanos() - deadlineNanos >= 0) {
-              shedRequest(call);
-            } else {
-              runHandler(registration, call, request);
-            }
-          });
+      loop.executeRequest(workClass, task);
     }
   }
 
