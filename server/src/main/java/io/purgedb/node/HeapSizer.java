@@ -3,11 +3,14 @@ package io.purgedb.node;
 import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
+import io.purgedb.runtime.linux.HeapPages;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the heap a little above its live data. ZGC would otherwise fill the maximum heap before it
@@ -15,6 +18,7 @@ import javax.management.openmbean.CompositeData;
  * See journal/garbage-collector.md.
  */
 public final class HeapSizer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeapSizer.class);
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
   /** A few seconds of a busy worker's allocations. */
@@ -24,6 +28,7 @@ public final class HeapSizer {
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final long maxHeapBytes = Runtime.getRuntime().maxMemory();
   private final int workerCount;
+  private long previousCommittedBytes;
 
   private HeapSizer(int workerCount) {
     this.workerCount = workerCount;
@@ -64,6 +69,18 @@ public final class HeapSizer {
     // The notification of a pause has no usage.
     if (usedBytes > 0) {
       setLimit(usedBytes);
+      collapseNewPages();
+    }
+  }
+
+  /** A node whose heap never reaches its headroom is too idle to gain from huge pages. */
+  private void collapseNewPages() {
+    long committedBytes = Runtime.getRuntime().totalMemory();
+    if (committedBytes > Math.max(previousCommittedBytes, HEADROOM_BYTES_PER_WORKER)
+        && Boolean.parseBoolean(vm.getVMOption("UseTransparentHugePages").getValue())) {
+      previousCommittedBytes = committedBytes;
+      boolean isComplete = HeapPages.tryCollapsePages();
+      LOGGER.debug("The heap has {} bytes; all in huge pages: {}", committedBytes, isComplete);
     }
   }
 

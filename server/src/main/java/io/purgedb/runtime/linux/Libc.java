@@ -44,6 +44,7 @@ final class Libc {
   private static final int MAP_SHARED = 1;
   private static final long MAP_FAILED = -1;
   private static final int MADV_RANDOM = 1;
+  private static final int MADV_COLLAPSE = 25;
 
   private static final int PR_SET_DUMPABLE = 4;
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
@@ -302,6 +303,12 @@ final class Libc {
       }
     }
     return true;
+  }
+
+  /** Moves a range of memory to huge pages, and returns whether all of it is there. */
+  static boolean tryCollapsePages(long address, long sizeBytes) {
+    MemorySegment start = MemorySegment.ofAddress(address);
+    return callOnce(_ -> (int) MADVISE.invokeExact(start, sizeBytes, MADV_COLLAPSE)) == 0;
   }
 
   static void unmap(MemorySegment mapping) {
