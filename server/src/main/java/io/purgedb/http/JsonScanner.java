@@ -231,7 +231,10 @@ public final class JsonScanner {
         hasEscape = true;
         skipEscape();
       } else if (next >= 0x80) {
-        skipMultibyteSequence(next);
+        do {
+          skipMultibyteSequence(next);
+          next = getByte(offset);
+        } while (next >= 0x80);
       } else if (next >= ' ') {
         offset++;
       } else {

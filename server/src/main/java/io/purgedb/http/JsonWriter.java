@@ -216,16 +216,25 @@ public final class JsonWriter {
 
   private void appendHex(long value, int digitCount) {
     ensureCapacity(digitCount);
-    for (int shift = digitCount * 4 - 4; shift >= 0; shift -= 4) {
-      bytes[size++] = HEX_DIGITS[(int) (value >>> shift) & 0xF];
+    for (int index = 0; index < digitCount; index++) {
+      bytes[size + index] = HEX_DIGITS[(int) (value >>> (4 * (digitCount - 1 - index))) & 0xF];
     }
+    size += digitCount;
   }
 
-  private void appendAscii(String text) {
+  /** Appends bytes that are not JSON, such as those of a response head. */
+  JsonWriter appendBytes(byte[] source) {
+    append(source, 0, source.length);
+    return this;
+  }
+
+  /** Appends the low byte of each character. */
+  JsonWriter appendAscii(String text) {
     ensureCapacity(text.length());
     for (int index = 0; index < text.length(); index++) {
       bytes[size++] = (byte) text.charAt(index);
     }
+    return this;
   }
 
   private void append(int value) {

@@ -2,7 +2,6 @@ package io.purgedb.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -23,25 +22,30 @@ final class ResponseEncoder {
   private static final byte[] LINE_END = toBytes("\r\n");
   private static final int MAX_REUSED_BODY_BYTES = 64 << 10;
   private static final int MAX_CHUNK_FRAMING_BYTES = 12;
-  private static final String[] STATUS_LINES = new String[600];
+  private static final byte[][] STATUS_LINES = new byte[600][];
+  private static final byte[] JSON_CONTENT_TYPE_LINE =
+      toBytes("Content-Type: " + Response.JSON_CONTENT_TYPE + "\r\n");
+  private static final byte[] CONTENT_LENGTH = toBytes("Content-Length: ");
+  private static final byte[] ENTITY_TAG = toBytes("ETag: ");
 
   // Reused memory stays in the processor's cache, where a new array would displace other data.
   private static final ThreadLocal<JsonWriter> BODY_WRITER =
       ThreadLocal.withInitial(JsonWriter::new);
-  private static final ThreadLocal<StringBuilder> HEAD_BUILDER =
-      ThreadLocal.withInitial(StringBuilder::new);
+  private static final ThreadLocal<JsonWriter> HEAD_WRITER =
+      ThreadLocal.withInitial(JsonWriter::new);
 
-  private record DateHeader(long epochSecond, String line) {}
+  private record DateHeader(long epochSecond, byte[] line) {}
 
-  private static volatile DateHeader dateHeader = new DateHeader(0, "");
+  private static volatile DateHeader dateHeader = new DateHeader(0, new byte[0]);
 
   static {
     for (int status = 100; status < STATUS_LINES.length; status++) {
       STATUS_LINES[status] =
-          "HTTP/1.1 "
-              + HttpResponseStatus.valueOf(status)
-              + "\r\nCache-Control: must-revalidate\r\n"
-              + (status == 503 ? "Retry-After: 1\r\n" : "");
+          toBytes(
+              "HTTP/1.1 "
+                  + HttpResponseStatus.valueOf(status)
+                  + "\r\nCache-Control: must-revalidate\r\n"
+                  + (status == 503 ? "Retry-After: 1\r\n" : ""));
     }
   }
 
@@ -92,37 +96,47 @@ final class ResponseEncoder {
 
   private ByteBuf encodeResponse(byte[] body, int bodySizeBytes) {
     int sentSizeBytes = hasBody() ? bodySizeBytes : 0;
-    StringBuilder head = HEAD_BUILDER.get();
-    head.setLength(0);
-    head.append(STATUS_LINES[response.status]).append(getDateLine());
+    JsonWriter head = HEAD_WRITER.get().clear();
+    head.appendBytes(STATUS_LINES[response.status]).appendBytes(getDateLine());
     if (hasBasicChallenge) {
-      head.append("WWW-Authenticate: Basic realm=\"PurgeDB\"\r\n");
+      appendHeader(head, "WWW-Authenticate", "Basic realm=\"PurgeDB\"");
     }
     if (response.status != 304) {
-      head.append("Content-Type: ").append(response.contentType).append("\r\n");
-      if (response.source == null) {
-        head.append("Content-Length: ").append(bodySizeBytes).append("\r\n");
-      } else if (response.streamSizeBytes >= 0) {
-        head.append("Content-Length: ").append(response.streamSizeBytes).append("\r\n");
+      if (response.contentType.equals(Response.JSON_CONTENT_TYPE)) {
+        head.appendBytes(JSON_CONTENT_TYPE_LINE);
+      } else {
+        appendHeader(head, "Content-Type", response.contentType);
+      }
+      long contentLength = response.source == null ? bodySizeBytes : response.streamSizeBytes;
+      if (contentLength >= 0) {
+        head.appendBytes(CONTENT_LENGTH)
+            .writeNumber(contentLength)
+            .endValue()
+            .appendBytes(LINE_END);
       } else if (!isHttp10) {
-        head.append("Transfer-Encoding: chunked\r\n");
+        appendHeader(head, "Transfer-Encoding", "chunked");
       }
     }
     if (response.entityTag != null) {
-      response.entityTag.appendTo(head.append("ETag: \"")).append("\"\r\n");
+      head.appendBytes(ENTITY_TAG).writeRevision(response.entityTag).appendBytes(LINE_END);
     }
     for (int index = 0; index < response.headers.size(); index += 2) {
-      head.append(response.headers.get(index)).append(": ");
-      head.append(response.headers.get(index + 1)).append("\r\n");
+      appendHeader(head, response.headers.get(index), response.headers.get(index + 1));
     }
     if (!keepsAlive) {
-      head.append("Connection: close\r\n");
+      appendHeader(head, "Connection", "close");
     } else if (isHttp10) {
-      head.append("Connection: keep-alive\r\n");
+      appendHeader(head, "Connection", "keep-alive");
     }
-    ByteBuf buffer = allocator.ioBuffer(head.append("\r\n").length() + sentSizeBytes);
-    ByteBufUtil.writeAscii(buffer, head);
-    return buffer.writeBytes(body, 0, sentSizeBytes);
+    int headSizeBytes = head.appendBytes(LINE_END).getSizeBytes();
+    return allocator
+        .ioBuffer(headSizeBytes + sentSizeBytes)
+        .writeBytes(head.getArray(), 0, headSizeBytes)
+        .writeBytes(body, 0, sentSizeBytes);
+  }
+
+  private static void appendHeader(JsonWriter head, String name, String value) {
+    head.appendAscii(name).appendAscii(": ").appendAscii(value).appendBytes(LINE_END);
   }
 
   /** Returns one chunk of a stream; an empty {@code chunk} is the terminator. */
@@ -135,12 +149,12 @@ final class ResponseEncoder {
     return buffer.writeBytes(chunk).writeBytes(LINE_END);
   }
 
-  private static String getDateLine() {
+  private static byte[] getDateLine() {
     long epochSecond = System.currentTimeMillis() / 1000;
     DateHeader header = dateHeader;
     if (header.epochSecond() != epochSecond) {
       String date = DateFormatter.format(Date.from(Instant.ofEpochSecond(epochSecond)));
-      header = new DateHeader(epochSecond, "Date: " + date + "\r\n");
+      header = new DateHeader(epochSecond, toBytes("Date: " + date + "\r\n"));
       dateHeader = header;
     }
     return header.line();

@@ -405,6 +405,9 @@ public record Covers(
   /** Data files hold digests, so the covers of formats 1 to 4 must keep their result. */
   long mixInto(long hash) {
     long result = Hashing.mix(hash, watermark);
+    if (isEmpty() && purgedGeneration == 0) {
+      return result;
+    }
     for (Revision revision : legacyRevisions) {
       result = Hashing.mix(result, revision);
     }
