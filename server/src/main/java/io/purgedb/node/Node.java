@@ -250,7 +250,7 @@ public final class Node implements AutoCloseable {
                       loops.size(),
                       config
                           .tuning()
-                          .worker()
+                          .createWorkerConfig(config.cluster().workerCount())
                           .withDescriptorShare(config.cluster().workerCount())
                           .withHeapBytes(
                               Runtime.getRuntime().maxMemory() / config.cluster().workerCount()))));

@@ -1,10 +1,12 @@
 package io.purgedb.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ReplicationConfig.Expiry;
 import io.purgedb.storage.StoreConfig;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -63,6 +65,19 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
     return new Tuning(source, worker, writeRouting);
   }
 
+  /** Returns {@link #worker} with one worker's part of the node's compression threshold. */
+  Worker.Config createWorkerConfig(int workerCount) {
+    StoreConfig store = worker.store();
+    long thresholdBytes =
+        source.path("storage").hasNonNull("compression_threshold")
+            ? store.compressionThresholdBytes()
+            : getDefaultCompressionThreshold();
+    return new Worker.Config(
+        store.withCompressionThreshold(thresholdBytes / workerCount),
+        worker.replication(),
+        worker.index());
+  }
+
   private static StoreConfig readStore(SettingReader reader, int nodeCount) {
     StoreConfig defaults = StoreConfig.DEFAULT;
     Duration commitInterval =
@@ -83,9 +98,22 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
         defaults.maxUnsyncedBytes(),
         defaults.compactionBytesPerSecond(),
         defaults.registryFlushCount(),
-        reader.readEnum("storage.compression", defaults.compression()),
+        reader.readByteCount(
+            "storage.compression_threshold",
+            defaults.compressionThresholdBytes(),
+            "0KiB",
+            "1024TiB"),
         defaults.maxOpenFileCount(),
         defaults.maxCacheBytes());
+  }
+
+  /**
+   * Compression saves a third of the log and its writes, for about 20 us of CPU in each request.
+   * That pays once the page cache cannot hold the log. See journal/compression.md.
+   */
+  private static long getDefaultCompressionThreshold() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        / 2;
   }
 
   private static int readMaxCatchUpRate(SettingReader reader, int defaultRate) {

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param compactionBytesPerSecond the scan rate of a requested compaction while no client writes
  * @param registryFlushCount a copy with this many keys without leaves in memory moves them to a
  *     registry file
+ * @param compressionThresholdBytes documents are compressed while the log is at least this large
  * @param maxOpenFileCount the number of log and registry files that stay open between accesses
  * @param maxCacheBytes the size of the cache of decoded documents, which also stays within 1% of
  *     the heap
@@ -31,7 +32,7 @@ public record StoreConfig(
     long maxUnsyncedBytes,
     long compactionBytesPerSecond,
     int registryFlushCount,
-    Compression compression,
+    long compressionThresholdBytes,
     int maxOpenFileCount,
     long maxCacheBytes) {
   private static final int DEFAULT_MAX_OPEN_FILE_COUNT = 2048;
@@ -47,7 +48,7 @@ public record StoreConfig(
           32L << 20,
           128L << 20,
           4096,
-          Compression.COMPACTION,
+          Long.MAX_VALUE,
           DEFAULT_MAX_OPEN_FILE_COUNT,
           64L << 20);
 
@@ -84,12 +85,12 @@ public record StoreConfig(
         maxUnsyncedBytes,
         compactionBytesPerSecond,
         registryFlushCount,
-        Compression.NONE,
+        Long.MAX_VALUE,
         DEFAULT_MAX_OPEN_FILE_COUNT,
         0);
   }
 
-  public StoreConfig withCompression(Compression newCompression) {
+  public StoreConfig withCompressionThreshold(long thresholdBytes) {
     return new StoreConfig(
         minSegmentBytes,
         maxSegmentBytes,
@@ -100,7 +101,7 @@ public record StoreConfig(
         maxUnsyncedBytes,
         compactionBytesPerSecond,
         registryFlushCount,
-        newCompression,
+        thresholdBytes,
         maxOpenFileCount,
         maxCacheBytes);
   }
@@ -116,7 +117,7 @@ public record StoreConfig(
         maxUnsyncedBytes,
         compactionBytesPerSecond,
         registryFlushCount,
-        compression,
+        compressionThresholdBytes,
         maxOpenFileCount,
         newMaxCacheBytes);
   }
@@ -133,7 +134,7 @@ public record StoreConfig(
         maxUnsyncedBytes,
         compactionBytesPerSecond,
         registryFlushCount,
-        compression,
+        compressionThresholdBytes,
         Math.clamp(workerDescriptorCount / 8, 1, maxOpenFileCount),
         maxCacheBytes);
   }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.storage.Compression;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.CompactionReserve;
@@ -459,7 +458,7 @@ public final class Compactor {
   }
 
   private boolean tryReserveCompression(LogRecord record, int flags) {
-    if (config.compression() == Compression.NONE
+    if (!log.isCompressionDue()
         || record.type() != RecordType.DOCUMENT
         || !PayloadCompression.isCompressible(record.getSizeBytes(), flags)) {
       return false;

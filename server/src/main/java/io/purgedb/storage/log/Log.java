@@ -143,6 +143,11 @@ public final class Log {
     return syncedPosition;
   }
 
+  /** Returns whether the log is so large that new document records should be compressed. */
+  public boolean isCompressionDue() {
+    return getEndPosition() - files.getStartPosition() >= config.compressionThresholdBytes();
+  }
+
   public boolean isOverloaded() {
     return getEndPosition() + space.getWaitingBytes() - syncedPosition > config.maxUnsyncedBytes()
         || (openBatch.buffer.writerIndex() > config.maxUnsyncedBytes() / SLOW_DISK_BACKLOG_DIVISOR

@@ -439,18 +439,11 @@ final class SegmentShard implements ShardStore {
 
   private void appendDocument(
       int ordinal, @Nullable Document previous, Document document, long previousPosition) {
-    boolean compressesPayload =
-        switch (store.config.compression()) {
-          case NONE -> false;
-          case COMPACTION -> keys.isFree(ordinal);
-          case COMMIT -> true;
-        };
     if (!keys.isFree(ordinal)) {
       changes.remove(keys.getSequence(ordinal));
     }
     state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
-    DataRecords.appendDocument(
-        log, state, ordinal, previous, document, previousPosition, compressesPayload);
+    DataRecords.appendDocument(log, state, ordinal, previous, document, previousPosition);
     changes.add(state.updateSequence, ordinal);
     store.documentCache.offerDocument(
         DataRecords.unloadArchives(document),

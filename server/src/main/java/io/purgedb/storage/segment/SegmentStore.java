@@ -53,7 +53,6 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private static final String HISTORY_ATTRIBUTE = "continuity_history";
 
   final EventLoop loop;
-  final StoreConfig config;
   final Log log;
   final StoreState state;
   final StateRecords stateRecords;
@@ -68,6 +67,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private final Marker stampMarker;
   private final AppliedMetadata previouslyAppliedMetadata;
   private final Path directory;
+  private final StoreConfig config;
   private final boolean hasDamagedLog;
 
   /** The end of the records that were replayed, or 0 if there were none. */

@@ -68,8 +68,7 @@ public final class DataRecords {
       int ordinal,
       @Nullable Document previous,
       Document document,
-      long previousPosition,
-      boolean compressesPayload) {
+      long previousPosition) {
     long[] archiveIds = collectArchiveIds(document);
     // Most updates keep their archives, and then need no access to the archive table.
     // A new key may find the archives of a lost record at its ordinal.
@@ -112,7 +111,7 @@ public final class DataRecords {
     } else {
       ByteBuf payload = log.beginPayload();
       DocumentCodec.writeDocument(payload, stored);
-      flags |= compressesPayload ? PayloadCompression.compressPayload(payload) : 0;
+      flags |= log.isCompressionDue() ? PayloadCompression.compressPayload(payload) : 0;
       writeLongs(metadata.writeByte(flags).writeLong(digest), archiveIds);
       if (pages.ids().length > 0) {
         writeLongs(metadata, pages.ids());

@@ -6,10 +6,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.Document;
-import io.purgedb.storage.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CompressionTest {
@@ -18,31 +16,28 @@ class CompressionTest {
 
   private final StoreFixture fixture = StoreFixture.createWithShard(1, 64 << 10);
 
-  @ParameterizedTest
-  @CsvSource({"NONE,false,false,false", "COMPACTION,true,false,true", "COMMIT,true,true,true"})
-  void settingSelectsTheCompressedRecords(
-      Compression compression,
-      boolean compressesCreation,
-      boolean compressesUpdate,
-      boolean compressesCopy) {
-    restartWith(compression);
-    fixture.write("a", FIRST_TEXT);
-    Document updated = fixture.write("a", SECOND_TEXT);
+  @Test
+  void compressesNewAndMovedRecordsOnceTheLogReachesTheThreshold() {
+    restartWithThreshold(100_000);
+    Document written = fixture.write("a", FIRST_TEXT);
+    fixture.write("large", "x".repeat(100_000));
+    fixture.write("b", SECOND_TEXT);
     fixture.sync();
-    assertThat(isCompressed(FIRST_TEXT)).isEqualTo(compressesCreation);
-    assertThat(isCompressed(SECOND_TEXT)).isEqualTo(compressesUpdate);
+    assertThat(isCompressed(FIRST_TEXT)).isFalse();
+    assertThat(isCompressed(SECOND_TEXT)).isTrue();
 
     fixture.scheduler.await(fixture.store.compact());
+    fixture.restart();
 
-    assertThat(isCompressed(SECOND_TEXT)).isEqualTo(compressesCopy);
-    assertThat(encode(fixture.load("a"))).isEqualTo(encode(updated));
-    restartWith(Compression.NONE);
-    assertThat(encode(fixture.load("a"))).isEqualTo(encode(updated));
+    assertThat(isCompressed(FIRST_TEXT)).isTrue();
+    assertThat(encode(fixture.load("a"))).isEqualTo(encode(written));
+    restartWithThreshold(Long.MAX_VALUE);
+    assertThat(encode(fixture.load("a"))).isEqualTo(encode(written));
   }
 
   @Test
   void scannerFindsACompressedBodyUntilItIsPurged() {
-    restartWith(Compression.COMMIT);
+    restartWithThreshold(0);
     fixture.write("purged", FIRST_TEXT);
     fixture.write("retained", SECOND_TEXT);
     fixture.sync();
@@ -67,7 +62,7 @@ class CompressionTest {
         .forEach(text::appendCodePoint);
     fixture.write("a", text.toString());
     fixture.sync();
-    restartWith(Compression.COMPACTION);
+    restartWithThreshold(0);
 
     fixture.scheduler.await(fixture.store.compact());
 
@@ -77,8 +72,8 @@ class CompressionTest {
     assertThat(fixture.getShard().getRecordSizeBytes(toKey("a"))).isGreaterThan(5000);
   }
 
-  private void restartWith(Compression compression) {
-    fixture.config = fixture.config.withCompression(compression);
+  private void restartWithThreshold(long thresholdBytes) {
+    fixture.config = fixture.config.withCompressionThreshold(thresholdBytes);
     fixture.restart();
   }
 

@@ -6,7 +6,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.ShardId;
-import io.purgedb.storage.Compression;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
@@ -45,9 +44,10 @@ class SegmentStoreCrashTest {
   void keepsEveryAcknowledgedChangeAndErasesEveryPurgeWithCompression() {
     forEachSeed(
         seed -> {
-          Compression compression = seed % 3 == 0 ? Compression.COMMIT : Compression.COMPACTION;
+          long thresholdBytes = seed % 3 * 4096;
           runWithCrashes(
-              new StoreFixture(seed, createFixture(seed).config.withCompression(compression)));
+              new StoreFixture(
+                  seed, createFixture(seed).config.withCompressionThreshold(thresholdBytes)));
         });
   }
 

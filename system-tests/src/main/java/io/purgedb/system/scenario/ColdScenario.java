@@ -6,6 +6,7 @@ import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
@@ -46,6 +47,12 @@ final class ColdScenario extends LatencyScenario {
   ColdScenario() {
     documentCount = 5_000_000;
     requestRate = 16_300;
+  }
+
+  /** The default has the same effect on a machine whose memory is smaller than its data. */
+  @Override
+  Map<String, Object> getSettings() {
+    return Map.of("storage.compression_threshold", "0KiB");
   }
 
   @Override
