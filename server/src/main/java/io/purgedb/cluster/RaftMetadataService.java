@@ -1,18 +1,16 @@
 package io.purgedb.cluster;
 
-import io.purgedb.cluster.MetadataHistory.StateId;
-import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.cluster.LeaderProtocol.KnownState;
+import io.purgedb.cluster.LeaderProtocol.ProposalRequest;
+import io.purgedb.cluster.LeaderProtocol.Reply;
 import io.purgedb.cluster.raft.MachineToken;
 import io.purgedb.cluster.raft.RaftMembership;
 import io.purgedb.cluster.raft.RaftVoter;
 import io.purgedb.cluster.raft.VoterHost;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.SingleFlight;
 import io.purgedb.runtime.io.FileSystem;
-import io.purgedb.transport.Codec;
-import io.purgedb.transport.Method;
 import io.purgedb.transport.Network;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;
@@ -31,18 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link MetadataService} of a node: its cache, its voter if it is one, and its client. */
 public final class RaftMetadataService implements MetadataService {
-  /** The state that the caller of a read has already. Version 0 asks for the whole state. */
-  private record KnownState(String clusterId, StateId stateId) {
-    KnownState(ClusterMetadata state) {
-      this(state.clusterId(), state.getHistory().getStateId());
-    }
-  }
-
-  private record Reply(Outcome outcome, MetadataDelta delta) {}
-
-  /** The reply is a delta against {@code knownVersion}. */
-  private record ProposalRequest(MetadataProposal proposal, long knownVersion) {}
-
   /** This node's part in the Raft group of one voter epoch. */
   private record Group(
       ClusterMetadata initialState, MetadataStateMachine stateMachine, RaftVoter voter) {
@@ -51,34 +37,6 @@ public final class RaftMetadataService implements MetadataService {
     }
   }
 
-  private static final Method<KnownState, Optional<MetadataDelta>> READ =
-      new Method<>(
-          68,
-          new Codec<>(
-              (buffer, known) -> {
-                Encoding.writeString(buffer, known.clusterId());
-                StateId.CODEC.writer().accept(buffer, known.stateId());
-              },
-              buffer ->
-                  new KnownState(
-                      Encoding.readString(buffer), StateId.CODEC.reader().apply(buffer))),
-          Codecs.createOptional(MetadataDelta.CODEC));
-  private static final Method<ProposalRequest, Reply> PROPOSE =
-      new Method<>(
-          69,
-          new Codec<>(
-              (buffer, request) -> {
-                MetadataProposal.write(buffer, request.proposal());
-                buffer.writeLong(request.knownVersion());
-              },
-              buffer -> new ProposalRequest(MetadataProposal.read(buffer), buffer.readLong())),
-          new Codec<>(
-              (buffer, reply) -> {
-                Outcome.write(buffer, reply.outcome());
-                MetadataDelta.CODEC.writer().accept(buffer, reply.delta());
-              },
-              buffer ->
-                  new Reply(Outcome.read(buffer), MetadataDelta.CODEC.reader().apply(buffer))));
   private static final Duration VALIDATION_PERIOD = Duration.ofSeconds(10);
   private static final int MAX_PENDING_READ_COUNT = 16_384;
   private static final int MAX_PENDING_COMMAND_COUNT = 256;
@@ -188,8 +146,8 @@ public final class RaftMetadataService implements MetadataService {
             secureRandom);
     lossAcceptance.registerMethod();
     group = startGroup(cached.version() > 0 ? createInitialState(cached) : newClusterState);
-    rpc.register(READ, this::serveRead);
-    rpc.register(PROPOSE, this::serveProposal);
+    rpc.register(LeaderProtocol.READ, this::serveRead);
+    rpc.register(LeaderProtocol.PROPOSE, this::serveProposal);
   }
 
   /**
@@ -460,7 +418,7 @@ public final class RaftMetadataService implements MetadataService {
   /** A delta does not apply to the state of another history, so the read is repeated without it. */
   private CompletableFuture<ClusterMetadata> fetchLatest(ClusterMetadata known) {
     return leader
-        .callLeader(READ, new KnownState(known))
+        .callLeader(LeaderProtocol.READ, new KnownState(known))
         .thenCompose(
             response ->
                 response
@@ -493,7 +451,9 @@ public final class RaftMetadataService implements MetadataService {
       MetadataProposal proposal, ClusterMetadata known) {
     return leader
         .retryUntilTimeout(
-            () -> leader.callLeader(PROPOSE, new ProposalRequest(proposal, known.version())))
+            () ->
+                leader.callLeader(
+                    LeaderProtocol.PROPOSE, new ProposalRequest(proposal, known.version())))
         .thenCompose(
             reply ->
                 reply

@@ -11,7 +11,6 @@ import io.purgedb.simulator.history.KnownRevision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A store that gets metadata of another history than the one that it has applied. */
@@ -82,7 +81,7 @@ class MetadataForkStoreTest {
   }
 
   private ClusterMetadata createFork(
-      long baseVersion, long firstVersion, SortedMap<String, DatabaseInfo> databases) {
+      long baseVersion, long firstVersion, Map<String, DatabaseInfo> databases) {
     return new ClusterMetadata(
         Math.max(firstVersion, applied.version() + 1),
         applied.clusterId(),
