@@ -15,5 +15,5 @@
 **Second fix.** Every index segment stayed open, so many databases could still exhaust the limit. `OpenFileCache` now closes the least recently read segments of a worker.
 Reasoned, not measured: each read takes the worker's lock twice, and one of a closed file leaves the event loop. `OpenFileCountTest` and `OpenFileCacheTest` show it.
 
-**Still open.** Log and registry files stay open, and a node stops when it cannot open another. `OpenStoreFileTest` has the expected failures.
-The cache was not extended to them: log files are overwritten and renamed while they are read, and a failed reopen of either kind would stop the node on a read.
+**Third fix.** Log and registry files stayed open. A store now opens them through `ReopeningFileSystem`, which follows renames, and keeps a written file open until its sync, so that no write-back error is lost.
+It closes a descriptor before it opens another. `OpenStoreFileTest` purges and restarts with 256 log files under a limit of 16, and the store's crash tests run with 8 open files.

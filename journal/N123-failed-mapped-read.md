@@ -21,10 +21,18 @@ The ranges overlap, but the least disturbed pair lost 18%, at 127 instead of 102
 
 ## Unreadable log sectors
 
-**Still open.** Each read of one stops the node, also at its start, and the scrubber skips the rest of that file or the log. The operator must replace the disk.
+Each read of one stopped the node, also at its start.
 The scrubber only logged its error. It now also sets `scrub_read_errors`, which has an alert.
 
 **Failed attempt.** A block that failed twice counted as damage, so that its records were fetched from the peers and compaction overwrote it.
 That was undone: a transient error would destroy intact records, also those of a sole copy.
 
-**Test.** `UnreadableSectorTest`, on a simulated disk, with expected failures.
+**Fix.** The same, under three conditions (`BadBlocks`): two reachable peers of each copy serve, a sync between the two reads succeeds, and the store has had fewer than 64 such blocks.
+During a start the peers are unknown, and it suffices that the placement has them. The read returns invalid bytes, so the existing handling of damage does the rest. Otherwise the node stops as before.
+
+**Rejected on paper.** Failing only the request with 503: callers such as `CopyRules` take that status as proof that the copy is recovering, and would skip a rule.
+Waiting for a retry: the waiting loads would be unbounded.
+
+**Cost.** A transient error in single blocks that hits the same record on all its copies at once now discards it, as bit errors there would.
+
+**Tests.** `UnreadableSectorTest` and `DiskFaultTest.unreadableSectorIsRepairedFromThePeers`, on a simulated disk. No real device error was injected.
