@@ -43,6 +43,8 @@ import io.purgedb.replication.sync.CheckpointExpiry;
 import io.purgedb.replication.sync.ConfirmationReplica;
 import io.purgedb.replication.sync.CopyRecovery;
 import io.purgedb.replication.sync.MoveDriver;
+import io.purgedb.replication.sync.NoticePoller;
+import io.purgedb.replication.sync.NoticeSource;
 import io.purgedb.replication.sync.PrepareReplica;
 import io.purgedb.replication.sync.SyncDelayMonitor;
 import io.purgedb.replication.sync.SyncProbe;
@@ -133,8 +135,10 @@ public final class Replication implements ChangeCursors {
         new CopyRecovery(context, copies, witnesses, antiEntropy, this::recreateCopy, periodNanos);
     moveDriver = new MoveDriver(context, store, metadataService, copies, target);
     loop.scheduleRepeatedly(periodNanos, moveDriver::checkMoves);
-    barrier = new BarrierService(context, copies, target, antiEntropy);
-    changeConfirmation = new ChangeConfirmation(context, copies, antiEntropy);
+    NoticePoller notices = new NoticePoller(context, writer, target);
+    NoticeSource.registerMethods(rpc, copies);
+    barrier = new BarrierService(context, copies, target, antiEntropy, notices);
+    changeConfirmation = new ChangeConfirmation(context, copies, notices);
     syncProbe = new SyncProbe(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
     ProposalLocks locks = new ProposalLocks(loop);
@@ -197,6 +201,11 @@ public final class Replication implements ChangeCursors {
 
   public Barrier getBarrier() {
     return barrier;
+  }
+
+  /** See {@link BarrierService#awaitNotices}. */
+  public Barrier getQueryBarrier() {
+    return barrier::awaitNotices;
   }
 
   public ChangeConfirmation getChangeConfirmation() {

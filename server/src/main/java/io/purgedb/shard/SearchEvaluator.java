@@ -50,12 +50,6 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
     return true;
   }
 
-  /** An index holds synced changes only, so only the hits that a search loads need a sync. */
-  @Override
-  public boolean awaitsSync() {
-    return true;
-  }
-
   private static final class Search {
     private final Evaluation evaluation;
     private final TextAnalyzer analyzer;
@@ -106,7 +100,6 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
       final BitSet shards = new BitSet();
       final List<Target> targets = new ArrayList<>();
       final List<Row> rows = new ArrayList<>();
-      final List<CompletableFuture<Void>> syncs = new ArrayList<>();
       int visitedCount;
 
       PageLoad(SearchResult result) {
@@ -124,7 +117,6 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
         return evaluation
             .getLoader()
             .visitDocuments(targets, null, this::visitDocument)
-            .thenCompose(_ -> Futures.awaitAll(syncs))
             .thenApply(_ -> createPage());
       }
 
@@ -135,9 +127,6 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
         int ordinal = copy.findOrdinal(document.key());
         boolean isChanged =
             ordinal < 0 || copy.getUpdateSequence(ordinal) > result.updateSequences()[hit.shard()];
-        if (isChanged) {
-          syncs.add(copy.awaitSync());
-        }
         if (DocumentLoader.isLive(document)
             && (!isChanged
                 || TextSearch.matchDocument(

@@ -31,9 +31,4 @@ public interface ShardEvaluator<Q, R> {
   default boolean readsKey(Q parameters, DocumentKey key) {
     return true;
   }
-
-  /** Returns whether {@link #evaluate} itself waits until everything that it read is synced. */
-  default boolean awaitsSync() {
-    return false;
-  }
 }

@@ -65,7 +65,7 @@ public final class ShardResponder {
     this.loop = loop;
     this.rpc = rpc;
     this.store = store;
-    this.barrier = replication.getBarrier();
+    this.barrier = replication.getQueryBarrier();
     this.confirmation = replication.getChangeConfirmation();
     this.findRules = replication::findRules;
     this.metadata = metadata;
@@ -181,28 +181,30 @@ public final class ShardResponder {
                 evaluation.getAnsweredShards().isEmpty()
                         || !Arrays.equals(integrityIds, getIntegrityIds(copies))
                     ? declineShards()
-                    : (evaluator.awaitsSync()
-                            ? CompletableFuture.<Void>completedFuture(null)
-                            : store.awaitSync())
+                    : awaitDurability(
+                            evaluation, evaluator.requiresSavedState(request.parameters()))
                         .thenApply(
-                            _ ->
+                            isDurable ->
                                 new WorkerResult<>(
-                                    new Answer<>(evaluation.getAnsweredShards(), result),
-                                    loader.getVisitedBytes())))
-        .thenCompose(
-            result ->
-                result.answer == null || !evaluator.requiresSavedState(request.parameters())
-                    ? CompletableFuture.completedFuture(result)
-                    : confirmation
-                        .confirmChanges(
-                            shards.stream()
-                                .filter(shard -> evaluation.getAnsweredShards().get(shard.index()))
-                                .toList())
-                        .thenCompose(
-                            isSaved ->
-                                isSaved
-                                    ? CompletableFuture.completedFuture(result)
-                                    : declineShards()));
+                                    isDurable
+                                        ? new Answer<>(evaluation.getAnsweredShards(), result)
+                                        : null,
+                                    loader.getVisitedBytes())));
+  }
+
+  /** Returns whether all that {@code evaluation} can have read is synced, or saved if required. */
+  private CompletableFuture<Boolean> awaitDurability(
+      Evaluation evaluation, boolean requiresSavedState) {
+    if (!requiresSavedState) {
+      return store.awaitSync().thenApply(_ -> true);
+    }
+    List<ShardId> answeredShards = new ArrayList<>(evaluation.getCopies().size());
+    for (ShardStore copy : evaluation.getCopies()) {
+      if (evaluation.getAnsweredShards().get(copy.getShard().index())) {
+        answeredShards.add(copy.getShard());
+      }
+    }
+    return confirmation.confirmChanges(answeredShards);
   }
 
   /** A copy that finds a damaged record forgets its key, so a concurrent result may lack a row. */

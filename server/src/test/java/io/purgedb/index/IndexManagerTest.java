@@ -37,15 +37,18 @@ class IndexManagerTest {
       new IndexFixture(1, IndexFixture.createConfig(4, 200, MAX_AWAITED_BUILD_COUNT));
 
   @Test
-  void searchWaitsUntilItsInputIsSynced() {
-    fixture.waitUntilIdle();
+  void indexedChangeThatACrashUndoesLeavesTheIndex() {
     fixture.write("a", "alpha");
-    CompletableFuture<Void> sync = fixture.copy.awaitSync();
-    CompletableFuture<Boolean> wasSynced =
-        fixture.startSearch("alpha").thenApply(_ -> sync.isDone());
-    assertThat(sync).isNotDone();
-    assertThat(fixture.await(wasSynced)).isTrue();
-    assertThat(fixture.startSearch("alpha")).isCompleted();
+    fixture.await(fixture.compactIndexes());
+    fixture.write("a", "beta");
+    assertThat(fixture.countHits("beta")).isEqualTo(1);
+    assertThat(fixture.copy.awaitSync()).isNotDone();
+
+    fixture.crash(true);
+    fixture.open();
+
+    assertThat(fixture.countHits("beta")).isZero();
+    assertThat(fixture.countHits("alpha")).isEqualTo(1);
   }
 
   @Test

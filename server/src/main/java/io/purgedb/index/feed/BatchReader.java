@@ -35,7 +35,6 @@ final class BatchReader {
   private final List<CompletableFuture<Document>> loads = new ArrayList<>();
   private long scannedSequence;
   private int scannedCount;
-  private int scannedOrdinal;
   private int coldCount;
   private boolean isComplete;
 
@@ -50,8 +49,8 @@ final class BatchReader {
   }
 
   /**
-   * Scans and loads the changes after {@code start}. The caller must use {@link #awaitSync} before
-   * it applies the result.
+   * Scans and loads the changes after {@code start}. They may be unsynced: a manifest waits for the
+   * sync.
    *
    * @param maxColdLoadCount the limit for documents that are not cached, whose size is unknown
    */
@@ -91,17 +90,6 @@ final class BatchReader {
         : Futures.awaitAll(loads).thenApply(ignored -> createBatch(end));
   }
 
-  /**
-   * Completes when the input of the batch is durable. An incomplete batch of cached documents needs
-   * only its last change, which a backlog has long synced. An unsynced change may then hide an
-   * earlier one, but no query or commit depends on that without a sync of the whole copy.
-   */
-  CompletableFuture<Void> awaitSync() {
-    return isComplete || coldCount > 0
-        ? copy.awaitSync()
-        : copy.awaitSync(copy.getKey(scannedOrdinal));
-  }
-
   private int getRemainingCount() {
     return maxDocumentCount - reindexedOrdinals.size() - scannedCount / SCANS_PER_LOAD;
   }
@@ -123,7 +111,7 @@ final class BatchReader {
     for (int index = startIndex; index < reindexedOrdinals.size(); index++) {
       scannedCount++;
       scannedSequence = reindexedSequences.getLong(index);
-      scannedOrdinal = reindexedOrdinals.getInt(index);
+      int scannedOrdinal = reindexedOrdinals.getInt(index);
       switch (consumer.classifyChange(scannedOrdinal, copy.getFlags(scannedOrdinal))) {
         case REMOVE -> removedOrdinals.add(scannedOrdinal);
         case REINDEX -> {

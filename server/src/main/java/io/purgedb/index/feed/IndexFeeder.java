@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one {@link IndexConsumer} current: it feeds it synced changes, and advances its purge
- * checkpoint after each commit. Without queries it feeds rarely, so that one batch covers all the
- * updates of a frequently updated document.
+ * Keeps one {@link IndexConsumer} current: it feeds it changes, synced or not, and advances its
+ * purge checkpoint after each commit. Without queries it feeds rarely, so that one batch covers all
+ * the updates of a frequently updated document.
  *
  * <p>States: {@code OPENING} becomes {@code READY} with a built commit, and otherwise {@code
  * BUILDING}. That and {@code REBUILDING} become {@code READY} with the first complete batch. An
@@ -140,10 +140,10 @@ public final class IndexFeeder {
             future.completeExceptionally(refusal);
           }
         });
-    return future;
+    return future.thenCompose(_ -> copy.awaitSync());
   }
 
-  /** Does the same without a future, for a search that waits for many copies. */
+  /** Does the same without the sync, which a search overlaps with its confirmation. */
   public void awaitCurrent(boolean isQuery, long nowNanos, WaitListener listener) {
     if (!checkValidity() || (isQuery && !acceptsQueries())) {
       listener.finishWait(createRefusal());
@@ -336,17 +336,9 @@ public final class IndexFeeder {
         .thenCompose(
             batch -> {
               resources.loadedBatchBytes += batch.sizeBytes();
-              return awaitSync(reader)
-                  .thenCompose(_ -> applyBatch(batch, reader))
+              return applyBatch(batch, reader)
                   .whenComplete((_, _) -> resources.loadedBatchBytes -= batch.sizeBytes());
             });
-  }
-
-  /** One sync completes the futures of many indexes, so each continues in a task of its own. */
-  private CompletableFuture<Void> awaitSync(BatchReader reader) {
-    CompletableFuture<Void> sync =
-        checkValidity() ? reader.awaitSync() : CompletableFuture.completedFuture(null);
-    return sync.isDone() ? sync : sync.thenCompose(_ -> resources.queueTask(selectWorkClass()));
   }
 
   private CompletableFuture<Void> applyBatch(Batch batch, BatchReader reader) {

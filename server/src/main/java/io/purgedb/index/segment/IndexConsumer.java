@@ -21,7 +21,7 @@ public interface IndexConsumer {
   }
 
   /**
-   * Synced changes. Each ordinal occurs at most once.
+   * Changes, which may be unsynced. Each ordinal occurs at most once.
    *
    * @param documents the state of each of {@code reindexedOrdinals}, which replaces the indexed one
    * @param position the position of the index after the batch

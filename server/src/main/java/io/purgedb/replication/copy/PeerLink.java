@@ -129,6 +129,9 @@ public final class PeerLink {
   /** The logical time at which that round ended. */
   public long completionLogicalTime;
 
+  /** The logical start time of the latest poll, all of whose changes the copy holds. */
+  private long noticeLogicalTime;
+
   /**
    * The start of the latest round that applied every purge of a serving peer, but had no space for
    * its changes.
@@ -286,7 +289,8 @@ public final class PeerLink {
   public void advanceCursors(SyncProtocol.Page page) {
     long cursor = page.cursor();
     advancePurgeCursor(page);
-    if (updateCursor != cursor) {
+    // A notice may have overtaken the round.
+    if (updateCursor < cursor) {
       updateCursor = cursor;
       copy.markDirty();
     }
@@ -301,6 +305,21 @@ public final class PeerLink {
                 }
               });
     }
+  }
+
+  /**
+   * Records that the copy holds the changes of a notice that it requested at {@code logicalTime}.
+   */
+  public void recordNotice(long logicalTime, long syncedSequence) {
+    noticeLogicalTime = Math.max(noticeLogicalTime, logicalTime);
+    if (updateCursor < syncedSequence) {
+      updateCursor = syncedSequence;
+      copy.markDirty();
+    }
+  }
+
+  public boolean hasNoticeAfter(long logicalTime) {
+    return noticeLogicalTime > logicalTime;
   }
 
   /** Records the durable progress that the peer reports in {@code position}. */

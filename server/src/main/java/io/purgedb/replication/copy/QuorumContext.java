@@ -68,11 +68,6 @@ public final class QuorumContext {
     return retryPolicy;
   }
 
-  /** Returns the timer of {@link #getQuorumHealth}. */
-  public PeerHealth hedgeTimer() {
-    return getQuorumHealth();
-  }
-
   /**
    * Returns the observations of calls that one copy answers by itself, for the current work class.
    */

@@ -1,12 +1,13 @@
 package io.purgedb.replication.sync;
 
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.transport.PeerHealth;
+import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,49 +16,72 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Implements a {@link Barrier} as a complete anti-entropy round with one serving peer of each
- * shard. A saved change is on two copies, so it is on the local one or on that peer.
+ * shard, or as its commit notice. A saved change is on two copies, so it is on the local one or on
+ * that peer.
  */
 public final class BarrierService implements Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long ROUND_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** Longer than two rounds and the interval between them on a saturated node. */
-  static final long MAX_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  /** From this age a barrier asks every peer for a round, whatever the hedge budget. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
-  private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** A barrier usually takes up to three average durations of a round. */
-  private static final int HEDGE_DELAY_FACTOR = 6;
-
-  /** A peer is slow if its rounds take longer than twice those of the other by this much. */
-  private static final long SLOW_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** Exceeds every result of {@link #computeCost}. */
+  static final long UNSUITABLE_COST = 4L << Integer.SIZE;
 
   private final QuorumContext context;
   private final LocalCopies copies;
   private final SyncTarget target;
   private final AntiEntropy antiEntropy;
+  private final NoticePoller notices;
+  private final PeerHealth health;
   private @Nullable Waiter lastWaiter;
 
   public BarrierService(
-      QuorumContext context, LocalCopies copies, SyncTarget target, AntiEntropy antiEntropy) {
+      QuorumContext context,
+      LocalCopies copies,
+      SyncTarget target,
+      AntiEntropy antiEntropy,
+      NoticePoller notices) {
     this.context = context;
     this.copies = copies;
     this.target = target;
     this.antiEntropy = antiEntropy;
+    this.notices = notices;
+    health = notices.health;
   }
 
   @Override
   public CompletableFuture<List<ShardId>> await(List<ShardId> shards) {
-    // No round has started since that waiter, so the rounds that pass it also follow this call.
+    return startWaiter(shards, false);
+  }
+
+  /** As {@link #await}, but cheaper, and it may leave the purge cursors behind the peer's log. */
+  public CompletableFuture<List<ShardId>> awaitNotices(List<ShardId> shards) {
+    return startWaiter(shards, true);
+  }
+
+  private CompletableFuture<List<ShardId>> startWaiter(
+      List<ShardId> shards, boolean acceptsNotices) {
+    // No call has started since that waiter, so the calls that pass it also follow this one.
     if (lastWaiter != null
         && lastWaiter.logicalTime == target.getLogicalTime()
         && !lastWaiter.isFinished()
+        && lastWaiter.acceptsNotices == acceptsNotices
         && lastWaiter.workClass == context.loop().getWorkClass()
         && lastWaiter.shards.equals(shards)) {
-      lastWaiter.awaitedSessions.forEach(PeerSession::markContended);
       return lastWaiter.result;
     }
-    lastWaiter = new Waiter(shards);
+    lastWaiter = new Waiter(shards, acceptsNotices);
     return lastWaiter.start();
+  }
+
+  /**
+   * Among equal peers the node that follows this one is cheapest, so one message serves all copies.
+   */
+  static long computeCost(Rpc rpc, PeerHealth health, int nodeId, long nowNanos) {
+    long penalty = !rpc.isResponsive(nodeId) ? 2 : health.isAvoided(nodeId, nowNanos) ? 1 : 0;
+    return (penalty << Integer.SIZE) + Integer.toUnsignedLong(nodeId - rpc.getLocalNodeId());
   }
 
   /**
@@ -89,25 +113,46 @@ public final class BarrierService implements Barrier {
                 ? CompletableFuture.completedFuture(true)
                 : context
                     .loop()
-                    .delay(MIN_HEDGE_DELAY_NANOS)
+                    .delay(ROUND_RETRY_NANOS)
                     .thenCompose(_ -> awaitRound(link, logicalTime, deadlineNanos)));
   }
 
-  /** One call of {@link #await}, and the equal ones that follow before the next round starts. */
-  private final class Waiter implements HedgeTimer.Operation {
+  /** What one barrier has asked of one node. */
+  private static final class NodeCalls {
+    final int nodeId;
+    final boolean wasReachable;
+    final long cost;
+
+    /** The links for the next call. */
+    final List<PeerLink> links = new ArrayList<>();
+
+    boolean wasPolled;
+    boolean awaitsPoll;
+    boolean awaitsRound;
+
+    NodeCalls(int nodeId, boolean wasReachable, long cost) {
+      this.nodeId = nodeId;
+      this.wasReachable = wasReachable;
+      this.cost = cost;
+    }
+  }
+
+  /** One barrier, and the equal ones that follow before the next poll or round starts. */
+  private final class Waiter implements PeerHealth.Watcher {
     private final long logicalTime = target.incrementLogicalClock();
     private final long startNanos = context.loop().getNanos();
     private final WorkClass workClass = context.loop().getWorkClass();
     private final List<ShardId> shards;
+    private final boolean acceptsNotices;
     private final List<ShardCopy> candidates;
-    private final List<PeerSession> awaitedSessions = new ArrayList<>(2);
+    private final List<NodeCalls> nodes = new ArrayList<>(2);
     private final CompletableFuture<List<ShardId>> result = new CompletableFuture<>();
-
     private long nextCheckAgeNanos;
-    private long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS;
+    private int queuedResultCount;
 
-    Waiter(List<ShardId> shards) {
+    Waiter(List<ShardId> shards, boolean acceptsNotices) {
       this.shards = shards;
+      this.acceptsNotices = acceptsNotices;
       candidates = new ArrayList<>(shards.size());
       for (ShardId shard : shards) {
         ShardCopy copy = copies.findCopy(shard);
@@ -118,23 +163,9 @@ public final class BarrierService implements Barrier {
     }
 
     CompletableFuture<List<ShardId>> start() {
-      List<PeerSession> sessions = new ArrayList<>(2);
-      for (ShardCopy copy : candidates) {
-        PeerLink link = findPreferredLink(copy);
-        if (link != null) {
-          addSession(sessions, link);
-        }
-      }
-      for (PeerSession session : sessions) {
-        hedgeDelayNanos =
-            Math.clamp(
-                HEDGE_DELAY_FACTOR * session.getAverageDurationNanos(),
-                hedgeDelayNanos,
-                MAX_HEDGE_DELAY_NANOS);
-      }
-      awaitRounds(sessions);
+      askPreferredPeers(candidates);
       completeIfSettled();
-      context.hedgeTimer().watch(this, startNanos);
+      health.watch(this, startNanos);
       return result;
     }
 
@@ -149,46 +180,111 @@ public final class BarrierService implements Barrier {
       long ageNanos = nowNanos - startNanos;
       // Hundreds of barriers may wait for a catch-up, and each check visits all of their shards.
       if (ageNanos >= nextCheckAgeNanos
-          && (awaitedSessions.isEmpty()
-              || ageNanos >= hedgeDelayNanos
-              || !awaitedSessions.stream()
-                  .allMatch(session -> context.rpc().isResponsive(session.nodeId)))) {
+          && queuedResultCount == 0
+          && (ageNanos >= STALL_NANOS || !awaitsResponsiveNode() || health.tryAcquireHedge())) {
         nextCheckAgeNanos = Math.min(ageNanos + ageNanos / 4, TIMEOUT_NANOS);
-        askAllPeers();
+        for (ShardCopy copy : listOpenCopies()) {
+          copy.links.stream()
+              .filter(this::isReachable)
+              .forEach(link -> getNode(link).links.add(link));
+        }
+        startCalls(ageNanos >= STALL_NANOS);
+        completeIfSettled();
       }
-      context.hedgeTimer().watch(this, nowNanos);
+      health.watch(this, nowNanos);
     }
 
-    /** Turns to every peer of the shards that are still open. */
-    private void askAllPeers() {
-      List<PeerSession> sessions = new ArrayList<>(2);
-      for (ShardCopy copy : candidates) {
-        if (isOpen(copy)) {
-          for (PeerLink link : copy.links) {
-            if (isReachable(link)) {
-              addSession(sessions, link);
-            }
+    private boolean awaitsResponsiveNode() {
+      return nodes.stream()
+          .anyMatch(
+              node ->
+                  (node.awaitsPoll || node.awaitsRound) && context.rpc().isResponsive(node.nodeId));
+    }
+
+    private List<ShardCopy> listOpenCopies() {
+      return candidates.stream().filter(this::isOpen).toList();
+    }
+
+    private void askPreferredPeers(List<ShardCopy> openCopies) {
+      for (ShardCopy copy : openCopies) {
+        PeerLink best = null;
+        long bestCost = Long.MAX_VALUE;
+        for (PeerLink link : copy.links) {
+          NodeCalls node = getNode(link);
+          long cost =
+              node.cost + (link.isPeerServing() && !link.needsCatchUp() ? 0 : UNSUITABLE_COST);
+          if (cost < bestCost && node.wasReachable && !link.isReseeding()) {
+            best = link;
+            bestCost = cost;
           }
         }
+        if (best != null) {
+          getNode(best).links.add(best);
+        }
       }
-      awaitRounds(sessions);
-      completeIfSettled();
+      startCalls(false);
     }
 
-    private void addSession(List<PeerSession> sessions, PeerLink link) {
-      PeerSession session = antiEntropy.getSession(link);
-      session.addAwaitedLink(link);
-      if (!awaitedSessions.contains(session)) {
-        awaitedSessions.add(session);
-        sessions.add(session);
+    private NodeCalls getNode(PeerLink link) {
+      for (NodeCalls node : nodes) {
+        if (node.nodeId == link.nodeId) {
+          return node;
+        }
+      }
+      Rpc rpc = context.rpc();
+      nodes.add(
+          new NodeCalls(
+              link.nodeId,
+              rpc.isReachable(link.nodeId),
+              computeCost(rpc, health, link.nodeId, startNanos)));
+      return nodes.getLast();
+    }
+
+    /** Asks each node for a notice once, and for rounds after that. */
+    private void startCalls(boolean isStalled) {
+      for (NodeCalls node : nodes) {
+        List<PeerLink> links = List.copyOf(node.links);
+        node.links.clear();
+        if (links.isEmpty()) {
+          continue;
+        }
+        if (acceptsNotices && !node.wasPolled) {
+          startPoll(node, links);
+        } else if (isStalled || !node.awaitsPoll) {
+          requestRound(node, links);
+        }
       }
     }
 
-    private void awaitRounds(List<PeerSession> sessions) {
-      for (PeerSession session : sessions) {
+    private void startPoll(NodeCalls node, List<PeerLink> links) {
+      node.wasPolled = true;
+      node.awaitsPoll = true;
+      Runnable finishPoll =
+          () -> {
+            queuedResultCount--;
+            node.awaitsPoll = false;
+            completeIfSettled();
+            if (!isFinished()) {
+              askPreferredPeers(listOpenCopies());
+            }
+          };
+      notices.awaitPoll(
+          node.nodeId,
+          links,
+          () -> {
+            queuedResultCount++;
+            context.loop().execute(workClass, finishPoll);
+          });
+    }
+
+    private void requestRound(NodeCalls node, List<PeerLink> links) {
+      PeerSession session = antiEntropy.getSession(links.getFirst());
+      links.forEach(session::addAwaitedLink);
+      if (!node.awaitsRound) {
+        node.awaitsRound = true;
         session.awaitRound(
             () -> {
-              awaitedSessions.remove(session);
+              node.awaitsRound = false;
               completeIfSettled();
             });
       }
@@ -212,7 +308,8 @@ public final class BarrierService implements Barrier {
 
     private boolean hasPassed(ShardCopy copy) {
       for (PeerLink link : copy.links) {
-        if (link.barrierLogicalTime > logicalTime) {
+        if (link.barrierLogicalTime > logicalTime
+            || (acceptsNotices && link.hasNoticeAfter(logicalTime))) {
           return copy.isServing();
         }
       }
@@ -233,35 +330,6 @@ public final class BarrierService implements Barrier {
         hasReachablePeer |= isReachable(link);
       }
       return hasReachablePeer;
-    }
-
-    /** Prefers the node that follows this one, so that one round usually serves all copies. */
-    private @Nullable PeerLink findPreferredLink(ShardCopy copy) {
-      PeerLink best = null;
-      long bestCost = Long.MAX_VALUE;
-      for (PeerLink link : copy.links) {
-        boolean isSuitable = link.isPeerServing() && !link.needsCatchUp() && isFast(link);
-        long cost =
-            Integer.toUnsignedLong(link.nodeId - context.rpc().getLocalNodeId())
-                + (isSuitable ? 0 : 1L << Integer.SIZE);
-        if (cost < bestCost && isReachable(link)) {
-          best = link;
-          bestCost = cost;
-        }
-      }
-      return best;
-    }
-
-    private boolean isFast(PeerLink link) {
-      long durationNanos = antiEntropy.getSession(link).getAverageDurationNanos();
-      for (PeerLink other : link.copy.links) {
-        if (other.isCurrentWithServingPeer()
-            && durationNanos
-                > 2 * antiEntropy.getSession(other).getAverageDurationNanos() + SLOW_MARGIN_NANOS) {
-          return false;
-        }
-      }
-      return context.rpc().isResponsive(link.nodeId);
     }
 
     private boolean isPeerCurrent(PeerLink link) {

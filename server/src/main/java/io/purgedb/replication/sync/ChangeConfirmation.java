@@ -12,11 +12,13 @@ import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.HedgePolicy;
+import io.purgedb.transport.PeerHealth;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,12 +31,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proves that the state of a local copy is saved. A {@link Barrier} gives a copy every saved
  * change, but the copy may also be the only holder of an unsaved change, which hides the saved
- * state from a scan and disappears with its disk. So the copy lists its changes after the durable
- * cursors of its peers, and a peer syncs each one.
+ * state from a scan and disappears with its disk. So the copy lists the changes that neither a
+ * peer's durable cursor nor a commit notice has confirmed, and a peer syncs each one. It does not
+ * wait for its own sync or for earlier pages first, so all of them overlap.
  */
 public final class ChangeConfirmation {
   private static final int MAX_PAGE_CHANGE_COUNT = 2048;
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long UNLISTED = -1;
+
+  private static final HedgePolicy HEDGE_POLICY = HedgePolicy.createAdaptive(Duration.ofMillis(50));
 
   /**
    * A peer that is catching up fetches most of a page from this node, in the caller's work class
@@ -52,8 +57,11 @@ public final class ChangeConfirmation {
     /** The latest update sequence at which the state of every key was a saved one. */
     long savedSequence;
 
-    /** Completes with whether the latest page was confirmed. */
+    /** Completes with whether the latest page and those before it were confirmed. */
     CompletableFuture<Boolean> pageResult = completedFuture(true);
+
+    /** The end of the latest page if it lists every earlier change; otherwise {@link #UNLISTED}. */
+    long listedSequence = UNLISTED;
 
     Progress(Incarnation incarnation) {
       this.incarnation = incarnation;
@@ -62,18 +70,20 @@ public final class ChangeConfirmation {
 
   private final QuorumContext context;
   private final LocalCopies copies;
-  private final AntiEntropy antiEntropy;
+  private final NoticePoller notices;
+  private final PeerHealth health;
   private final Map<ShardCopy, Progress> progressByCopy = new WeakHashMap<>();
 
-  public ChangeConfirmation(QuorumContext context, LocalCopies copies, AntiEntropy antiEntropy) {
+  public ChangeConfirmation(QuorumContext context, LocalCopies copies, NoticePoller notices) {
     this.context = context;
     this.copies = copies;
-    this.antiEntropy = antiEntropy;
+    this.notices = notices;
+    health = new PeerHealth(context.loop(), HEDGE_POLICY);
   }
 
   /**
    * Returns whether every change that the local copies of {@code shards} held at this call is
-   * durable on a quorum, once the local store is synced.
+   * durable on a quorum that includes them.
    */
   public CompletableFuture<Boolean> confirmChanges(List<ShardId> shards) {
     List<Requirement> requirements = new ArrayList<>();
@@ -82,8 +92,9 @@ public final class ChangeConfirmation {
       if (copy == null) {
         return completedFuture(false);
       }
-      if (!copy.links.isEmpty()) {
-        requirements.add(new Requirement(copy, getProgress(copy), copy.store.getUpdateSequence()));
+      Progress progress = getProgress(copy);
+      if (progress.savedSequence < copy.store.getUpdateSequence()) {
+        requirements.add(new Requirement(copy, progress, copy.store.getUpdateSequence()));
       }
     }
     return confirmPages(requirements, context.loop().getNanos() + SyncProtocol.TIMEOUT_NANOS);
@@ -98,25 +109,27 @@ public final class ChangeConfirmation {
     return progress;
   }
 
-  /** A copy has one page in flight, which concurrent calls share. */
-  private CompletableFuture<Boolean> confirmPages(
-      List<Requirement> requirements, long deadlineNanos) {
-    List<Requirement> unmet = requirements.stream().filter(next -> !next.isMet()).toList();
+  private CompletableFuture<Boolean> confirmPages(List<Requirement> unmet, long deadlineNanos) {
+    unmet.removeIf(Requirement::isMet);
     if (unmet.isEmpty() || context.loop().getNanos() - deadlineNanos >= 0) {
       return completedFuture(unmet.isEmpty());
     }
     List<Page> pages = new ArrayList<>();
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
     List<CompletableFuture<Boolean>> results = new ArrayList<>();
     for (Requirement requirement : unmet) {
-      if (requirement.progress.pageResult.isDone()) {
-        pages.add(new Page(requirement.copy, requirement.progress));
-        requirement.progress.pageResult = pages.getLast().result;
+      Progress progress = requirement.progress;
+      if (progress.pageResult.isDone()
+          || (progress.listedSequence != UNLISTED
+              && progress.listedSequence < requirement.sequence)) {
+        pages.add(new Page(requirement.copy, progress));
+        reads.add(pages.getLast().readChanges());
       }
-      results.add(requirement.progress.pageResult);
+      results.add(progress.pageResult);
     }
     context.handleOutcome(
-        Futures.awaitAll(pages.stream().map(Page::readChanges).toList()),
-        _ -> sendPages(pages),
+        Futures.awaitAll(reads),
+        _ -> new Batch(pages).startCalls(),
         _ -> pages.forEach(page -> page.result.complete(false)));
     WorkClass workClass = context.loop().getWorkClass();
     return Futures.collectAll(results)
@@ -128,36 +141,81 @@ public final class ChangeConfirmation {
             task -> context.loop().execute(workClass, task));
   }
 
-  /** Sends each unfinished page to its next peer, with one message for each node. */
-  private void sendPages(List<Page> pages) {
-    Map<Integer, List<Page>> pagesByNode = new TreeMap<>();
-    for (Page page : pages) {
-      PeerLink link = page.pollNextPeer();
-      if (link != null) {
-        pagesByNode.computeIfAbsent(link.nodeId, _ -> new ArrayList<>()).add(page);
+  /** The pages that one call created. They share their messages. */
+  private final class Batch implements PeerHealth.Watcher {
+    private final List<Page> pages;
+    private final WorkClass workClass = context.loop().getWorkClass();
+    private final long startNanos = context.loop().getNanos();
+
+    Batch(List<Page> pages) {
+      this.pages = pages;
+    }
+
+    void startCalls() {
+      sendPages(pages);
+      if (!isFinished()) {
+        health.watch(this, startNanos);
       }
     }
-    pagesByNode.forEach(this::callPeer);
-    if (pages.stream().anyMatch(page -> !page.result.isDone())) {
-      context.loop().schedule(HEDGE_DELAY_NANOS, () -> sendPages(pages));
-    }
-  }
 
-  private void callPeer(int nodeId, List<Page> pages) {
-    List<ConfirmationProtocol.Request> requests = pages.stream().map(Page::createRequest).toList();
-    Consumer<List<BitSet>> applyResponse =
-        syncedIndexes -> {
-          for (int index = 0; index < pages.size(); index++) {
-            pages.get(index).finishCall(syncedIndexes.get(index));
-          }
-          sendPages(pages);
-        };
-    context.handleOutcome(
-        context
-            .rpc()
-            .call(nodeId, ConfirmationProtocol.CONFIRM, requests, SyncProtocol.TIMEOUT_NANOS),
-        applyResponse,
-        _ -> applyResponse.accept(Collections.nCopies(pages.size(), new BitSet())));
+    @Override
+    public boolean isFinished() {
+      return pages.stream().allMatch(page -> page.result.isDone());
+    }
+
+    @Override
+    public void onHedgeDelay() {
+      long nowNanos = context.loop().getNanos();
+      if (nowNanos - startNanos >= HEDGE_POLICY.maxDelay().toNanos() || health.tryAcquireHedge()) {
+        sendPages(pages);
+      }
+      health.watch(this, nowNanos);
+    }
+
+    /** Sends each unfinished page to its next peer, with one message for each node. */
+    private void sendPages(List<Page> candidates) {
+      Map<Integer, List<Page>> pagesByNode = new TreeMap<>();
+      long nowNanos = context.loop().getNanos();
+      int wordCount = 0;
+      for (Page page : candidates) {
+        PeerLink link = page.pollNextPeer(nowNanos);
+        if (link != null) {
+          pagesByNode.computeIfAbsent(link.nodeId, _ -> new ArrayList<>()).add(page);
+          wordCount += page.changes.size();
+        }
+      }
+      boolean runsOnArrival =
+          wordCount <= NoticeSource.MAX_CHANGE_COUNT * SyncProtocol.WORDS_PER_CHANGE;
+      context
+          .loop()
+          .runAs(
+              runsOnArrival ? WorkClass.READ : workClass,
+              () -> pagesByNode.forEach(this::callPeer));
+    }
+
+    private void callPeer(int nodeId, List<Page> sentPages) {
+      List<ConfirmationProtocol.Request> requests =
+          sentPages.stream().map(Page::createRequest).toList();
+      long callNanos = context.loop().getNanos();
+      health.recordRequest(nodeId, callNanos);
+      Consumer<List<BitSet>> applyResponse =
+          syncedIndexes -> {
+            for (int index = 0; index < sentPages.size(); index++) {
+              sentPages.get(index).finishCall(syncedIndexes.get(index));
+            }
+            sendPages(sentPages);
+          };
+      context.handleOutcome(
+          context
+              .rpc()
+              .call(nodeId, ConfirmationProtocol.CONFIRM, requests, SyncProtocol.TIMEOUT_NANOS),
+          syncedIndexes -> {
+            long nowNanos = context.loop().getNanos();
+            health.recordResponse(nodeId, nowNanos - callNanos, nowNanos);
+            applyResponse.accept(syncedIndexes);
+          },
+          _ -> applyResponse.accept(Collections.nCopies(sentPages.size(), new BitSet())));
+    }
   }
 
   /** A caller's need for the state of {@code copy} at {@code sequence} to be saved. */
@@ -169,6 +227,7 @@ public final class ChangeConfirmation {
 
   /** The next unconfirmed changes of one copy. */
   private final class Page {
+    /** Completes with whether a peer has synced each change. */
     final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
     private final ShardCopy copy;
@@ -185,25 +244,64 @@ public final class ChangeConfirmation {
       this.progress = progress;
     }
 
-    /** Lists the changes, and completes when they are synced. */
+    /** Makes this the latest page of its copy, and lists the changes after the previous one. */
     CompletableFuture<Void> readChanges() {
       ShardStore store = copy.store;
+      boolean isFirst = progress.pageResult.isDone();
+      long startSequence =
+          Math.max(isFirst ? progress.cursor : progress.listedSequence, getAcknowledgedSequence());
+      CompletableFuture<Void> read =
+          ChangeMerger.readColdPage(store, startSequence, MAX_PAGE_CHANGE_COUNT)
+              .thenAccept(
+                  coldPage ->
+                      listChanges(
+                          new ChangeMerger(
+                              store, startSequence, store.getUpdateSequence(), coldPage)));
+      CompletableFuture<Void> localSync = read.thenCompose(_ -> store.awaitSync());
+      CompletableFuture<Boolean> ownResult =
+          result.thenCompose(isConfirmed -> isConfirmed ? localSync.thenApply(_ -> true) : result);
+      progress.listedSequence = scan.pendingCount() == 0 ? scan.cursor() : UNLISTED;
+      progress.pageResult =
+          (isFirst
+                  ? ownResult
+                  : progress.pageResult.thenCompose(
+                      isSaved -> isSaved ? ownResult : completedFuture(false)))
+              .thenApply(this::recordResult);
+      return read;
+    }
+
+    private long getAcknowledgedSequence() {
+      long sequence = copy.links.isEmpty() ? copy.store.getUpdateSequence() : 0;
       for (PeerLink link : copy.links) {
-        progress.cursor = Math.max(progress.cursor, link.getAcknowledgedUpdateSequence());
+        sequence = Math.max(sequence, link.getAcknowledgedUpdateSequence());
       }
-      return ChangeMerger.readColdPage(store, progress.cursor, MAX_PAGE_CHANGE_COUNT)
-          .thenCompose(
-              coldPage -> {
-                scan =
-                    new ChangeMerger(store, progress.cursor, store.getUpdateSequence(), coldPage)
-                        .listDigests(changes, MAX_PAGE_CHANGE_COUNT);
-                unconfirmedIndexes.set(0, changes.size() / SyncProtocol.WORDS_PER_CHANGE);
-                return store.awaitSync();
-              });
+      return sequence;
+    }
+
+    private void listChanges(ChangeMerger merger) {
+      LongArrayList words = new LongArrayList();
+      scan = merger.listDigests(words, MAX_PAGE_CHANGE_COUNT);
+      for (int offset = 0; offset < words.size(); offset += SyncProtocol.WORDS_PER_CHANGE) {
+        if (!notices.isConfirmed(copy, words.getLong(offset + 2))) {
+          changes.addElements(
+              changes.size(), words.elements(), offset, SyncProtocol.WORDS_PER_CHANGE);
+        }
+      }
+      unconfirmedIndexes.set(0, changes.size() / SyncProtocol.WORDS_PER_CHANGE);
+    }
+
+    private boolean recordResult(boolean isSaved) {
+      if (isSaved) {
+        progress.cursor = scan.cursor();
+        if (scan.pendingCount() == 0) {
+          progress.savedSequence = scan.cursor();
+        }
+      }
+      return isSaved;
     }
 
     /** Returns the peer to call next, or null. Completes the result if that is decided. */
-    @Nullable PeerLink pollNextPeer() {
+    @Nullable PeerLink pollNextPeer(long nowNanos) {
       if (result.isDone()
           || !copy.isServing()
           || !copy.getIncarnation().equals(progress.incarnation)) {
@@ -211,32 +309,32 @@ public final class ChangeConfirmation {
         return null;
       }
       if (unconfirmedIndexes.isEmpty()) {
-        progress.cursor = scan.cursor();
-        if (scan.pendingCount() == 0) {
-          progress.savedSequence = scan.cursor();
-        }
         result.complete(true);
         return null;
       }
-      PeerLink next =
-          listReachableLinks().stream()
-              .filter(link -> !calledLinks.contains(link))
-              .min(
-                  Comparator.comparing((PeerLink link) -> !link.isPeerCurrent())
-                      .thenComparing(link -> !context.rpc().isResponsive(link.nodeId))
-                      .thenComparingLong(
-                          link -> antiEntropy.getSession(link).getPeerSyncDelayNanos()))
-              .orElse(null);
+      PeerLink next = null;
+      for (PeerLink link : copy.links) {
+        if (context.rpc().isReachable(link.nodeId)
+            && !calledLinks.contains(link)
+            && (next == null || computeCost(link, nowNanos) < computeCost(next, nowNanos))) {
+          next = link;
+        }
+      }
       if (next != null && !next.isPeerCurrent() && isAwaitingCurrentPeer()) {
         return null;
       }
       if (next != null) {
         calledLinks.add(next);
-        lastCallNanos = context.loop().getNanos();
+        lastCallNanos = nowNanos;
       } else if (finishedCallCount == calledLinks.size()) {
         result.complete(false);
       }
       return next;
+    }
+
+    private long computeCost(PeerLink link, long nowNanos) {
+      return BarrierService.computeCost(context.rpc(), health, link.nodeId, nowNanos)
+          + (link.isPeerCurrent() ? 0 : BarrierService.UNSUITABLE_COST);
     }
 
     ConfirmationProtocol.Request createRequest() {
@@ -245,7 +343,7 @@ public final class ChangeConfirmation {
           copy.role.getGeneration(),
           copy.getVote(),
           changes.toLongArray(),
-          listReachableLinks().size() == 1);
+          countReachablePeers() == 1);
     }
 
     void finishCall(BitSet syncedIndexes) {
@@ -260,8 +358,12 @@ public final class ChangeConfirmation {
           && context.loop().getNanos() - lastCallNanos < CATCHING_UP_HEDGE_DELAY_NANOS;
     }
 
-    private List<PeerLink> listReachableLinks() {
-      return copy.links.stream().filter(link -> context.rpc().isReachable(link.nodeId)).toList();
+    private int countReachablePeers() {
+      int count = 0;
+      for (PeerLink link : copy.links) {
+        count += context.rpc().isReachable(link.nodeId) ? 1 : 0;
+      }
+      return count;
     }
   }
 }

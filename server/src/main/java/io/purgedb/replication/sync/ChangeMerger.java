@@ -2,10 +2,12 @@ package io.purgedb.replication.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.replication.copy.SyncProtocol;
+import io.purgedb.replication.copy.SyncedState;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
@@ -55,6 +57,25 @@ final class ChangeMerger {
     words.add(key.low());
     words.add(digest);
     return words.size() / SyncProtocol.WORDS_PER_CHANGE;
+  }
+
+  /** As {@link #listDigests}, for the states in {@code synced} after {@code afterSequence}. */
+  static ScanResult listSyncedDigests(
+      ShardStore store,
+      long afterSequence,
+      SyncedState synced,
+      ColdPage coldPage,
+      LongArrayList words,
+      int maxCount) {
+    ScanResult scan =
+        new ChangeMerger(store, afterSequence, synced.updateSequence(), coldPage)
+            .listDigests(words, maxCount);
+    for (SyncedState.ReplacedState state : synced.replacedStates()) {
+      if (state.sequence() > afterSequence && !Chunks.isChunk(state.key(), state.digest())) {
+        addChange(words, state.key(), state.digest());
+      }
+    }
+    return scan;
   }
 
   /**

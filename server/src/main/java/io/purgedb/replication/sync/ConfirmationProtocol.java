@@ -7,13 +7,15 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.WorkerRouting;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /** The message of {@link ChangeConfirmation}, which a {@link ConfirmationReplica} serves. */
 public final class ConfirmationProtocol {
   /**
-   * Synced states of the caller's copy.
+   * States of the caller's copy. They may be unsynced, so they prove nothing to the peer.
    *
    * @param changes as in {@link SyncProtocol.Page#changes}
    * @param isSolePeer whether the caller can reach no other peer
@@ -46,14 +48,16 @@ public final class ConfirmationProtocol {
               Codec.createForList(
                   (buffer, indexes) -> Encoding.writeLongs(buffer, indexes.toLongArray()),
                   buffer -> BitSet.valueOf(Encoding.readLongs(buffer))))
-          .withRouting(
-              (requests, workers) ->
-                  workers
-                      .callOwners(requests, Request::shard, part -> part)
-                      .thenApply(
-                          responses ->
-                              workers.orderResults(
-                                  requests, Request::shard, responses, part -> part)));
+          .withRouting(createRouting(Request::shard));
 
   private ConfirmationProtocol() {}
+
+  /** Returns the routing of a method that has one result for each request. */
+  static <Q, R> WorkerRouting<List<Q>, List<R>> createRouting(Function<Q, ShardId> getShard) {
+    return (requests, workers) ->
+        workers
+            .callOwners(requests, getShard, part -> part)
+            .thenApply(
+                responses -> workers.orderResults(requests, getShard, responses, part -> part));
+  }
 }

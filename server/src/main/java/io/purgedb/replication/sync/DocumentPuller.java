@@ -18,6 +18,7 @@ import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -29,10 +30,22 @@ final class DocumentPuller {
 
   private final QuorumContext context;
   private final CopyWriter writer;
+  private final BiConsumer<Document, Document> mergeListener;
 
   DocumentPuller(QuorumContext context, CopyWriter writer) {
+    this(context, writer, (_, _) -> {});
+  }
+
+  private DocumentPuller(
+      QuorumContext context, CopyWriter writer, BiConsumer<Document, Document> mergeListener) {
     this.context = context;
     this.writer = writer;
+    this.mergeListener = mergeListener;
+  }
+
+  /** {@code listener} receives the local state before each merge, and the fetched one. */
+  DocumentPuller withMergeListener(BiConsumer<Document, Document> listener) {
+    return new DocumentPuller(context, writer, listener);
   }
 
   /**
@@ -80,7 +93,10 @@ final class DocumentPuller {
               int documentCount = hasSameRuleIds.getAsBoolean() ? documents.size() : 0;
               return mergeInSlices(
                       documents.subList(0, documentCount),
-                      document -> writer.merge(copy, document, NO_ID, policy),
+                      document ->
+                          writer
+                              .merge(copy, document, NO_ID, policy)
+                              .thenAccept(previous -> mergeListener.accept(previous, document)),
                       context.loop().getWorkClass())
                   .thenApply(_ -> hasSameRuleIds.getAsBoolean() ? documentCount : 0);
             });

@@ -4,7 +4,6 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.scheduler.WorkClass;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,26 +20,7 @@ import org.jspecify.annotations.Nullable;
  * this period. Its response names the shards that changed, so idle links need no position in it.
  */
 final class PeerSession {
-  /**
-   * Under concurrent barriers, rounds start at an interval within these bounds. Each round costs
-   * two messages, and a batch of every index that it changes.
-   */
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
-  /**
-   * A longer round has waited for busy loops, so a multiple of the excess passes before the next.
-   */
-  private static final long UNLOADED_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
-  private static final int PAUSE_FACTOR = 3;
-
-  /** A round of few links is cheap, however long the network makes it, so it is repeated sooner. */
-  private static final long MAX_PAUSE_NANOS_PER_LINK = TimeUnit.MILLISECONDS.toNanos(2);
-
   private static final int MAX_DUE_LINK_COUNT = 128;
-  private static final int AVERAGE_SAMPLE_COUNT = 8;
 
   final int nodeId;
   final Map<ShardId, PeerLink> links = new LinkedHashMap<>();
@@ -53,9 +32,6 @@ final class PeerSession {
   private List<Runnable> waiters = new ArrayList<>();
   private boolean isRoundInFlight;
   private boolean isRoundRequested;
-  private boolean hasSharedWaiter;
-  private long roundStartNanos;
-  private long averageDurationNanos;
   private long lastResponseNanos;
   private long changeVersion;
   private long peerSyncDelayNanos;
@@ -85,20 +61,11 @@ final class PeerSession {
     requestRound();
   }
 
-  /** Records that several barriers share a waiter of the next round. */
-  void markContended() {
-    hasSharedWaiter = true;
-  }
-
   void requestRound() {
     isRoundRequested = true;
     if (!isRoundInFlight) {
       startRound();
     }
-  }
-
-  long getAverageDurationNanos() {
-    return averageDurationNanos;
   }
 
   long getChangeVersion() {
@@ -145,7 +112,6 @@ final class PeerSession {
     List<Runnable> roundWaiters = waiters;
     waiters = new ArrayList<>();
     isRoundInFlight = true;
-    roundStartNanos = loop.getNanos();
     for (int count = 0; count < MAX_DUE_LINK_COUNT && !dueLinks.isEmpty(); count++) {
       awaitedLinks.add(dueLinks.removeFirst());
     }
@@ -165,32 +131,10 @@ final class PeerSession {
   }
 
   private void finishRound(List<PeerLink> roundLinks, List<Runnable> roundWaiters) {
-    long durationNanos =
-        Math.min(loop.getNanos() - roundStartNanos, BarrierService.MAX_HEDGE_DELAY_NANOS);
-    averageDurationNanos += (durationNanos - averageDurationNanos) / AVERAGE_SAMPLE_COUNT;
-    boolean isContended = hasSharedWaiter || !waiters.isEmpty() || roundWaiters.size() > 1;
-    hasSharedWaiter = false;
     roundWaiters.forEach(Runnable::run);
     if (roundLinks.stream().anyMatch(PeerLink::needsCatchUp)) {
       startCatchUp.run();
     }
-    long pauseNanos =
-        Math.clamp(
-            PAUSE_FACTOR * (averageDurationNanos - UNLOADED_DURATION_NANOS),
-            0,
-            roundLinks.size() * MAX_PAUSE_NANOS_PER_LINK);
-    long delayNanos =
-        roundStartNanos
-            + Math.clamp(averageDurationNanos + pauseNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
-            - loop.getNanos();
-    if (isContended && delayNanos > 0) {
-      loop.schedule(WorkClass.QUERY, delayNanos, this::startRequestedRound);
-    } else {
-      startRequestedRound();
-    }
-  }
-
-  private void startRequestedRound() {
     isRoundInFlight = false;
     if (isRoundRequested) {
       startRound();

@@ -225,16 +225,9 @@ public final class SyncSource {
       scan = new ScanResult(position.updateCursor(), 0);
     } else {
       LongArrayList words = new LongArrayList();
-
       scan =
-          new ChangeMerger(store, position.updateCursor(), synced.updateSequence(), coldPage)
-              .listDigests(words, request.maxChangeCount());
-      for (SyncedState.ReplacedState state : synced.replacedStates()) {
-        if (state.sequence() > position.updateCursor()
-            && !Chunks.isChunk(state.key(), state.digest())) {
-          ChangeMerger.addChange(words, state.key(), state.digest());
-        }
-      }
+          ChangeMerger.listSyncedDigests(
+              store, position.updateCursor(), synced, coldPage, words, request.maxChangeCount());
       changes = words.toLongArray();
     }
 

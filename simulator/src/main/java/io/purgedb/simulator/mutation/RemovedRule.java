@@ -36,7 +36,7 @@ public enum RemovedRule {
       "LaggingCopyTest#isolatedCopyRefusesQueriesAlthoughItsChangesAreConfirmed",
       new Patch(
           "replication/sync/BarrierService",
-          "lastWaiter = new Waiter(shards);",
+          "lastWaiter = new Waiter(shards, acceptsNotices);",
           "if (true) { return CompletableFuture.completedFuture(shards); }")),
   SYNC_FROM_BOTH_PEERS(
       "DiskFaultTest#emptyDiskWaitsForTheOnlyHolderOfASavedWrite",
@@ -71,8 +71,7 @@ public enum RemovedRule {
       new Patch("replication/copy/ShardCopy", "observed.isAheadOf(stored)", "false")),
   REPLACED_STATES(
       "AntiEntropyTest#barrierFindsASavedWriteThatAnUnsyncedChangeReplaced",
-      new Patch(
-          "replication/sync/SyncSource", "state.sequence() > position.updateCursor()", "false")),
+      new Patch("replication/sync/ChangeMerger", "state.sequence() > afterSequence", "false")),
   MOVE_HANDOVER(
       "MoveTest#targetWaitsForTheLastWriteOfTheOutgoingCopy",
       new Patch("replication/copy/CopyRole", "!(hasSource && sourceLink.isSyncRequired)", "true")),

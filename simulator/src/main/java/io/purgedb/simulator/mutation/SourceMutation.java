@@ -23,6 +23,7 @@ public record SourceMutation(String name, String testName, List<Patch> patches) 
             removedRules,
             CopyRuleMutations.MUTATIONS,
             RuleSyncMutations.MUTATIONS,
+            NoticeMutations.MUTATIONS,
             OrderMutations.MUTATIONS)
         .flatMap(List::stream)
         .toList();
