@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
       LongSplitScenario.class,
       IndexCrashesScenario.class,
       HealScenario.class,
+      RebuildScenario.class,
       ColdScenario.class,
       FailoverScenario.class,
       SlowNodeScenario.class,
