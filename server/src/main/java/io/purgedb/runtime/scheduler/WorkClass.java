@@ -16,11 +16,11 @@ public enum WorkClass {
   /** Writes of one document, and purges. */
   WRITE(32, 1000),
   /** Searches and other queries. */
-  QUERY(12, 1500),
+  QUERY(16, 1500),
   /** The requests of replication: bulk reads and writes, and change feeds. */
   BULK(8, 1500),
   /** The batches of an index that is far behind, while a query waits for it. */
-  BACKLOG(16, Long.MAX_VALUE),
+  BACKLOG(32, Long.MAX_VALUE),
   /** Catch-up, reseed and moves. */
   CATCH_UP(2, Long.MAX_VALUE),
   /** Compaction, erasure, and indexing that no query waits for. */
