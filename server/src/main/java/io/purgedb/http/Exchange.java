@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.runtime.scheduler.ConcurrencyLimit;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.users.Account;
 import java.util.Objects;
@@ -21,8 +20,17 @@ import org.jspecify.annotations.Nullable;
  * methods run on the connection's loop.
  */
 final class Exchange {
-  /** A larger body that a refusal leaves unread costs the client its connection. */
-  private static final long MAX_DISCARDED_BODY_BYTES = 1 << 20;
+  /** The request body arrives independently of the phase, and the connection may close in any. */
+  private enum Phase {
+    /** Authorization, and the waits for memory and for a buffered body. */
+    ADMISSION,
+    /** The handler may use the resources, on any thread. */
+    HANDLER,
+    /** The response waits for memory or for the socket. A refusal skips to this phase. */
+    RESPONSE,
+    /** The socket has accepted the whole response. */
+    WRITTEN
+  }
 
   /** A point read with a larger response is refused while unread responses fill its share. */
   private static final int MAX_UNRESERVED_RESPONSE_BYTES = 64 << 10;
@@ -30,7 +38,7 @@ final class Exchange {
   private final HttpServer server;
   private final HttpConnection connection;
   private final HttpRequest head;
-  private final long startNanos = System.nanoTime();
+  private final RequestAccounting accounting;
 
   private @Nullable RequestResources resources;
   private @Nullable StalledClientMonitor stallMonitor;
@@ -39,34 +47,22 @@ final class Exchange {
   private @Nullable Request request;
   private @Nullable BodyReceiver receiver;
   private @Nullable ResponseStreamer streamer;
-  private long contentLength;
+  private RequestFraming framing = RequestFraming.UNKNOWN_LENGTH;
+  private Phase phase = Phase.ADMISSION;
   private int unreservedBodyBytes;
-
-  /** Counts the request from the end of its body to the start of its response, or to its feed. */
-  private @Nullable ConcurrencyLimit limit;
-
-  private long limitStartNanos;
-
-  /** The status of the response until the observer has been told of it, and otherwise 0. */
-  private int unreportedStatus;
-
-  /** Whether the end of the request body is known to arrive soon, unprompted. */
-  private boolean canDiscardBody;
-
   private boolean isRequestComplete;
-  private boolean isHandlerRunning;
-  private boolean isResponseComplete;
   private boolean isAborted;
 
   Exchange(HttpServer server, HttpConnection connection, HttpRequest head) {
     this.server = server;
     this.connection = connection;
     this.head = head;
+    accounting = new RequestAccounting(server.authorizer.getObserver());
   }
 
   void start() {
     try {
-      checkFraming();
+      framing = RequestFraming.parseHead(head);
       request = new Request(head, connection.getLoop());
       request.client = connection.getClient();
       server
@@ -86,12 +82,13 @@ final class Exchange {
 
   /** Returns whether {@link #handleContent} may be called now. */
   boolean acceptsContent() {
-    return !isRequestComplete && (isResponseComplete || (receiver != null && receiver.isReady()));
+    return !isRequestComplete
+        && (phase == Phase.WRITTEN || (receiver != null && receiver.isReady()));
   }
 
   /** Returns whether the next request of the connection may start. */
   boolean isComplete() {
-    return isRequestComplete && isResponseComplete;
+    return isRequestComplete && phase == Phase.WRITTEN;
   }
 
   void handleContent(HttpContent content) {
@@ -106,7 +103,7 @@ final class Exchange {
     }
     try {
       if (!isValid) {
-        canDiscardBody = false;
+        framing = RequestFraming.UNKNOWN_LENGTH;
         throw Failures.toProtocolError(content.decoderResult().cause());
       }
       currentReceiver.receive(content.content(), isRequestComplete);
@@ -142,7 +139,9 @@ final class Exchange {
   }
 
   private void finishBody(BufferedBody body) {
-    enterLimit(Objects.requireNonNull(route));
+    if (Objects.requireNonNull(route).isSheddable()) {
+      accounting.enterLimit(connection.shedder.getLimit(route.workClass()));
+    }
     if (RouteClasses.loadsBatches(route)) {
       Objects.requireNonNull(resources).startQuery(server.runningQueries, route);
       awaitMemory(
@@ -153,25 +152,10 @@ final class Exchange {
     }
   }
 
-  private void enterLimit(Route route) {
-    if (route.isSheddable()) {
-      limit = connection.shedder.getLimit(route.workClass());
-      limitStartNanos = System.nanoTime();
-      limit.startRequest(limitStartNanos);
-    }
-  }
-
-  private void leaveLimit() {
-    if (limit != null) {
-      limit.finishRequest(limitStartNanos);
-      limit = null;
-    }
-  }
-
   /** The caller may have lost its rights while the request waited for its body or for memory. */
   private void confirmAdmission(BufferedBody body) {
-    isHandlerRunning = true;
-    if (contentLength == 0 && canDiscardBody && memoryWait == null) {
+    phase = Phase.HANDLER;
+    if (!framing.mayHaveBody() && memoryWait == null) {
       startHandler(body);
       return;
     }
@@ -186,7 +170,6 @@ final class Exchange {
                       if (failure == null) {
                         startHandler(body);
                       } else {
-                        isHandlerRunning = false;
                         respondWithFailure(failure);
                       }
                     }));
@@ -238,33 +221,29 @@ final class Exchange {
     if (request != null) {
       request.isAborted = true;
     }
-    reportResponse();
+    accounting.reportResponse(route);
     if (receiver != null) {
       abortReceiver(DatabaseException.createBadRequest("The request body is incomplete."));
     }
     if (streamer != null) {
       streamer.close();
     }
-    if (!isHandlerRunning) {
+    if (phase != Phase.HANDLER) {
       releaseResources();
     }
   }
 
   void respond(Response response) {
-    unreportedStatus = response.status;
-    if (response.status == 503 && limit != null) {
-      limit.cancelRequest();
-      limit = null;
-    } else if (response.source != null && response.source.isFeed()) {
-      leaveLimit();
-      reportResponse();
-    }
+    phase = Phase.RESPONSE;
+    accounting.startResponse(route, response);
     if (request != null) {
       server.authorizer.addHeaders(request, response);
     }
 
     boolean mayKeepAlive =
-        (isRequestComplete || canDiscardBody) && HttpUtil.isKeepAlive(head) && !server.isStopping;
+        (isRequestComplete || framing.canDiscardBody())
+            && HttpUtil.isKeepAlive(head)
+            && !server.isStopping;
     ResponseEncoder encoder =
         new ResponseEncoder(connection.getAllocator(), head, response, mayKeepAlive);
     if (response.source != null) {
@@ -312,7 +291,7 @@ final class Exchange {
 
   /** {@code buffer} holds memory until the socket has accepted it. */
   private void writeBytes(ByteBuf buffer, Runnable onWritten) {
-    leaveLimit();
+    accounting.leaveLimit();
     int sizeBytes = buffer.readableBytes();
     connection.write(
         buffer,
@@ -340,7 +319,7 @@ final class Exchange {
 
   /** Writes the last bytes of the response. */
   void writeLast(ByteBuf buffer, boolean keepsAlive) {
-    reportResponse();
+    accounting.reportResponse(route);
     if (resources != null) {
       Objects.requireNonNull(request).discardBody();
       streamer = null;
@@ -348,31 +327,6 @@ final class Exchange {
       resources.releaseInput();
     }
     writeBytes(buffer, () -> finishResponse(keepsAlive));
-  }
-
-  private void reportResponse() {
-    if (unreportedStatus != 0) {
-      server
-          .authorizer
-          .getObserver()
-          .observeResponse(route, unreportedStatus, System.nanoTime() - startNanos);
-      unreportedStatus = 0;
-    }
-  }
-
-  private void checkFraming() {
-    if (head.decoderResult().isFailure()) {
-      throw Failures.toProtocolError(head.decoderResult().cause());
-    }
-    String transferEncoding = head.headers().get(HttpHeaderNames.TRANSFER_ENCODING);
-    if (transferEncoding != null && !transferEncoding.equalsIgnoreCase("chunked")) {
-      throw DatabaseException.createBadRequest("Transfer-Encoding must be chunked.");
-    }
-    if (transferEncoding == null) {
-      contentLength = HttpUtil.getContentLength(head, 0L);
-      canDiscardBody =
-          contentLength <= MAX_DISCARDED_BODY_BYTES && !HttpUtil.is100ContinueExpected(head);
-    }
   }
 
   private void finishAdmission(Route admitted, @Nullable Throwable failure) {
@@ -429,7 +383,8 @@ final class Exchange {
 
     int maxStreamedBytes =
         route.streamsBody() ? route.maxBodyBytes() : route.handler().getMaxStreamedBytes(request);
-    BodyReceiver.checkSize(contentLength, Math.max(route.maxBodyBytes(), maxStreamedBytes));
+    BodyReceiver.checkSize(
+        framing.contentLength(), Math.max(route.maxBodyBytes(), maxStreamedBytes));
     if (!route.access().admitsEveryCaller()) {
       connection.pinInputMemory();
     } else if (maxStreamedBytes == 0 && route.maxBodyBytes() <= RouteTable.MAX_PUBLIC_BODY_BYTES) {
@@ -438,11 +393,12 @@ final class Exchange {
       return;
     }
     RequestResources acquired = acquireResources(route, request);
-    if (contentLength == 0 || maxStreamedBytes > 0) {
+    if (framing.contentLength() == 0 || maxStreamedBytes > 0) {
       startBody(route, request, maxStreamedBytes);
     } else {
       awaitMemory(
-          acquired.awaitBuffers(contentLength * RouteClasses.getBodyExpansionFactor(route)),
+          acquired.awaitBuffers(
+              framing.contentLength() * RouteClasses.getBodyExpansionFactor(route)),
           () -> startBody(route, request, 0));
     }
   }
@@ -466,9 +422,9 @@ final class Exchange {
   }
 
   private void startBody(Route route, Request request, int maxStreamedBytes) {
-    if (contentLength * RouteClasses.getBodyExpansionFactor(route)
+    if (framing.contentLength() * RouteClasses.getBodyExpansionFactor(route)
             > RequestResources.MAX_UNRESERVED_BYTES
-        || !canDiscardBody) {
+        || !framing.canDiscardBody()) {
       monitorClient();
     }
     if (maxStreamedBytes > 0) {
@@ -479,16 +435,16 @@ final class Exchange {
     } else {
       receiver =
           new BufferedBody(
-              resources == null ? 0 : (int) contentLength,
+              resources == null ? 0 : (int) framing.contentLength(),
               route.maxBodyBytes(),
               request.findHeader(HttpHeaderNames.CONTENT_ENCODING),
               sizeBytes -> reserveBodyGrowth(route, request, sizeBytes));
     }
-    if (!canDiscardBody && HttpUtil.is100ContinueExpected(head)) {
+    if (!framing.canDiscardBody() && HttpUtil.is100ContinueExpected(head)) {
       connection.write(Unpooled.wrappedBuffer(ResponseEncoder.CONTINUE), () -> {});
     }
     if (maxStreamedBytes > 0) {
-      isHandlerRunning = true;
+      phase = Phase.HANDLER;
       connection.startRequest(route, () -> runHandler(null));
     }
   }
@@ -514,7 +470,7 @@ final class Exchange {
   }
 
   private void finishHandler(Response response, @Nullable Throwable failure) {
-    isHandlerRunning = false;
+    phase = Phase.RESPONSE;
     if (failure != null) {
       respondWithFailure(failure);
     } else if (response.source != null && response.source.isFeed()) {
@@ -536,7 +492,7 @@ final class Exchange {
     }
     CompletableFuture<Void> grant = Objects.requireNonNull(resources).awaitDownloadBuffers();
     if (!grant.isDone()) {
-      leaveLimit();
+      accounting.leaveLimit();
     }
     grant.thenRun(() -> respond(response));
   }
@@ -558,7 +514,7 @@ final class Exchange {
   }
 
   private void finishResponse(boolean keepsAlive) {
-    isResponseComplete = true;
+    phase = Phase.WRITTEN;
     if (receiver != null) {
       abortReceiver(DatabaseException.createBadRequest("The response is already complete."));
     }
@@ -577,7 +533,7 @@ final class Exchange {
   }
 
   private void releaseResources() {
-    leaveLimit();
+    accounting.leaveLimit();
     if (memoryWait != null) {
       memoryWait.cancelTimer();
     }
