@@ -2,8 +2,10 @@ package io.purgedb.index;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.analysis.IdAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.analysis.TombstoneAnalyzer;
 import io.purgedb.index.feed.AuditReader;
@@ -26,13 +28,18 @@ import io.purgedb.index.segment.LocationTable;
 import io.purgedb.index.segment.PartSet;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.TermCondition;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,6 +73,12 @@ public final class IndexManager {
   /** The index id of the id-order index that every copy has. */
   public static final long ID_INDEX = IndexCheckpoint.ID_INDEX;
 
+  /** The index id of the index with a {@link FieldAnalyzer}. */
+  public static final long FIELD_INDEX = IndexCheckpoint.FIELD_INDEX;
+
+  /** Bounds the terms and the results of {@link #findCandidates}. */
+  private static final int MAX_LOOKUP_COUNT = 1 << 14;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexManager.class);
 
   private final IndexResources resources;
@@ -73,7 +86,8 @@ public final class IndexManager {
   private final DirectoryEraser eraser;
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
-  private Map<ShardStore, List<IndexDefinition>> definitionsByCopy = Map.of();
+  private Map<ShardStore, List<IndexDefinition>> definitionsByCopy = new HashMap<>();
+  private Map<Long, FieldAnalyzer> fieldAnalyzersByDatabaseId = Map.of();
   private @Nullable CopyLookup lastLookup;
   private @Nullable CatchUp lastCatchUp;
 
@@ -89,6 +103,43 @@ public final class IndexManager {
     this.resources = new IndexResources(loop, fileSystem, config);
     this.directory = directory;
     this.eraser = new DirectoryEraser(resources);
+  }
+
+  /**
+   * Sets the field indexes that the next {@link #setCopies} opens or builds, and erases the others.
+   */
+  public void setFieldAnalyzers(Map<Long, FieldAnalyzer> analyzersByDatabaseId) {
+    fieldAnalyzersByDatabaseId = analyzersByDatabaseId;
+    for (ShardStore copy : List.copyOf(indexesByCopy.keySet())) {
+      FieldAnalyzer analyzer = analyzersByDatabaseId.get(copy.getShard().databaseId());
+      FedCopy fed = findCopy(copy, FIELD_INDEX);
+      if (fed != null
+          && (analyzer == null
+              || analyzer.getTermVersion() != fed.index().analyzer.getTermVersion())) {
+        removeCopy(fed);
+        definitionsByCopy.remove(copy);
+      } else if (fed == null && analyzer != null) {
+        definitionsByCopy.remove(copy);
+      }
+    }
+  }
+
+  /**
+   * Drops the unfinished field indexes until the next {@link #setCopies}. On a full disk, they
+   * would retain purge records forever.
+   */
+  public void cancelFieldIndexBuilds() {
+    for (ShardStore copy : List.copyOf(indexesByCopy.keySet())) {
+      FedCopy fed = findCopy(copy, FIELD_INDEX);
+      if (fed != null
+          && fed.feeder().getState() != IndexStatus.State.READY
+          && fed.member().isStalled()) {
+        removeCopy(fed);
+        copy.getPurgeLog()
+            .removeCheckpoint(
+                PurgeCheckpoint.INDEX_PREFIX + IndexCheckpoint.formatIndexId(FIELD_INDEX));
+      }
+    }
   }
 
   /**
@@ -127,6 +178,10 @@ public final class IndexManager {
       ShardStore copy, List<IndexDefinition> definitions, boolean isFirstCopy) {
     Map<Long, Analyzer> analyzers = new LinkedHashMap<>();
     analyzers.put(ID_INDEX, IdAnalyzer.INSTANCE);
+    FieldAnalyzer fieldAnalyzer = fieldAnalyzersByDatabaseId.get(copy.getShard().databaseId());
+    if (fieldAnalyzer != null) {
+      analyzers.put(FIELD_INDEX, fieldAnalyzer);
+    }
     for (IndexDefinition definition : definitions) {
       analyzers.put(
           definition.id(),
@@ -223,6 +278,43 @@ public final class IndexManager {
         .thenCompose(current -> GroupSearch.searchCopies(current, request, resources));
   }
 
+  /**
+   * Does {@link #awaitCurrent} for the field index, then returns the sorted ordinals of the
+   * documents that can satisfy {@code condition}. Returns null if that index cannot tell now, or if
+   * they are too many.
+   */
+  public CompletableFuture<@Nullable IntList> findCandidates(
+      ShardStore copy, TermCondition condition) {
+    FedCopy fed = findCopy(copy, FIELD_INDEX);
+    Query query =
+        fed == null || condition.streamTerms().skip(MAX_LOOKUP_COUNT).findAny().isPresent()
+            ? null
+            : ((FieldAnalyzer) fed.index().analyzer).createQuery(condition);
+    if (query == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return search(
+            List.of(copy),
+            SearchRequest.createInKeyOrder(FIELD_INDEX, query, null, MAX_LOOKUP_COUNT))
+        .thenApply(
+            results ->
+                results.stream()
+                    .filter(
+                        result ->
+                            result.coversShard(copy.getShard().index())
+                                && result.totalHitCount() <= MAX_LOOKUP_COUNT)
+                    .map(
+                        result ->
+                            IntArrayList.toList(
+                                result.listKeys().stream()
+                                    .mapToInt(copy::findOrdinal)
+                                    .filter(ordinal -> ordinal >= 0)
+                                    .sorted()
+                                    .distinct()))
+                    .findFirst()
+                    .orElse(null));
+  }
+
   /** Does {@link #awaitCurrent}, then returns the first {@code limit} ids of {@code range}. */
   public CompletableFuture<IdPage> scanIds(ShardStore copy, IdRange range, int limit) {
     return scanEntries(copy, ID_INDEX, range, limit);
@@ -313,11 +405,25 @@ public final class IndexManager {
    * after a failure.
    */
   public CompletableFuture<Void> compact(long databaseId) {
+    return rewriteIndexes(databaseId, ManagedIndex::compact);
+  }
+
+  /**
+   * As {@link #compact}, for only the segments with a removed copy or with a former state of the
+   * given documents.
+   */
+  public CompletableFuture<Void> eraseFormerStates(
+      long databaseId, Map<ShardId, IntSet> ordinalsByShard) {
+    return rewriteIndexes(databaseId, index -> index.eraseFormerStates(ordinalsByShard));
+  }
+
+  private CompletableFuture<Void> rewriteIndexes(
+      long databaseId, Function<ManagedIndex, CompletableFuture<Void>> rewrite) {
     List<CompletableFuture<Void>> passes = new ArrayList<>();
     TaskLimiter limiter = new TaskLimiter(1);
     for (ManagedIndex index : List.copyOf(indexesByPath.values())) {
       if (index.databaseId == databaseId) {
-        passes.add(limiter.submitTask(index::compact));
+        passes.add(limiter.submitTask(() -> rewrite.apply(index)));
       }
     }
     return Futures.awaitAll(passes).thenCompose(_ -> eraser.awaitAll());

@@ -135,6 +135,7 @@ public final class LegacyOrders {
     submission
         .put("is_leaves_only", hasSelector && receipt.path("leaves_only").booleanValue(true))
         .put("is_standing", false)
+        .put("is_legacy", true)
         .put("names_design_document", receipt.hasNonNull("names_design_document"));
     ObjectNode outcome = converted.putObject("outcome");
     copyMembers(receipt, outcome, "target_count", "matched_count", "purged_count");

@@ -8,6 +8,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.coordinator.admin.AdminWorker;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.erasure.ErasureFields;
 import io.purgedb.coordinator.erasure.ErasureWorker;
 import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.feed.ConsumerCheckpoints;
@@ -15,10 +16,12 @@ import io.purgedb.coordinator.feed.ConsumerMoveGuard;
 import io.purgedb.coordinator.feed.FeedSource;
 import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.WitnessFile;
+import io.purgedb.rule.FieldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ReplacedDirectory;
@@ -218,12 +221,18 @@ public final class Worker {
     }
     Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();
     Set<ShardStore> firstCopies = new HashSet<>();
+    Map<Long, FieldAnalyzer> fieldAnalyzers = new HashMap<>();
     Map<ShardStore, ConsumerInput> nextInputs = HashMap.newHashMap(consumerInputs.size());
     for (ShardStore copy : store.getShards()) {
       DatabaseInfo database = databasesById.get(copy.getShard().databaseId());
       if (database != null) {
         ConsumerInput input = new ConsumerInput(copy.getIntegrityId(), database.properties());
         nextInputs.put(copy, input);
+        FieldSet fields = ErasureFields.listFields(database);
+        if (!fields.pathHashes().isEmpty()) {
+          fieldAnalyzers.computeIfAbsent(
+              database.id(), _ -> new FieldAnalyzer(database.hashKey(), fields));
+        }
         if (!input.equals(consumerInputs.get(copy))) {
           ConsumerCheckpoints.updateCopy(copy, database);
         }
@@ -239,6 +248,7 @@ public final class Worker {
       }
     }
     consumerInputs = nextInputs;
+    indexManager.setFieldAnalyzers(fieldAnalyzers);
     indexManager.setCopies(copies, firstCopies::contains);
     registration.setAppliedState(metadata);
   }

@@ -132,8 +132,11 @@ public final class RuleIndex {
    * Returns whether the hashed selector of the rule {@code ordinal} reads the member {@code name}.
    */
   boolean readsMember(int ordinal, String name) {
-    Selector selector = Objects.requireNonNull(slots.get(ordinal).hashed).getSelector();
-    return selector.getMemberNames().contains(hasher.hashName(name));
+    return getParsedSelector(ordinal).getMemberNames().contains(hasher.hashName(name));
+  }
+
+  Selector getParsedSelector(int ordinal) {
+    return Objects.requireNonNull(slots.get(ordinal).hashed).getSelector();
   }
 
   /** Adds the id of {@code rule} and its selector, if that is hashed. Returns its ordinal. */

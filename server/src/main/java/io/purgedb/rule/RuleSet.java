@@ -42,6 +42,10 @@ public final class RuleSet {
   private static final RulePhase[] PHASES = RulePhase.values();
   private static final Kind[] KINDS = Kind.values();
   private static final byte ABSENT = 0;
+
+  /** About 2,500 values, whose terms take a millisecond to list. */
+  private static final int MAX_LOOKUP_SELECTOR_BYTES = 64 << 10;
+
   private static final String CONFLICTS_MEMBER = "_conflicts";
 
   /** An empty tombstone violates a decided rule only if its selector reads one of these. */
@@ -198,6 +202,31 @@ public final class RuleSet {
       throw JsonHasher.createInexpressibleError(
           "only values that " + RuleIndex.MAX_SELECTOR_COUNT_PER_TERM + " earlier selectors share");
     }
+  }
+
+  /** Returns the terms of the matches of the rule {@code id}, as far as its selector is known. */
+  public TermCondition getTermCondition(RuleId id) {
+    Rule rule = findRule(id);
+    if (rule == null || rule.selector().json().length > MAX_LOOKUP_SELECTOR_BYTES) {
+      return new TermCondition.Has(Term.UNIVERSAL);
+    }
+    TermCondition condition =
+        switch (rule.selector().getKind()) {
+          case NONE, ERASED -> new TermCondition.Has(Term.UNIVERSAL);
+          case PLAIN ->
+              TermCondition.fromCondition(
+                  0,
+                  Objects.requireNonNull(plainEntries.get(id)).selector().getCondition(),
+                  index.getHasher());
+          case HASHED ->
+              TermCondition.fromCondition(
+                  0, index.getParsedSelector(index.findOrdinal(id)).getCondition(), null);
+        };
+    return rule.hasPartition()
+        ? new TermCondition.AllOf(
+            List.of(
+                condition, new TermCondition.Has(Term.createForPartition(rule.partitionHash()))))
+        : condition;
   }
 
   private boolean hasHashedSelector(RuleId id) {

@@ -17,6 +17,8 @@ public record Term(long pathHash, String value) {
   /** Every revision has this term. It indexes the selectors that require no particular value. */
   public static final Term UNIVERSAL = new Term(0, "");
 
+  public static final long PARTITION_PATH = 1;
+
   public static long extendPath(long pathHash, String hashedName) {
     return JsonHasher.isArrayIndex(hashedName)
         ? pathHash
@@ -28,8 +30,8 @@ public record Term(long pathHash, String value) {
   }
 
   /** Returns the term that all documents of a partition have. */
-  static Term createForPartition(long partitionHash) {
-    return new Term(partitionHash, "");
+  public static Term createForPartition(long partitionHash) {
+    return new Term(PARTITION_PATH, Long.toHexString(partitionHash));
   }
 
   /** Returns a hash of this term, which index files hold. A collision only adds a candidate. */

@@ -13,8 +13,6 @@ import tools.jackson.databind.JsonNode;
 
 /** The {@link Term terms} that every match of a selector has. */
 public sealed interface TermCondition {
-  /** Every revision satisfies it. */
-  TermCondition UNIVERSAL = new Has(Term.UNIVERSAL);
 
   record Has(Term term) implements TermCondition {}
 
@@ -45,7 +43,7 @@ public sealed interface TermCondition {
         long fieldHash = pathHash;
         for (String name : field.path().names()) {
           if (hasher != null && !JsonHasher.isHashable(name)) {
-            yield UNIVERSAL;
+            yield new Has(Term.UNIVERSAL);
           }
           fieldHash = Term.extendPath(fieldHash, hasher == null ? name : hasher.hashName(name));
         }
@@ -57,38 +55,45 @@ public sealed interface TermCondition {
           mapValue.apply(test.operand());
       case Condition.In in -> new AnyOf(in.operands().stream().map(mapValue).toList());
       case Condition.All all -> new AllOf(all.operands().stream().map(mapValue).toList());
-      default -> UNIVERSAL;
+      default -> new Has(Term.UNIVERSAL);
     };
+  }
+
+  /** Returns whether it is the condition that every revision satisfies. */
+  default boolean isUniversal() {
+    return this instanceof Has(Term term) && term.equals(Term.UNIVERSAL);
   }
 
   /** Returns every term of the condition but {@link Term#UNIVERSAL}. */
   default Stream<Term> streamTerms() {
     return switch (this) {
-      case Has has -> equals(UNIVERSAL) ? Stream.empty() : Stream.of(has.term);
+      case Has has -> isUniversal() ? Stream.empty() : Stream.of(has.term);
       case AllOf all -> all.operands.stream().flatMap(TermCondition::streamTerms);
       case AnyOf any -> any.operands.stream().flatMap(TermCondition::streamTerms);
     };
   }
 
   /**
-   * Returns an implied condition on only the paths that {@code isIncluded} accepts, or else {@link
-   * #UNIVERSAL}.
+   * Returns an implied condition on only the paths that {@code isIncluded} accepts, or else a
+   * universal one.
    */
   default TermCondition restrictToPaths(LongPredicate isIncluded) {
     return switch (this) {
-      case Has has -> isIncluded.test(has.term.pathHash()) ? this : UNIVERSAL;
+      case Has has -> isIncluded.test(has.term.pathHash()) ? this : new Has(Term.UNIVERSAL);
       case AllOf all -> {
         List<TermCondition> operands =
             all.operands.stream()
                 .map(each -> each.restrictToPaths(isIncluded))
-                .filter(each -> !each.equals(UNIVERSAL))
+                .filter(each -> !each.isUniversal())
                 .toList();
-        yield operands.isEmpty() ? UNIVERSAL : new AllOf(operands);
+        yield operands.isEmpty() ? new Has(Term.UNIVERSAL) : new AllOf(operands);
       }
       case AnyOf any -> {
         List<TermCondition> operands =
             any.operands.stream().map(each -> each.restrictToPaths(isIncluded)).toList();
-        yield operands.isEmpty() || operands.contains(UNIVERSAL) ? UNIVERSAL : new AnyOf(operands);
+        yield operands.isEmpty() || operands.contains(new Has(Term.UNIVERSAL))
+            ? new Has(Term.UNIVERSAL)
+            : new AnyOf(operands);
       }
     };
   }

@@ -21,7 +21,7 @@ import tools.jackson.databind.node.StringNode;
  * Finds the {@link Term terms} that a revision has at the paths of some hashed selectors. It builds
  * no tree, skips the members that no selector names, and hashes only the values at those paths.
  */
-final class TermScanner {
+public final class TermScanner {
   /** The hash of a member name, and a cheaper hash of its bytes. Neither retains the name. */
   private record HashedName(long fingerprint, boolean isArrayIndex, long prefix) {}
 
@@ -45,6 +45,12 @@ final class TermScanner {
     fingerprintSeed = JsonHasher.decodePrefix(hasher.hashName(""));
   }
 
+  /** Creates a scanner that any threads may use. */
+  public TermScanner(JsonHasher hasher, FieldSet fields) {
+    this(hasher);
+    addFields(fields);
+  }
+
   void addFields(FieldSet fields) {
     pathHashes.addAll(fields.pathHashes());
     if (namePrefixes.addAll(fields.namePrefixes())) {
@@ -58,7 +64,7 @@ final class TermScanner {
   }
 
   /** Also visits the terms of a member that a later one with the same name replaces. */
-  void visitTerms(IncomingRevision revision, Consumer<Term> visitor) {
+  public void visitTerms(IncomingRevision revision, Consumer<Term> visitor) {
     Content content = revision.content();
     new Pass(content.body(), visitor).visitDocument();
     if (readsReservedMember) {

@@ -2,6 +2,7 @@ package io.purgedb.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.index.IndexManager;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
@@ -12,6 +13,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.rule.RuleTarget;
+import io.purgedb.rule.TermCondition;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.selector.ArrayPaths;
 import io.purgedb.selector.Selector;
@@ -21,6 +23,7 @@ import io.purgedb.shard.RuleScanProtocol.Page;
 import io.purgedb.shard.RuleScanProtocol.Request;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -36,9 +39,12 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Tests every leaf of one copy against the rules of a batch, one page at a time and off the event
- * loop. A pass is in ordinal order, so it visits each key once, however fast the copy changes.
+ * loop. A pass is in ordinal order, so it visits each key once, however fast the copy changes. If
+ * the field index covers the rules, a pass reads only its candidates.
  */
 public final class RuleScan implements ShardEvaluator<Request, Page> {
+  private record ParsedRules(RuleSet ruleSet, TermCondition terms) {}
+
   /** The error name of a failure from {@link ArrayPaths}. */
   public static final String ARRAY_PATH_ERROR = "array_path";
 
@@ -54,11 +60,14 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
   private final TaskLimiter pageLimiter = new TaskLimiter(2);
 
   /** The pages of all shards of a batch share its parsed selectors. */
-  private final Map<List<Rule>, CompletableFuture<RuleSet>> ruleSetCache = new HashMap<>();
+  private final Map<List<Rule>, CompletableFuture<ParsedRules>> ruleSetCache = new HashMap<>();
 
   private final Function<ShardId, @Nullable CopyRules> findRules;
 
-  public RuleScan(Function<ShardId, @Nullable CopyRules> findRules) {
+  private final IndexManager indexes;
+
+  public RuleScan(Function<ShardId, @Nullable CopyRules> findRules, IndexManager indexes) {
+    this.indexes = indexes;
     this.findRules = findRules;
   }
 
@@ -96,8 +105,15 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
       return completedFuture(new Page(start, new BitSet(), List.of(), failures));
     }
     long maxTestedBytes = computeMaxTestedBytes(request.rules());
-    return getRuleSet(evaluation, request.rules())
-        .thenApply(rules -> new PageReader(copy, start, rules, maxTestedBytes, failures))
+    return getParsedRules(evaluation, request.rules())
+        .thenCompose(
+            rules ->
+                indexes
+                    .findCandidates(copy, rules.terms)
+                    .thenApply(
+                        candidates ->
+                            new PageReader(
+                                copy, start, rules.ruleSet, candidates, maxTestedBytes, failures)))
         .thenCompose(
             reader -> pageLimiter.submitTask(() -> reader.readPage(evaluation.getLoader())));
   }
@@ -118,14 +134,22 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
     return failures;
   }
 
-  private CompletableFuture<RuleSet> getRuleSet(Evaluation evaluation, List<Rule> rules) {
+  private CompletableFuture<ParsedRules> getParsedRules(Evaluation evaluation, List<Rule> rules) {
     return ruleSetCache.computeIfAbsent(
         rules,
         _ -> {
           evaluation.getLoop().schedule(CACHE_DURATION_NANOS, () -> ruleSetCache.remove(rules));
           byte[] hashKey = evaluation.getDatabase().hashKey();
-          return evaluation.getLoop().offload(() -> new RuleSet(hashKey, rules));
+          return evaluation.getLoop().offload(() -> parseRules(hashKey, rules));
         });
+  }
+
+  private static ParsedRules parseRules(byte[] hashKey, List<Rule> rules) {
+    RuleSet ruleSet = new RuleSet(hashKey, rules);
+    return new ParsedRules(
+        ruleSet,
+        new TermCondition.AnyOf(
+            rules.stream().map(rule -> ruleSet.getTermCondition(rule.id())).toList()));
   }
 
   /** Plain selectors have no index, so each adds to the cost of every document. */
@@ -139,6 +163,10 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
     private final ShardStore copy;
     private final Cursor start;
     private final RuleSet rules;
+
+    /** The sorted ordinals that can match, or null for all. */
+    private final @Nullable IntList candidates;
+
     private final IntArrayList ordinals = new IntArrayList();
     private final List<Hit> hits = new ArrayList<>();
     private final Map<RuleId, DatabaseException> failures;
@@ -150,12 +178,14 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
         ShardStore copy,
         Cursor start,
         RuleSet rules,
+        @Nullable IntList candidates,
         long maxTestedBytes,
         Map<RuleId, DatabaseException> failures) {
       this.failures = failures;
       this.copy = copy;
       this.start = start;
       this.rules = rules;
+      this.candidates = candidates;
       remainingBytes = maxTestedBytes;
     }
 
@@ -163,23 +193,17 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
       if (copy.getContinuityId() != start.continuityId()) {
         throw DatabaseException.createUnavailable("The copy lost records during a scan.");
       }
-      List<DocumentLoader.Target> targets = new ArrayList<>();
       BitSet changedOffsets = new BitSet();
       int firstOrdinal = start.nextOrdinal();
       int endOrdinal =
-          firstOrdinal + Math.min(start.endOrdinal() - firstOrdinal, MAX_ORDINAL_COUNT);
-      int ordinal = firstOrdinal;
-      for (; ordinal < endOrdinal && targets.size() < MAX_DOCUMENT_COUNT; ordinal++) {
-        if (copy.getUpdateSequence(ordinal) > start.afterSequence()) {
-          changedOffsets.set(ordinal - firstOrdinal);
-          if (!ChangeScan.isHidden(copy, ordinal)) {
-            targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
-            ordinals.add(ordinal);
-          }
-        }
-      }
+          candidates == null ? selectChanges(changedOffsets) : selectCandidates(candidates);
+      List<DocumentLoader.Target> targets =
+          ordinals
+              .intStream()
+              .mapToObj(ordinal -> new DocumentLoader.Target(copy, copy.getKey(ordinal)))
+              .toList();
       // Element i is where the pass resumes after i targets.
-      ordinals.add(ordinal);
+      ordinals.add(endOrdinal);
       return loader
           .visitOffLoop(targets, this::testDocument)
           .thenApply(
@@ -187,10 +211,38 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
                 int nextOrdinal = ordinals.getInt(testedCount);
                 return new Page(
                     start.resumeAt(nextOrdinal),
-                    changedOffsets.get(0, nextOrdinal - firstOrdinal),
+                    candidates == null ? changedOffsets.get(0, nextOrdinal - firstOrdinal) : null,
                     hits,
                     failures);
               });
+    }
+
+    /**
+     * Adds the changed documents of the page to {@link #ordinals}, and returns the ordinal after
+     * it.
+     */
+    private int selectChanges(BitSet changedOffsets) {
+      int ordinal = start.nextOrdinal();
+      int endOrdinal = ordinal + Math.min(start.endOrdinal() - ordinal, MAX_ORDINAL_COUNT);
+      for (; ordinal < endOrdinal && ordinals.size() < MAX_DOCUMENT_COUNT; ordinal++) {
+        if (copy.getUpdateSequence(ordinal) > start.afterSequence()) {
+          changedOffsets.set(ordinal - start.nextOrdinal());
+          if (!ChangeScan.isHidden(copy, ordinal)) {
+            ordinals.add(ordinal);
+          }
+        }
+      }
+      return ordinal;
+    }
+
+    /** As {@link #selectChanges}, for the candidates, whether they have changed or not. */
+    private int selectCandidates(IntList sortedOrdinals) {
+      sortedOrdinals
+          .intStream()
+          .filter(ordinal -> ordinal >= start.nextOrdinal() && ordinal < start.endOrdinal())
+          .limit(MAX_DOCUMENT_COUNT + 1)
+          .forEach(ordinals::add);
+      return ordinals.size() > MAX_DOCUMENT_COUNT ? ordinals.popInt() : start.endOrdinal();
     }
 
     /** Returns whether the page continues. */

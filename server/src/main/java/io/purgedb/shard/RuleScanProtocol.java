@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of a {@link RuleScan}. */
 public final class RuleScanProtocol {
@@ -54,11 +55,12 @@ public final class RuleScanProtocol {
   /**
    * The result for the ordinals from the request's cursor up to {@code cursor}.
    *
-   * @param changedOffsets the ordinals, relative to the first, whose earlier hits are obsolete
+   * @param changedOffsets the ordinals, relative to the first, whose earlier hits are obsolete;
+   *     null for all
    */
   public record Page(
       Cursor cursor,
-      BitSet changedOffsets,
+      @Nullable BitSet changedOffsets,
       List<Hit> hits,
       Map<RuleId, DatabaseException> failures) {}
 
@@ -104,7 +106,10 @@ public final class RuleScanProtocol {
 
   private static void writePage(ByteBuf buffer, Page page) {
     writeCursor(buffer, page.cursor);
-    Encoding.writeLongs(buffer, page.changedOffsets.toLongArray());
+    Encoding.writeNullable(
+        buffer,
+        page.changedOffsets,
+        (output, offsets) -> Encoding.writeLongs(output, offsets.toLongArray()));
     Encoding.writeList(buffer, page.hits, RuleScanProtocol::writeHit);
     Encoding.writeVarLong(buffer, page.failures.size());
     page.failures.forEach(
@@ -119,7 +124,7 @@ public final class RuleScanProtocol {
     Page page =
         new Page(
             readCursor(buffer),
-            BitSet.valueOf(Encoding.readLongs(buffer)),
+            Encoding.readNullable(buffer, input -> BitSet.valueOf(Encoding.readLongs(input))),
             Encoding.readList(buffer, RuleScanProtocol::readHit),
             new TreeMap<>());
     for (int count = Encoding.readVarInt(buffer); count > 0; count--) {

@@ -33,6 +33,7 @@ final class SimulatedFileHandle implements FileHandle {
     if (!file.isReadable((int) offset, target.remaining())) {
       throw new IOException("injected read error at offset " + offset + " of " + path);
     }
+    disk.readBytes += target.remaining();
     file.read(target, (int) offset);
   }
 
@@ -45,6 +46,7 @@ final class SimulatedFileHandle implements FileHandle {
         || !file.isReadable((int) offset, length)) {
       return false;
     }
+    disk.readBytes += target.remaining();
     file.read(target, (int) offset);
     return true;
   }

@@ -68,6 +68,7 @@ public final class SimulatedFileSystem implements FileSystem {
   long blockingReadCount;
   private long operationCount;
   long writtenBytes;
+  long readBytes;
   private long crashOperationNumber = -1;
   private long errorOperationNumber = -1;
   private @Nullable Runnable onCrash;
@@ -151,6 +152,10 @@ public final class SimulatedFileSystem implements FileSystem {
 
   public long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  public long getReadBytes() {
+    return readBytes;
   }
 
   public long getBlockingReadCount() {

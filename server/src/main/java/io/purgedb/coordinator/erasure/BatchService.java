@@ -1,8 +1,11 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.job.JobId;
@@ -11,17 +14,21 @@ import io.purgedb.coordinator.job.JobStore;
 import io.purgedb.coordinator.job.PaxosJobStore;
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.rule.FieldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.selector.JsonTrees;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -53,6 +60,7 @@ final class BatchService {
 
   private final WorkerParts worker;
   private final EventLoop loop;
+  private final Set<MetadataCommand> pendingCommands = new HashSet<>();
   private final JobRunner jobs;
   private final OrderResources resources;
   private final RulePreparer preparer;
@@ -181,6 +189,7 @@ final class BatchService {
     Function<DatabaseScan, CompletableFuture<Void>> runInBatch =
         scan -> {
           job.queueOrder(orderId, scan);
+          addFields(records.database(), scan.getFindings(orderId));
           return runBatches(job, records);
         };
     CompletableFuture<DatabaseScan> knownScan = job.scans.findScan(orderId);
@@ -202,6 +211,30 @@ final class BatchService {
                         .requestScan(request.get().createScanRequest())
                         .thenComposeAsync(runInBatch, loop),
             loop);
+  }
+
+  /** No order waits for the metadata group. After a failure, the next order adds the fields. */
+  private void addFields(DatabaseInfo database, DatabaseScan.Findings findings) {
+    if (findings.failure != null || findings.request.isPlain()) {
+      return;
+    }
+    MetadataService metadata = worker.metadata();
+    loop.offload(
+            () ->
+                FieldSet.fromSelector(JsonTrees.parse(findings.request.selector().getBytes(UTF_8))))
+        .thenAccept(
+            fields -> {
+              for (MetadataCommand command :
+                  ErasureFields.createCommands(
+                      metadata.getCurrent().getCurrentState(database), fields)) {
+                if (pendingCommands.size() < ErasureFields.MAX_FIELD_COUNT
+                    && pendingCommands.add(command)) {
+                  metadata
+                      .submit(command)
+                      .whenCompleteAsync((_, _) -> pendingCommands.remove(command), loop);
+                }
+              }
+            });
   }
 
   /** Blocked rules refuse writes, so the batches run in the class of writes. */

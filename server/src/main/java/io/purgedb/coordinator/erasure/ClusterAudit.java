@@ -41,7 +41,7 @@ record ClusterAudit(
   record Round(
       DatabaseInfo database,
       long sessionId,
-      List<ErasureAuditor.OrderGroup> groups,
+      List<OrderGroup> groups,
       List<Integer> shards,
       boolean includesMetadata) {
     List<List<Obligation>> repeatForGroups(List<Obligation> owed) {

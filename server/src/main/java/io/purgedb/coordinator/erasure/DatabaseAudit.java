@@ -49,10 +49,7 @@ final class DatabaseAudit {
 
   /** {@code oldestNanos} is the start of the earliest group that has joined this one. */
   private record GroupState(
-      ErasureAuditor.OrderGroup group,
-      List<AuditedOrder> orders,
-      long startNanos,
-      long oldestNanos) {}
+      OrderGroup group, List<AuditedOrder> orders, long startNanos, long oldestNanos) {}
 
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -73,7 +70,7 @@ final class DatabaseAudit {
   private final long sessionId;
   private final SortedMap<String, AuditedOrder> ordersById = new TreeMap<>();
 
-  /** The key is {@link ErasureAuditor.OrderGroup#includesSuperseded}. */
+  /** The key is {@link OrderGroup#includesSuperseded}. */
   private final Map<Boolean, List<AuditedOrder>> newOrdersByKind = new TreeMap<>();
 
   /** Oldest first. */
@@ -169,7 +166,7 @@ final class DatabaseAudit {
         (includesSuperseded, orders) ->
             groups.add(
                 new GroupState(
-                    new ErasureAuditor.OrderGroup(groupCount++, includesSuperseded),
+                    createGroup(groupCount++, includesSuperseded, orders),
                     orders,
                     nowNanos,
                     nowNanos)));
@@ -189,7 +186,17 @@ final class DatabaseAudit {
     }
     later.orders.addAll(earlier.orders);
     earlier.orders.clear();
-    return new GroupState(later.group, later.orders, later.startNanos, earlier.oldestNanos);
+    return new GroupState(
+        createGroup(later.group.number(), later.group.includesSuperseded(), later.orders),
+        later.orders,
+        later.startNanos,
+        earlier.oldestNanos);
+  }
+
+  private static OrderGroup createGroup(
+      long number, boolean includesSuperseded, List<AuditedOrder> orders) {
+    return OrderGroup.createGroup(
+        number, includesSuperseded, orders.stream().map(order -> order.submission).toList());
   }
 
   private CompletableFuture<Void> applyFindings(

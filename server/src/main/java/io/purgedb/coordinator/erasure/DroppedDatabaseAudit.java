@@ -58,7 +58,7 @@ record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata)
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
             new ErasureAuditor.Session(sessionId, databaseId),
-            List.of(new ErasureAuditor.OrderGroup(0, false)),
+            List.of(new OrderGroup(0, false, List.of())),
             IntStream.range(0, shardCount)
                 .mapToObj(shard -> new ErasureAuditor.AuditedShard(shard, 0, false))
                 .toList());

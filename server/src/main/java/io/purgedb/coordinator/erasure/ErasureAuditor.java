@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.ShardId;
@@ -13,6 +15,7 @@ import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,14 +33,6 @@ import org.jspecify.annotations.Nullable;
  * restart, which also covers a restored disk.
  */
 final class ErasureAuditor {
-  /**
-   * Orders that were saved before the first request that names them.
-   *
-   * @param number never reused within a session
-   * @param includesSuperseded whether all superseded revisions must leave the files, because a
-   *     selector is tested on leaves only
-   */
-  record OrderGroup(long number, boolean includesSuperseded) {}
 
   /** One coordinator's audit of one database. {@code id} is random. */
   record Session(long id, long databaseId) {}
@@ -72,19 +67,25 @@ final class ErasureAuditor {
     final ShardId shard;
     final boolean isHeld;
     final long startNanos;
+
+    /** Earlier orders may join the group later. */
+    final OrderGroup initialGroup;
+
     Stage stage = Stage.UNCONFIRMED;
     @Nullable AppliedCopy copy;
+    ErasurePlanner.Plan plan = ErasurePlanner.Plan.FORMER_COPY;
     long witnessCounter;
     boolean isAdvancing;
 
-    Progress(ShardId shard, boolean isHeld, long startNanos) {
+    Progress(ShardId shard, boolean isHeld, long startNanos, OrderGroup initialGroup) {
+      this.initialGroup = initialGroup;
       this.startNanos = startNanos;
       this.shard = shard;
       this.isHeld = isHeld;
     }
   }
 
-  private record ProgressKey(OrderGroup group, AuditedShard shard) {}
+  private record ProgressKey(long groupNumber, AuditedShard shard) {}
 
   private record SessionState(Map<ProgressKey, Progress> progress, long lastRequestNanos) {}
 
@@ -96,7 +97,7 @@ final class ErasureAuditor {
 
   private final WorkerParts parts;
   private final Map<Session, SessionState> sessions = new HashMap<>();
-  private final Map<Long, PacedRewrite> indexRewritesByDatabase = new HashMap<>();
+  private final Map<Long, IndexRewrite> indexRewritesByDatabase = new HashMap<>();
   private final PacedRewrite logRewrite;
 
   ErasureAuditor(WorkerParts parts) {
@@ -112,14 +113,22 @@ final class ErasureAuditor {
     SessionState previous =
         Objects.requireNonNullElse(sessions.put(request.session(), state), state);
     long databaseId = request.session().databaseId();
+    if (!parts.store().hasSpaceForWrites()) {
+      parts.indexes().cancelFieldIndexBuilds();
+    }
     List<List<Obligation>> obligationsByGroup = new ArrayList<>();
     for (OrderGroup group : request.groups()) {
       List<Progress> entries = new ArrayList<>();
+      Map<OrderGroup, Boolean> isUnchangedByGroup = new IdentityHashMap<>();
       for (AuditedShard shard : request.shards()) {
-        ProgressKey key = new ProgressKey(group, shard);
+        ProgressKey key = new ProgressKey(group.number(), shard);
         Progress entry = previous.progress.get(key);
-        if (entry == null || !isValid(entry)) {
-          entry = new Progress(new ShardId(databaseId, shard.index()), shard.isHeld(), nowNanos);
+        if (entry == null
+            || !isValid(entry)
+            || (entry.plan.logRewriteListener() == null
+                && !isUnchangedByGroup.computeIfAbsent(entry.initialGroup, group::equals))) {
+          entry =
+              new Progress(new ShardId(databaseId, shard.index()), shard.isHeld(), nowNanos, group);
         }
         state.progress.put(key, entry);
         entries.add(entry);
@@ -159,7 +168,8 @@ final class ErasureAuditor {
       CompletableFuture<Void> step =
           switch (stage) {
             case UNCONFIRMED -> applyPurges(batch);
-            case PURGES_APPLIED -> eraseIndexes(databaseId, batch);
+            case PURGES_APPLIED ->
+                planErasure(group, batch).thenCompose(_ -> eraseIndexes(databaseId, batch));
             default -> eraseSuperseded(batch);
           };
       step.whenComplete(
@@ -207,13 +217,27 @@ final class ErasureAuditor {
     }
   }
 
+  private CompletableFuture<Void> planErasure(OrderGroup group, List<Progress> batch) {
+    CompletableFuture<Void> last = completedFuture(null);
+    for (Progress entry : batch) {
+      AppliedCopy copy = entry.copy;
+      if (copy != null) {
+        last =
+            last.thenComposeAsync(
+                    _ -> new ErasurePlanner(parts).planErasure(copy.store, group), parts.loop())
+                .thenAccept(plan -> entry.plan = plan);
+      }
+    }
+    return last;
+  }
+
   private CompletableFuture<Void> eraseIndexes(long databaseId, List<Progress> batch) {
-    indexRewritesByDatabase.values().removeIf(PacedRewrite::isIdle);
-    return indexRewritesByDatabase
-        .computeIfAbsent(
-            databaseId,
-            _ -> new PacedRewrite(parts.loop(), () -> parts.indexes().compact(databaseId)))
-        .requestRun()
+    indexRewritesByDatabase.values().removeIf(IndexRewrite::isIdle);
+    IndexRewrite rewrite =
+        indexRewritesByDatabase.computeIfAbsent(
+            databaseId, _ -> new IndexRewrite(parts, databaseId));
+    return Futures.awaitAll(
+            batch.stream().map(entry -> rewrite.requestRun(entry.shard, entry.plan)).toList())
         .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.INDEXES_ERASED));
   }
 
@@ -223,8 +247,25 @@ final class ErasureAuditor {
                 .filter(entry -> entry.isHeld)
                 .map(entry -> parts.replication().eraseUnusedChunks(entry.shard))
                 .toList())
-        .thenCompose(_ -> logRewrite.requestRun())
+        .thenCompose(_ -> Futures.awaitAll(batch.stream().map(this::finishLogErasure).toList()))
         .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.LOG_REWRITTEN));
+  }
+
+  /**
+   * Without a rewrite, the eraser must also pass the purge records of superseded revisions and
+   * unused chunks.
+   */
+  private CompletableFuture<Void> finishLogErasure(Progress entry) {
+    Runnable listener = entry.plan.logRewriteListener();
+    if (listener != null) {
+      return logRewrite.requestRun().thenRun(listener);
+    }
+    AppliedCopy copy = entry.copy;
+    if (copy != null) {
+      entry.copy =
+          new AppliedCopy(copy.store, copy.integrityId, copy.store.getPurgeLog().getSequence());
+    }
+    return completedFuture(null);
   }
 
   private List<Obligation> listObligations(OrderGroup group, Progress entry) {

@@ -130,7 +130,8 @@ record OrderPlanner(
             ids.stream().anyMatch(id -> id.startsWith(Document.DESIGN_PREFIX)),
             List.copyOf(shards),
             hashPartition(order.scope()),
-            digestPartition(orderId, order.scope()));
+            digestPartition(orderId, order.scope()),
+            false);
     long matchedCount = candidates.stream().filter(Candidate::isMatch).count();
     return new Plan(
         new OrderRequest(
@@ -173,7 +174,8 @@ record OrderPlanner(
             false,
             shards.sorted().distinct().boxed().toList(),
             partition,
-            digestPartition(orderId, scope));
+            digestPartition(orderId, scope),
+            false);
     return new OrderRequest(
         OrderRecord.createAccepted(submission, 0, 0),
         List.of(),

@@ -20,6 +20,7 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
    * What never changes. {@link Receipt} describes the components.
    *
    * @param isStanding whether the order stands until an administrator releases it
+   * @param isLegacy whether a release before 0.5.0 accepted the order
    */
   record Submission(
       String id,
@@ -34,7 +35,8 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
       boolean namesDesignDocument,
       List<Integer> shards,
       @Nullable HashedPartition partition,
-      @Nullable String partitionDigest) {
+      @Nullable String partitionDigest,
+      boolean isLegacy) {
     /** Returns the shards that store the order's rule. */
     List<Integer> listRuleShards() {
       return partition == null ? shards : List.of(partition.shardIndex());

@@ -68,7 +68,7 @@ public record Receipt(
     SAVED,
     /**
      * No file holds a body, term or id of a target, or the order's selector. For a selector, no
-     * file holds a revision that was superseded before the order was saved.
+     * file holds a match that was superseded before the order was saved.
      */
     ERASED,
     FAILED

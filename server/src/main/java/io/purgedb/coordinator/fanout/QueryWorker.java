@@ -80,7 +80,7 @@ public final class QueryWorker {
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     Barrier servingCheck =
         shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards));
-    RuleScan ruleScan = new RuleScan(replication::findRules);
+    RuleScan ruleScan = new RuleScan(replication::findRules, indexes);
     responder.register(RuleScanProtocol.SCAN_AFTER_BARRIER, ruleScan);
     responder.register(RuleScanProtocol.SCAN, ruleScan, servingCheck);
     PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);

@@ -12,6 +12,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.shard.RuleScanProtocol.Hit;
 import io.purgedb.shard.RuleScanProtocol.Page;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -86,13 +87,15 @@ final class MatchTable {
 
   /** Applies {@code page}, which tested {@link #listOpenRules} from {@code firstOrdinal} on. */
   void applyPage(int firstOrdinal, Page page) {
+    BitSet changedOffsets = page.changedOffsets();
     for (Entry entry : entries.values()) {
       if (isOpen(entry)) {
         entry
             .matchesByOrdinal
             .subMap(firstOrdinal, page.cursor().nextOrdinal())
             .keySet()
-            .removeIf(ordinal -> page.changedOffsets().get(ordinal - firstOrdinal));
+            .removeIf(
+                ordinal -> changedOffsets == null || changedOffsets.get(ordinal - firstOrdinal));
       }
     }
     for (Hit hit : page.hits()) {

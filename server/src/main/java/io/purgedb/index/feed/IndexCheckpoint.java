@@ -26,6 +26,9 @@ public final class IndexCheckpoint {
   /** The id of the index in id order, which has no definition. */
   public static final long ID_INDEX = -1;
 
+  /** The id of the index of the fields that erasure orders use, which has no definition. */
+  public static final long FIELD_INDEX = -3;
+
   /**
    * The attribute: six little-endian numbers of eight bytes, these five and the {@link
    * Analyzer#getTermVersion}. One with another term version counts as absent. Version 0.1.0 wrote
@@ -61,7 +64,7 @@ public final class IndexCheckpoint {
     if (indexId == IndexDefinition.TOMBSTONES.id()) {
       return IndexDefinition.TOMBSTONES.name();
     }
-    return indexId == ID_INDEX ? "ids" : Long.toString(indexId);
+    return indexId == ID_INDEX ? "ids" : indexId == FIELD_INDEX ? "fields" : Long.toString(indexId);
   }
 
   /**

@@ -9,10 +9,12 @@ import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -234,17 +236,29 @@ public final class ManagedIndex {
    * dropped index is being erased.
    */
   public CompletableFuture<Void> compact() {
-    return erasePurged(true)
-        .exceptionally(
-            failure -> {
-              handleFailure(failure);
-              if (isDropped) {
-                return null;
-              }
-              throw DatabaseException.unwrap(failure) instanceof IOException cause
-                  ? DatabaseException.createUnavailable("cannot compact an index: " + cause)
-                  : new CompletionException(DatabaseException.unwrap(failure));
-            });
+    return convertFailure(erasePurged(true));
+  }
+
+  /** As {@link #compact}, for only the removed copies and the former states of some documents. */
+  public CompletableFuture<Void> eraseFormerStates(Map<ShardId, IntSet> ordinalsByShard) {
+    return convertFailure(
+        Futures.awaitAll(
+                List.copyOf(copies).stream().map(ManagedIndex::awaitCurrentOrRemoval).toList())
+            .thenCompose(_ -> segments.expungeOrdinals(ordinalsByShard))
+            .thenCompose(_ -> commitIfChanged()));
+  }
+
+  private CompletableFuture<Void> convertFailure(CompletableFuture<Void> erasure) {
+    return erasure.exceptionally(
+        failure -> {
+          handleFailure(failure);
+          if (isDropped) {
+            return null;
+          }
+          throw DatabaseException.unwrap(failure) instanceof IOException cause
+              ? DatabaseException.createUnavailable("cannot compact an index: " + cause)
+              : new CompletionException(DatabaseException.unwrap(failure));
+        });
   }
 
   /**

@@ -9,8 +9,10 @@ import io.purgedb.index.buffer.WordBuffer;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Commit;
+import io.purgedb.model.ShardId;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -354,6 +356,18 @@ public final class SegmentIndex {
    * no running read holds their ordinals.
    */
   public CompletableFuture<Void> expungePurged(boolean includesSuperseded) {
+    return runErasurePass(() -> maintenance.expungePurged(includesSuperseded));
+  }
+
+  /**
+   * As {@link #expungePurged}, for only the removed members and the former states of some
+   * documents.
+   */
+  public CompletableFuture<Void> expungeOrdinals(Map<ShardId, IntSet> ordinalsByShard) {
+    return runErasurePass(() -> maintenance.expungeOrdinals(ordinalsByShard));
+  }
+
+  private CompletableFuture<Void> runErasurePass(Supplier<CompletableFuture<Void>> startPass) {
     // The lock makes this follow the removals that are still queued.
     return mutationLock
         .submitTask(() -> CompletableFuture.completedFuture(null))
@@ -361,7 +375,7 @@ public final class SegmentIndex {
             _ ->
                 files.isClosed() || !opened.isDone()
                     ? CompletableFuture.failedFuture(new IndexClosedException())
-                    : maintenance.expungePurged(includesSuperseded))
+                    : startPass.get())
         .thenCompose(_ -> files.awaitReads());
   }
 

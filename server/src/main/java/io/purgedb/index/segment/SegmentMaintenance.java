@@ -6,10 +6,16 @@ import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.memory.MemoryPool;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +51,11 @@ final class SegmentMaintenance {
   private int supersededPassCount;
 
   private @Nullable CompletableFuture<Void> erasure;
+
+  /** By shard index, the arguments of {@link #expungeOrdinals} for which {@link #erasure} waits. */
+  private final Map<Integer, IntSet> erasedOrdinalsByShard = new HashMap<>();
+
+  private int ordinalPassCount;
 
   SegmentMaintenance(
       IndexResources resources,
@@ -88,6 +99,38 @@ final class SegmentMaintenance {
     }
     parts.members.values().forEach(next -> next.erasureSequence = next.position.purgeSequence());
     parts.segments.forEach(this::markForErasure);
+    return awaitErasure();
+  }
+
+  /**
+   * As {@link #expungePurged}, for only the removed members and the former states of some
+   * documents.
+   */
+  CompletableFuture<Void> expungeOrdinals(Map<ShardId, IntSet> ordinalsByShard) {
+    ordinalPassCount++;
+    ordinalsByShard.forEach(
+        (shard, ordinals) ->
+            erasedOrdinalsByShard
+                .computeIfAbsent(shard.index(), _ -> new IntOpenHashSet())
+                .addAll(ordinals));
+    parts.segments.forEach(this::markForOrdinals);
+    return awaitErasure();
+  }
+
+  private void markForOrdinals(Segment segment) {
+    BitSet liveNumbers = BitSet.valueOf(segment.liveBits);
+    for (Section section : segment.sections) {
+      segment.needsErasure |= parts.findMember(section) == null;
+      IntSet ordinals = erasedOrdinalsByShard.getOrDefault(section.shard(), IntSet.of());
+      for (int number = liveNumbers.nextClearBit(section.start());
+          number < section.end() && !ordinals.isEmpty() && !segment.needsErasure;
+          number = liveNumbers.nextClearBit(number + 1)) {
+        segment.needsErasure = ordinals.contains(segment.ordinals[number]);
+      }
+    }
+  }
+
+  private CompletableFuture<Void> awaitErasure() {
     isFlushOutdated = isFlushing;
     CompletableFuture<Void> result = erasure == null ? new CompletableFuture<>() : erasure;
     erasure = result;
@@ -160,24 +203,40 @@ final class SegmentMaintenance {
 
   private CompletableFuture<Void> rewriteParts(List<? extends IndexPart> inputs) {
     if (inputs.stream().allMatch(input -> input.liveCount == 0)) {
-      return CompletableFuture.runAsync(() -> replaceParts(inputs, null, 0), resources.loop);
+      return CompletableFuture.runAsync(() -> replaceParts(inputs, null, _ -> {}), resources.loop);
     }
-    int startPassCount = supersededPassCount;
+    Consumer<Segment> outputMarker = createOutputMarker();
     return files
         .buildSegment(
             new SegmentBuilder(analyzer, inputs, parts.members.values()),
             inputs.stream().mapToInt(input -> input.liveCount).sum())
         .thenCompose(
-            output ->
-                mutationLock.submitTask(() -> installSegment(inputs, output, startPassCount)));
+            output -> mutationLock.submitTask(() -> installSegment(inputs, output, outputMarker)));
+  }
+
+  /**
+   * Returns what applies the erasure passes that begin after the call to the output of a rewrite.
+   */
+  private Consumer<Segment> createOutputMarker() {
+    int initialSupersededCount = supersededPassCount;
+    int initialOrdinalCount = ordinalPassCount;
+    return output -> {
+      markForErasure(output);
+      if (initialSupersededCount != supersededPassCount) {
+        markIfObsolete(output);
+      }
+      if (initialOrdinalCount != ordinalPassCount) {
+        markForOrdinals(output);
+      }
+    };
   }
 
   private CompletableFuture<Void> installSegment(
-      List<? extends IndexPart> inputs, Segment output, int startPassCount) {
+      List<? extends IndexPart> inputs, Segment output, Consumer<Segment> outputMarker) {
     parts.assignSlot(output);
     if (output.documentCount * TRANSFER_COST_BYTES <= resources.config.maxInlineBytes()) {
       parts.transferLiveness(inputs, output);
-      replaceParts(inputs, output, startPassCount);
+      replaceParts(inputs, output, outputMarker);
       return CompletableFuture.completedFuture(null);
     }
     return resources
@@ -187,11 +246,11 @@ final class SegmentMaintenance {
               parts.transferLiveness(inputs, output);
               return output;
             })
-        .thenRun(() -> replaceParts(inputs, output, startPassCount));
+        .thenRun(() -> replaceParts(inputs, output, outputMarker));
   }
 
   private void replaceParts(
-      List<? extends IndexPart> inputs, @Nullable Segment output, int startPassCount) {
+      List<? extends IndexPart> inputs, @Nullable Segment output, Consumer<Segment> outputMarker) {
     if (files.isClosed()) {
       return;
     }
@@ -207,10 +266,7 @@ final class SegmentMaintenance {
     if (output != null) {
       parts.addSegment(output);
       if (erasure != null) {
-        markForErasure(output);
-        if (startPassCount != supersededPassCount) {
-          markIfObsolete(output);
-        }
+        outputMarker.accept(output);
       }
     }
   }
@@ -239,6 +295,7 @@ final class SegmentMaintenance {
   private void finishErasure(@Nullable Throwable failure) {
     CompletableFuture<Void> finished = erasure;
     erasure = null;
+    erasedOrdinalsByShard.clear();
     if (finished != null && failure == null) {
       finished.complete(null);
     } else if (finished != null) {

@@ -15,6 +15,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -33,6 +34,7 @@ public final class CopyRules {
   private final ShardCopy copy;
   private final EventLoop loop;
   private final RuleSet ruleSet;
+  private final FieldHistory fieldHistory;
   private final Set<DocumentKey> pendingKeys = new LinkedHashSet<>(0);
   private boolean isLoaded;
   private long filteredChangeCount;
@@ -45,6 +47,7 @@ public final class CopyRules {
     this.copy = copy;
     this.loop = loop;
     ruleSet = new RuleSet(index);
+    fieldHistory = new FieldHistory(copy.store, index.getHasher());
     List<DocumentKey> ruleKeys = new ArrayList<>();
     for (int ordinal = 0; ordinal < copy.store.getOrdinalCount(); ordinal++) {
       int flags = copy.store.getFlags(ordinal);
@@ -102,6 +105,33 @@ public final class CopyRules {
   /** Returns the rules, including unsynced changes. Only {@link CopyWriter} may change them. */
   public RuleSet getRuleSet() {
     return ruleSet;
+  }
+
+  public FieldHistory getFieldHistory() {
+    return fieldHistory;
+  }
+
+  /**
+   * Stores the current state of {@code key} again, in the log of {@code store}, and lets the eraser
+   * overwrite its earlier records.
+   */
+  public CompletableFuture<Void> eraseHistory(Store store, DocumentKey key) {
+    return store
+        .awaitAllocation(copy.store.getRecordSizeBytes(key))
+        .thenCompose(_ -> copy.store.load(key, false))
+        .thenCompose(
+            document -> {
+              CopyWriter.checkActive(copy);
+              if (!store.hasReadySpace(copy.store.getRecordSizeBytes(key))) {
+                throw Refusals.createCopyUnavailable(
+                    "The log of shard " + copy.getShard() + " has no space.");
+              }
+              if (!document.leaves().isEmpty()) {
+                copy.unsyncedChanges.putDocument(
+                    document, document, FieldHistory.RECORD_ID, true, () -> {});
+              }
+              return copy.store.awaitSync();
+            });
   }
 
   public RuleAdmission getAdmission() {

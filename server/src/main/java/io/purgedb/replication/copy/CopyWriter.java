@@ -12,14 +12,17 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
+import io.purgedb.rule.Term;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +40,14 @@ public final class CopyWriter {
   /** The id in the purge record of a dropped leaf. It is hidden, because no cover was added. */
   private static final byte[] DROPPED_LEAF_ID = HiddenIds.createId("dropped");
 
+  /**
+   * Such a record costs as much as a purge, so a field that changes more often is no longer
+   * tracked.
+   */
+  private static final long NANOS_PER_HISTORY_ERASURE = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final Store store;
+  private final RetryBudget historyErasures;
   private final QuorumContext context;
   private final int localNodeId;
   private final LongSupplier clock;
@@ -54,6 +64,7 @@ public final class CopyWriter {
     this.context = context;
     localNodeId = context.rpc().getLocalNodeId();
     clock = context.loop()::getNanos;
+    historyErasures = new RetryBudget(clock.getAsLong(), NANOS_PER_HISTORY_ERASURE);
     reserve = new DiskReserve(store, localNodeId);
     chunkFetcher = new ChunkFetcher(context.rpc(), this);
   }
@@ -331,8 +342,16 @@ public final class CopyWriter {
     recordFormerState(copy, previous);
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(next, requiresErasure, clock);
+    FieldHistory history = copy.rules.getFieldHistory();
+    Set<Term> removedTerms = history.findRemovedTerms(previous, next);
+    boolean erasesHistory =
+        !requiresErasure
+            && !removedTerms.isEmpty()
+            && historyErasures.tryAcquirePermit(clock.getAsLong());
+    byte[] recordId = erasesHistory ? FieldHistory.RECORD_ID : id.length > 0 ? id : previous.id();
     copy.unsyncedChanges.putDocument(
-        previous, next, id.length > 0 ? id : previous.id(), requiresErasure, onSync);
+        previous, next, recordId, requiresErasure || erasesHistory, onSync);
+    history.recordChange(previous, next, removedTerms, requiresErasure || erasesHistory);
   }
 
   /**

@@ -54,6 +54,7 @@ public final class Coverage {
     RELEASED_ORDER,
     UNSAVED_MATCH_AFTER_ORDER,
     PENDING_LEAF,
+    ORDER_WITH_COMPLETE_FIELD,
     EXEMPTION
   }
 

@@ -2,6 +2,7 @@ package io.purgedb.simulator.cluster;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of a running node at one time. */
@@ -39,11 +41,11 @@ public record SimulatedCopy(
     }
     String name = consumer.substring(PurgeCheckpoint.INDEX_PREFIX.length());
     long indexId =
-        name.equals("ids")
-            ? IndexManager.ID_INDEX
-            : name.equals(IndexDefinition.TOMBSTONES.name())
-                ? IndexDefinition.TOMBSTONES.id()
-                : Long.parseLong(name);
+        LongStream.of(
+                IndexManager.ID_INDEX, IndexManager.FIELD_INDEX, IndexDefinition.TOMBSTONES.id())
+            .filter(id -> IndexCheckpoint.formatIndexId(id).equals(name))
+            .findFirst()
+            .orElseGet(() -> Long.parseLong(name));
     return worker.getIndexManager().findStatus(store, indexId);
   }
 

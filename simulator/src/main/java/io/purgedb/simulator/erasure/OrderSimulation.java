@@ -1,5 +1,6 @@
 package io.purgedb.simulator.erasure;
 
+import io.purgedb.coordinator.erasure.ErasureFields;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
@@ -79,6 +80,11 @@ public final class OrderSimulation {
   private void sampleCopies() {
     for (SimulatedCopy copy : cluster.getCopies()) {
       CopyRules rules = copy.getRules();
+      if (rules.getRuleSet().hasBlockedRule()
+          && ErasureFields.listFields(cluster.getDatabase()).pathHashes().stream()
+              .anyMatch(rules.getFieldHistory()::isComplete)) {
+        cluster.coverage.record(Event.ORDER_WITH_COMPLETE_FIELD);
+      }
       if (!rules.getPendingKeys().isEmpty()) {
         cluster.coverage.record(Event.PENDING_LEAF);
       }
