@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * hit survives the next collision, so a scan does not evict the frequent keys.
  */
 final class DocumentCache {
-  static final int SLOT_COUNT = 1 << 13;
+  /** Each young collection copies the entries, which cancels the gain of 8,192 slots. */
+  static final int SLOT_COUNT = 1 << 10;
+
   static final int MAX_ENTRY_BYTES = 16 << 10;
 
   /** The objects of an entry whose document has one leaf. Other documents are not cached. */

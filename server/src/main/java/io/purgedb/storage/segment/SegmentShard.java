@@ -140,8 +140,9 @@ final class SegmentShard implements ShardStore {
     }
     long position = keys.getPosition(ordinal);
     if (parts.isEmpty()) {
-      Document cached = store.documentCache.findDocument(key, position);
-      if (cached != null && (!needsFullHistory || cached.hasFullHistory())) {
+      // Verification and repairs load the full history, and must notice a damaged record.
+      Document cached = needsFullHistory ? null : store.documentCache.findDocument(key, position);
+      if (cached != null) {
         return CompletableFuture.completedFuture(cached);
       }
       LogRecord record = log.tryRead(position, keys.getSizeBytes(ordinal));

@@ -51,7 +51,13 @@ class SoleCopyDamageTest {
   @Test
   void doesNotReportADocumentWithADamagedBodyAsMissing() {
     flipLastBitOf("superseded");
-    assertThat(cluster.awaitFailure(read(ID)).getStatus()).isEqualTo(503);
+    // The document cache has the intact state, but serves no read of the full history.
+    assertThat(cluster.await(read(ID)).getWinner().content().body())
+        .asString(UTF_8)
+        .contains("superseded");
+    CompletableFuture<Document> uncachedRead =
+        cluster.getNode(0).documents().read(cluster.getDatabase(), ID.getBytes(UTF_8), true);
+    assertThat(cluster.awaitFailure(uncachedRead).getStatus()).isEqualTo(503);
     checkRefusalUntilAccepted();
   }
 
