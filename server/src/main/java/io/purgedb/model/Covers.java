@@ -436,4 +436,24 @@ public record Covers(
     }
     return timelines.mixInto(result);
   }
+
+  /** Most edits keep the instance, and the generated method would still compare every list. */
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return this == object
+        || (object instanceof Covers other
+            && watermark == other.watermark
+            && pendingEpochCount == other.pendingEpochCount
+            && purgedGeneration == other.purgedGeneration
+            && exactCovers.equals(other.exactCovers)
+            && legacyRevisions.equals(other.legacyRevisions)
+            && markers.equals(other.markers)
+            && orderIds.equals(other.orderIds)
+            && timelines.equals(other.timelines));
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(mixInto(0));
+  }
 }

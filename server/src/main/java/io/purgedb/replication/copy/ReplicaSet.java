@@ -5,7 +5,6 @@ import io.purgedb.model.ShardId;
 import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -157,7 +156,11 @@ public final class ReplicaSet {
   }
 
   private boolean isMajority(IntPredicate isIncluded) {
-    return Arrays.stream(nodeIds).filter(isIncluded).count() > nodeIds.length / 2;
+    int count = 0;
+    for (int nodeId : nodeIds) {
+      count += isIncluded.test(nodeId) ? 1 : 0;
+    }
+    return count > nodeIds.length / 2;
   }
 
   public boolean isPreferred(int copyIndex, @Nullable PeerHealth health, long nowNanos) {
