@@ -14,10 +14,13 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ReplacedDirectory;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 
 /** All nodes of a shard reboot on snapshots, so no marker and no peer shows the rollback. */
 class RollbackWitnessTest {
@@ -170,6 +173,40 @@ class RollbackWitnessTest {
     assertThat(holders)
         .noneMatch(node -> ReplacedDirectory.isRecorded(getCopy(node).worker().getStore()));
     scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void shardSurvivesTwoSuccessiveDiskLosses(long seed) {
+    loseTwoDisksInTurn(seed, Duration.ofSeconds(3));
+
+    scenario.assertConvergesTo(revision);
+  }
+
+  @Test
+  void expectedFailureRestartRightAfterARecoveryIsNoSecondLoss() {
+    List<Long> refusingSeeds = new ArrayList<>();
+    for (long seed = 1; seed <= 8; seed++) {
+      loseTwoDisksInTurn(seed, Duration.ZERO);
+      if (!scenario.tryRead(scenario.first)) {
+        refusingSeeds.add(seed);
+      }
+    }
+
+    KnownBugs.expectFailure("N411", () -> assertThat(refusingSeeds).isEmpty());
+  }
+
+  /** The third node recovers on an empty disk, and restarts after {@code delay}. */
+  private void loseTwoDisksInTurn(long seed, Duration delay) {
+    saveDocumentAndCreateSnapshots(seed, 4);
+    scenario.third.eraseDisk();
+    scenario.third.start();
+    scenario.scheduler.runUntil(scenario.third::hasRecovered);
+    scenario.scheduler.runFor(delay);
+    scenario.third.crashProcess();
+    scenario.second.eraseDisk();
+    scenario.second.start();
+    scenario.third.start();
+    scenario.runForSeconds(30);
   }
 
   /** The documented limit: every disk is as after a power loss at the time of the snapshots. */

@@ -191,11 +191,11 @@ public final class TestCluster implements AutoCloseable {
     if (network != null) {
       network.close();
     }
-    // Markers are in shared memory, so deleting the cluster's directory would leave them behind.
-    nodes.forEach(node -> node.getFiles().deleteMarkers());
     if (hasLoopDisks()) {
       nodes.forEach(node -> node.getLoopDisk().unmountFileSystem());
     }
+    // Markers are in shared memory, so deleting the cluster's directory would leave them behind.
+    nodes.forEach(node -> node.getFiles().deleteMarkers());
     listPorts(basePort, capacity, clusterPortOffset).forEach(PortReservations::releasePort);
   }
 
