@@ -10,6 +10,7 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.state.DataRecords;
 import io.purgedb.testing.FileText;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,6 +97,10 @@ final class StoreModel {
       } else {
         assertThat(copy.findOrdinal(entry.document.key())).isEqualTo(entry.ordinal);
         assertThat(copy.getDigest(entry.ordinal)).isEqualTo(entry.document.computeDigest());
+      }
+      if (fixture.config.maxCacheBytes() > 0) {
+        assertThat(encode(fixture.scheduler.await(copy.load(entry.document.key(), false))))
+            .isEqualTo(encode(DataRecords.unloadArchives(entry.document)));
       }
       assertThat(encode(fixture.scheduler.await(copy.load(entry.document.key(), true))))
           .isEqualTo(encode(entry.document));
