@@ -16,7 +16,15 @@ import java.util.concurrent.CompletableFuture;
 /** Returns the documents of a prefix of the requested keys; an unknown key has no leaves. */
 public final class FetchEvaluator
     implements ShardEvaluator<FetchEvaluator.Parameters, List<Document>> {
-  public record Parameters(List<DocumentKey> keys, boolean includesBodies) {}
+  /** {@code rowIndexes} has the position of each key among those of all messages of the batch. */
+  public record Parameters(
+      List<DocumentKey> keys, List<Integer> rowIndexes, boolean includesBodies) {}
+
+  /**
+   * A document that exceeds its worker's share is sent only if as many of its size as precede it
+   * fit in this size. Otherwise every worker could add one document of any size to a batch.
+   */
+  private static final int MAX_PRECEDING_BYTES = 2 << 20;
 
   public static final ShardMethod<Parameters, List<Document>> METHOD =
       ShardMethod.create(
@@ -24,11 +32,14 @@ public final class FetchEvaluator
           new Codec<>(
               (buffer, parameters) -> {
                 Encoding.writeList(buffer, parameters.keys(), DocumentCodec::writeKey);
+                Encoding.writeList(buffer, parameters.rowIndexes(), Encoding::writeVarLong);
                 buffer.writeBoolean(parameters.includesBodies());
               },
               buffer ->
                   new Parameters(
-                      Encoding.readList(buffer, DocumentCodec::readKey), buffer.readBoolean())),
+                      Encoding.readList(buffer, DocumentCodec::readKey),
+                      Encoding.readList(buffer, Encoding::readVarInt),
+                      buffer.readBoolean())),
           Codec.createForList(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument));
 
   @Override
@@ -47,10 +58,16 @@ public final class FetchEvaluator
     Int2ObjectMap<ShardStore> copiesByShard = new Int2ObjectOpenHashMap<>(copies.size());
     copies.forEach(copy -> copiesByShard.put(copy.getShard().index(), copy));
     List<Target> targets = new ArrayList<>(parameters.keys().size());
-    for (DocumentKey key : parameters.keys()) {
+    for (int index = 0; index < parameters.keys().size(); index++) {
+      DocumentKey key = parameters.keys().get(index);
       ShardStore copy =
           copiesByShard.get(key.getShardIndex(evaluation.getDatabase().getShardCount()));
       if (copy != null) {
+        long sizeBytes = parameters.includesBodies() ? copy.getRecordSizeBytes(key) : 0;
+        if (sizeBytes > evaluation.getLoader().getMaxResponseBytes()
+            && sizeBytes * parameters.rowIndexes().get(index) > MAX_PRECEDING_BYTES) {
+          break;
+        }
         targets.add(new Target(copy, key));
       }
     }

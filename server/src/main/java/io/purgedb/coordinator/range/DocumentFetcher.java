@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -57,10 +58,15 @@ public final class DocumentFetcher {
             database,
             FetchEvaluator.METHOD,
             shards,
-            subset ->
-                new FetchEvaluator.Parameters(
-                    keys.stream().filter(key -> subset.get(key.getShardIndex(shardCount))).toList(),
-                    includesBodies));
+            subset -> {
+              List<Integer> rowIndexes =
+                  IntStream.range(0, keys.size())
+                      .filter(index -> subset.get(keys.get(index).getShardIndex(shardCount)))
+                      .boxed()
+                      .toList();
+              return new FetchEvaluator.Parameters(
+                  rowIndexes.stream().map(keys::get).toList(), rowIndexes, includesBodies);
+            });
     return fanOut.run(query).thenApply(answers -> takePrefix(keys, answers));
   }
 

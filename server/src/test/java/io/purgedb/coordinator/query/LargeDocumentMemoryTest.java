@@ -2,8 +2,8 @@ package io.purgedb.coordinator.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -11,10 +11,12 @@ import io.purgedb.model.Revision;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -92,9 +94,27 @@ class LargeDocumentMemoryTest {
         .hasValue(256);
   }
 
-  /** Expected to fail: each answering worker sends one document, whatever its size. */
   @Test
-  void expectedFailureFirstBatchFitsItsReservation() {
+  void firstBatchOfAListingFitsItsReservation() {
+    assertThat(countReceivedBytes(this::readFirstBatch)).isLessThan(10 << 20);
+  }
+
+  /** Each answering worker sends one document, whatever its size. */
+  @Test
+  void expectedFailureFirstBatchOfChangesFitsItsReservation() {
+    ChangeFeed.Options options = new ChangeFeed.Options("0", 100, 100, true);
+    long receivedBytes =
+        countReceivedBytes(
+            () ->
+                cluster
+                    .getQueries(0)
+                    .openChanges(cluster.getDatabase(), options)
+                    .thenCompose(ChangeFeed::readBatch));
+
+    KnownBugs.expectFailure("K16", () -> assertThat(receivedBytes).isLessThan(10 << 20));
+  }
+
+  private <T> long countReceivedBytes(Supplier<CompletableFuture<List<T>>> readBatch) {
     cluster = new QueryCluster(12, 32);
     cluster.write(QueryCluster.createIds("large", 24), createBody(2 << 20));
     cluster.scheduler.runFor(Duration.ofSeconds(5));
@@ -105,10 +125,8 @@ class LargeDocumentMemoryTest {
           return true;
         });
 
-    assertThat(cluster.await(readFirstBatch())).isNotEmpty();
-
-    assertThatThrownBy(() -> assertThat(receivedBytes[0]).isLessThan(10 << 20))
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.await(readBatch.get())).isNotEmpty();
+    return receivedBytes[0];
   }
 
   private CompletableFuture<List<Document>> readFirstBatch() {

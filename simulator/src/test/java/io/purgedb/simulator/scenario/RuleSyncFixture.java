@@ -188,7 +188,7 @@ final class RuleSyncFixture {
                 database.id(),
                 ShardQuery.getAllShards(database),
                 1,
-                new FetchEvaluator.Parameters(List.of(computeKey(id)), false)))
+                new FetchEvaluator.Parameters(List.of(computeKey(id)), List.of(0), false)))
         .thenApply(
             response ->
                 response.answers().isEmpty()
