@@ -31,6 +31,7 @@ class ArchitectureTest {
   private static final List<String> LAYERS =
       List.of(
           "cli",
+          "repository",
           "node",
           "metrics",
           "http",

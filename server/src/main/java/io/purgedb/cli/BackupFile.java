@@ -10,6 +10,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -104,18 +105,34 @@ final class BackupFile {
   }
 
   /** Returns only frames whose checksum is correct. */
-  static final class Reader implements AutoCloseable {
+  static final class Reader implements AutoCloseable, FrameSource {
     private final Path path;
     private final DataInputStream stream;
     private final CRC32C checksum = new CRC32C();
     private long offset = (long) MAGIC.length + Integer.BYTES;
 
     Reader(Path path) throws IOException {
+      this(path, openFile(path));
+    }
+
+    /** Error messages name {@code path}. */
+    Reader(Path path, InputStream input) {
+      this.path = path;
+      stream = new DataInputStream(input);
+    }
+
+    @Override
+    public void readFrames(FrameConsumer consumer) throws IOException, InterruptedException {
+      for (Frame frame = readFrame(); frame != null; frame = readFrame()) {
+        consumer.acceptFrame(frame);
+      }
+    }
+
+    private static InputStream openFile(Path path) throws IOException {
       if (!Files.isRegularFile(path)) {
         throw new IOException(path + " does not exist, or is not a regular file");
       }
-      this.path = path;
-      stream = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)));
+      return new BufferedInputStream(Files.newInputStream(path));
     }
 
     /** Reads the header frame, which precedes every {@link #readFrame}. */

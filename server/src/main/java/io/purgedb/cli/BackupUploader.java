@@ -39,6 +39,7 @@ final class BackupUploader {
   private final RestoreClient restore;
   private final Set<String> keepIds;
   private final RestoreReport report;
+  private long lastRequestNanos = System.nanoTime();
 
   BackupUploader(RestoreClient restore, Set<String> keepIds, RestoreReport report) {
     this.restore = restore;
@@ -47,74 +48,77 @@ final class BackupUploader {
   }
 
   /** Sends the covers, the rules and the hidden documents of a registry export or of a backup. */
-  void uploadRegistry(BackupFile.Reader reader) throws IOException, InterruptedException {
+  void uploadRegistry(FrameSource source) throws IOException, InterruptedException {
     Progress progress = new Progress("Entries searched for purges");
-    long lastRequestNanos = System.nanoTime();
     try (TaskPool pool = new TaskPool()) {
-      for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
-        byte[] payload = frame.payload();
-        List<Document> states = frame.decodeStates();
-        List<Document> entries =
-            StateScan.projectStates(states, StateScan.Scope.REGISTRY_AND_HIDDEN);
-        progress.addCount(states.size());
-        if (frame.type() == BackupFile.FrameType.RULES) {
-          pool.submitTask(() -> restore.sendRequest("rules", payload));
-        } else if (!entries.isEmpty() || System.nanoTime() - lastRequestNanos > MAX_IDLE_NANOS) {
-          lastRequestNanos = System.nanoTime();
-          pool.submitTask(
-              () -> restore.sendRequest("registry", encodeBody(StateScan.DOCUMENTS, entries)));
-        }
-      }
+      source.readFrames(
+          frame -> {
+            byte[] payload = frame.payload();
+            List<Document> states = frame.decodeStates();
+            List<Document> entries =
+                StateScan.projectStates(states, StateScan.Scope.REGISTRY_AND_HIDDEN);
+            progress.addCount(states.size());
+            if (frame.type() == BackupFile.FrameType.RULES) {
+              pool.submitTask(() -> restore.sendRequest("rules", payload));
+            } else if (!entries.isEmpty()
+                || System.nanoTime() - lastRequestNanos > MAX_IDLE_NANOS) {
+              lastRequestNanos = System.nanoTime();
+              pool.submitTask(
+                  () -> restore.sendRequest("registry", encodeBody(StateScan.DOCUMENTS, entries)));
+            }
+          });
       pool.awaitTasks();
     }
   }
 
   /** Sends the documents of a backup, and returns the number of its entries. */
-  long uploadDocuments(BackupFile.Reader reader) throws IOException, InterruptedException {
-    Progress progress = new Progress("Entries restored");
+  long uploadDocuments(FrameSource source, long expectedCount)
+      throws IOException, InterruptedException {
+    Progress progress = new Progress("Entries restored", expectedCount);
     Map<DocumentKey, ChunkUploads> uploadsByOwner = new HashMap<>();
     try (TaskPool pool = new TaskPool()) {
-      for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
-        byte[] payload = frame.payload();
-        switch (frame.type()) {
-          case STATES -> {
-            pool.submitTask(() -> storeDocuments(decodeBody(StateScan.DOCUMENTS, payload)));
-            progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
-          }
-          case OWNER_START -> {
-            Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
-            uploadsByOwner.put(
-                owner.key(),
-                new ChunkUploads(
-                    pool.submitTask(() -> findNeededChunks(owner)), new ArrayList<>()));
-          }
-          case CHUNK -> {
-            BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
-            ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.get(chunk.owner()));
-            long chunkId = Chunks.computeHash(chunk.owner(), chunk.bytes()).id();
-            uploads
-                .requests()
-                .add(
-                    pool.submitTask(
-                        () ->
-                            uploads.neededIds().join().contains(chunkId)
-                                ? restore.sendRequest("chunk", payload)
-                                : new byte[0]));
-          }
-          case OWNER_END -> {
-            Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
-            ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.remove(owner.key()));
-            pool.submitTask(
-                () -> {
-                  uploads.requests().forEach(CompletableFuture::join);
-                  return storeDocuments(List.of(owner));
-                });
-            progress.addCount(1);
-          }
-          case RULES, END_NUMBER -> {}
-          default -> throw new IOException("the backup has a second header");
-        }
-      }
+      source.readFrames(
+          frame -> {
+            byte[] payload = frame.payload();
+            switch (frame.type()) {
+              case STATES -> {
+                pool.submitTask(() -> storeDocuments(decodeBody(StateScan.DOCUMENTS, payload)));
+                progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
+              }
+              case OWNER_START -> {
+                Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+                uploadsByOwner.put(
+                    owner.key(),
+                    new ChunkUploads(
+                        pool.submitTask(() -> findNeededChunks(owner)), new ArrayList<>()));
+              }
+              case CHUNK -> {
+                BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
+                ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.get(chunk.owner()));
+                long chunkId = Chunks.computeHash(chunk.owner(), chunk.bytes()).id();
+                uploads
+                    .requests()
+                    .add(
+                        pool.submitTask(
+                            () ->
+                                uploads.neededIds().join().contains(chunkId)
+                                    ? restore.sendRequest("chunk", payload)
+                                    : new byte[0]));
+              }
+              case OWNER_END -> {
+                Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+                ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.remove(owner.key()));
+                pool.submitTask(
+                    () -> {
+                      uploads.requests().forEach(CompletableFuture::join);
+                      return storeDocuments(List.of(owner));
+                    });
+                progress.addCount(1);
+              }
+              case RULES, END_NUMBER -> {}
+              default -> throw new IOException("the backup has a second header");
+            }
+          });
       pool.awaitTasks();
     }
     return progress.getCount();

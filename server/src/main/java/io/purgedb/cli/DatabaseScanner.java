@@ -5,6 +5,7 @@ import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,34 +58,54 @@ final class DatabaseScanner {
       throws IOException, InterruptedException {
     try (TaskPool pool = new TaskPool()) {
       for (int shard = 0; shard < header.shardCount(); shard++) {
-        ShardScan scan = new ShardScan(shard, scope, consumer);
+        ShardScan scan = new ShardScan(shard, scope, ShardPosition.INITIAL, consumer);
         pool.submitTask(scan::readPages);
       }
       pool.awaitTasks();
     }
   }
 
+  /**
+   * As {@link #scanStates}, for the changes of one shard. Returns the next scan's {@code since}.
+   */
+  ShardPosition scanChanges(int shardIndex, ShardPosition since, PageConsumer consumer)
+      throws IOException, InterruptedException {
+    ShardScan scan = new ShardScan(shardIndex, StateScan.Scope.ALL, since, consumer);
+    scan.readPages();
+    return scan.cursor.head();
+  }
+
   /** Fails with status 503 if a purge has erased the chunk. */
-  byte[] readChunk(DocumentKey owner, long chunkId) throws IOException, InterruptedException {
-    return client.sendBytes(
-        "PUT",
-        path + "/chunk?id=" + header.databaseId(),
-        BackupProtocol.encodeBody(
-            BackupProtocol.CHUNK_ADDRESS, new BackupProtocol.ChunkAddress(owner, chunkId)));
+  byte[] readChunk(Document owner, long chunkId) throws IOException, InterruptedException {
+    byte[] bytes =
+        client.sendBytes(
+            "PUT",
+            path + "/chunk?id=" + header.databaseId(),
+            BackupProtocol.encodeBody(
+                BackupProtocol.CHUNK_ADDRESS,
+                new BackupProtocol.ChunkAddress(owner.key(), chunkId)));
+    if (!Chunks.matchesLeaves(owner, chunkId, bytes)) {
+      throw new IOException(
+          "A chunk of an attachment does not match its checksum. Run the backup through another node.");
+    }
+    return bytes;
   }
 
   private final class ShardScan {
     private final int shard;
     private final StateScan.Scope scope;
     private final PageConsumer consumer;
-    private StateScan.Cursor cursor = StateScan.Cursor.START;
+    private final ShardPosition since;
+    private StateScan.Cursor cursor;
     private int failureCount;
 
     /** The documents with chunks that the consumer has accepted since the last complete page. */
     private final Set<DocumentKey> acceptedKeys = new HashSet<>();
 
-    ShardScan(int shard, StateScan.Scope scope, PageConsumer consumer) {
+    ShardScan(int shard, StateScan.Scope scope, ShardPosition since, PageConsumer consumer) {
       this.shard = shard;
+      this.since = since;
+      cursor = StateScan.Cursor.createStart(since.getPreferredCopy());
       this.scope = scope;
       this.consumer = consumer;
     }
@@ -105,7 +126,7 @@ final class DatabaseScanner {
               "PUT",
               path + "/states?id=" + header.databaseId() + "&shard=" + shard,
               BackupProtocol.encodeBody(
-                  StateScan.Request.CODEC, new StateScan.Request(scope, cursor)));
+                  StateScan.Request.CODEC, new StateScan.Request(scope, cursor, since)));
       failureCount = 0;
       StateScan.Page page = BackupProtocol.decodeBody(StateScan.Page.CODEC, response);
       int previousCount = acceptedKeys.size();

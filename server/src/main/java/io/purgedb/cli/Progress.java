@@ -6,11 +6,20 @@ import java.util.concurrent.TimeUnit;
 final class Progress {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final int BAR_LENGTH = 40;
+
   private final String label;
+  private final long expectedCount;
   private long lastReportNanos = System.nanoTime();
   private long count;
 
   Progress(String label) {
+    this(label, 0);
+  }
+
+  /** Also prints a bar, unless {@code expectedCount} is 0. */
+  Progress(String label, long expectedCount) {
+    this.expectedCount = expectedCount;
     this.label = label;
   }
 
@@ -18,8 +27,16 @@ final class Progress {
     count += addedCount;
     if (System.nanoTime() - lastReportNanos >= PERIOD_NANOS) {
       lastReportNanos = System.nanoTime();
-      System.err.println(label + ": " + count);
+      System.err.println(label + ": " + formatBar() + count);
     }
+  }
+
+  private String formatBar() {
+    if (expectedCount == 0) {
+      return "";
+    }
+    int length = Math.clamp(count * BAR_LENGTH / expectedCount, 0, BAR_LENGTH);
+    return "[" + "#".repeat(length) + "-".repeat(BAR_LENGTH - length) + "] ";
   }
 
   synchronized long getCount() {

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       BackupCommand.RegistryExport.class,
       RestoreCommand.class,
+      RepositoryCommand.class,
       AbortRestoreCommand.class,
       ImportCommand.class,
       ExportCommand.class,

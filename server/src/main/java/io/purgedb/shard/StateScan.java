@@ -11,6 +11,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
@@ -44,6 +45,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   /**
    * The ordinals from {@code nextOrdinal} up to {@code endOrdinal} of one copy are unread, and so
    * are its cold entries after {@code coldSequence} and through {@code endColdSequence}.
+   *
+   * @param startSequence the scan omits the states that have not changed after this sequence
+   * @param head the position through which the finished scan has returned every change
    */
   public record Cursor(
       int copyIndex,
@@ -51,11 +55,17 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
       int nextOrdinal,
       int endOrdinal,
       long coldSequence,
-      long endColdSequence) {
+      long endColdSequence,
+      long startSequence,
+      ShardPosition head) {
     public static final Cursor START = createStart(ShardQuery.ANY_COPY);
 
     public static Cursor createStart(int copyIndex) {
-      return new Cursor(copyIndex, 0, 0, 1, 0, 0);
+      return new Cursor(copyIndex, 0, 0, 1, 0, 0, 0, ShardPosition.INITIAL);
+    }
+
+    private boolean isAtStart() {
+      return head.sequences().length == 0;
     }
 
     public boolean isFinished() {
@@ -63,18 +73,29 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     }
 
     private Cursor moveTo(int ordinal, long sequence, long endSequence) {
-      return new Cursor(copyIndex, continuityId, ordinal, endOrdinal, sequence, endSequence);
+      return new Cursor(
+          copyIndex, continuityId, ordinal, endOrdinal, sequence, endSequence, startSequence, head);
     }
   }
 
-  public record Request(Scope scope, Cursor cursor) {
+  /** The scan may omit the states that have not changed after {@code since}. */
+  public record Request(Scope scope, Cursor cursor, ShardPosition since) {
+    public Request(Scope scope, Cursor cursor) {
+      this(scope, cursor, ShardPosition.INITIAL);
+    }
+
     public static final Codec<Request> CODEC =
         new Codec<>(
             (buffer, request) -> {
               Encoding.writeString(buffer, request.scope().name());
               writeCursor(buffer, request.cursor());
+              request.since().write(buffer);
             },
-            buffer -> new Request(Scope.valueOf(Encoding.readString(buffer)), readCursor(buffer)));
+            buffer ->
+                new Request(
+                    Scope.valueOf(Encoding.readString(buffer)),
+                    readCursor(buffer),
+                    ShardPosition.read(buffer)));
   }
 
   public record Page(Cursor cursor, List<Document> documents) {
@@ -98,7 +119,11 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   private static final int MAX_DOCUMENT_COUNT = 512;
   private static final int MAX_ORDINAL_COUNT = 1 << 17;
 
-  public StateScan() {}
+  private final ChangeCursors cursors;
+
+  public StateScan(ChangeCursors cursors) {
+    this.cursors = cursors;
+  }
 
   @Override
   public boolean requiresSavedState(Request request) {
@@ -115,8 +140,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     ShardStore copy = evaluation.getCopies().getFirst();
     int copyIndex = evaluation.getCopyIndex(copy);
     Cursor start =
-        request.cursor().equals(Cursor.createStart(request.cursor().copyIndex()))
-            ? new Cursor(copyIndex, copy.getContinuityId(), 0, copy.getOrdinalCount(), 0, 0)
+        request.cursor().isAtStart()
+            ? createCursor(copy, copyIndex, request.since())
             : request.cursor();
     if (start.continuityId() != copy.getContinuityId()
         || start.copyIndex() != copyIndex
@@ -128,6 +153,21 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     return start.nextOrdinal() < start.endOrdinal()
         ? readOrdinals(evaluation.getLoader(), copy, request.scope(), start)
         : readColdEntries(copy, start);
+  }
+
+  private Cursor createCursor(ShardStore copy, int copyIndex, ShardPosition since) {
+    long startSequence = ChangeScan.getStartSequence(cursors, copy, copyIndex, since);
+    ShardPosition head =
+        ShardPosition.INITIAL.advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()));
+    return new Cursor(
+        copyIndex,
+        copy.getContinuityId(),
+        0,
+        copy.getOrdinalCount(),
+        startSequence,
+        0,
+        startSequence,
+        head);
   }
 
   private static CompletableFuture<Page> readColdEntries(ShardStore copy, Cursor start) {
@@ -150,7 +190,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     while (ordinal < start.endOrdinal()
         && ordinal - start.nextOrdinal() < MAX_ORDINAL_COUNT
         && targets.size() < MAX_DOCUMENT_COUNT) {
-      if (isCandidate(copy, ordinal, scope)) {
+      if (isCandidate(copy, ordinal, scope)
+          && copy.getUpdateSequence(ordinal) > start.startSequence()) {
         targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
         ordinals.add(ordinal);
       }
@@ -222,6 +263,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     buffer.writeByte(cursor.copyIndex()).writeLong(cursor.continuityId());
     buffer.writeInt(cursor.nextOrdinal()).writeInt(cursor.endOrdinal());
     buffer.writeLong(cursor.coldSequence()).writeLong(cursor.endColdSequence());
+    cursor.head().write(buffer.writeLong(cursor.startSequence()));
   }
 
   private static Cursor readCursor(ByteBuf buffer) {
@@ -231,6 +273,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
         buffer.readInt(),
         buffer.readInt(),
         buffer.readLong(),
-        buffer.readLong());
+        buffer.readLong(),
+        buffer.readLong(),
+        ShardPosition.read(buffer));
   }
 }

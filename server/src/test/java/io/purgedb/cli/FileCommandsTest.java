@@ -20,6 +20,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.Verdict;
+import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -106,9 +107,9 @@ final class FileCommandsTest {
     List<String> aborts = new CopyOnWriteArrayList<>();
     addJsonRoute("/_restores/abort", query -> String.valueOf(aborts.add(query)));
     RestoreCommand command = new RestoreCommand();
-    command.connection = connection;
+    command.upload.connection = connection;
     command.path = options.path;
-    command.replacesDatabase = true;
+    command.upload.replacesDatabase = true;
 
     assertThatThrownBy(command::call).isInstanceOf(ApiException.class);
     assertThat(aborts).singleElement().isEqualTo("id=7");
@@ -282,7 +283,8 @@ final class FileCommandsTest {
                   .applyCovers(Covers.createClosed(0, 0, orderId)));
           return encodeBody(
               StateScan.Page.CODEC,
-              new StateScan.Page(new StateScan.Cursor(0, 0, 1, 1, 0, 0), page));
+              new StateScan.Page(
+                  new StateScan.Cursor(0, 0, 1, 1, 0, 0, 0, ShardPosition.INITIAL), page));
         });
     BackupCommand command = new BackupCommand();
     command.connection = connection;

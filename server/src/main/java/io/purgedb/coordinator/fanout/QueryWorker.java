@@ -75,7 +75,6 @@ public final class QueryWorker {
     this.responder = new ShardResponder(loop, rpc, store, replication, metadata);
     this.changeNotifier = new ChangeNotifier(loop, rpc, store, replication);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
-    responder.register(StateScan.METHOD, new StateScan());
     responder.register(PurgeCandidatesEvaluator.METHOD, new PurgeCandidatesEvaluator());
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     Barrier servingCheck =
@@ -90,6 +89,7 @@ public final class QueryWorker {
         ChangesEvaluator.METHOD, new ChangesEvaluator(indexes, cursors, peerPositions));
     responder.register(
         PartitionSummaryEvaluator.METHOD, new PartitionSummaryEvaluator(indexes, cursors));
+    responder.register(StateScan.METHOD, new StateScan(cursors));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));

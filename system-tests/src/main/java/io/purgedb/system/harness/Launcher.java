@@ -65,6 +65,8 @@ public final class Launcher {
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
     builder.environment().put("PURGEDB_ADMIN_USER", USER);
     builder.environment().put("PURGEDB_ADMIN_PASSWORD", PASSWORD);
+    builder.environment().put("AWS_ACCESS_KEY_ID", USER);
+    builder.environment().put("AWS_SECRET_ACCESS_KEY", PASSWORD);
     try {
       return builder.start();
     } catch (IOException exception) {

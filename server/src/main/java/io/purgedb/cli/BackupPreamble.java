@@ -1,0 +1,113 @@
+package io.purgedb.cli;
+
+import static io.purgedb.http.backup.BackupProtocol.encodeBody;
+
+import io.purgedb.cli.BackupFile.FrameType;
+import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
+import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.shard.StateScan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The header, erasure records and rules, which a backup reads before its other states. */
+record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Rule> selectorRules) {
+  /** Unless {@code isBackup}, the frames are those of a registry export, and hold no content. */
+  static BackupPreamble writeFrames(
+      DatabaseScanner scanner, BackupFile.Writer writer, boolean isBackup, Progress progress)
+      throws IOException, InterruptedException {
+    BackupProtocol.Header header = isBackup ? scanner.startBackup() : scanner.getHeader();
+    writer.writeFrame(
+        isBackup ? FrameType.BACKUP_HEADER : FrameType.REGISTRY_HEADER,
+        encodeBody(BackupProtocol.HEADER, header));
+    // A record is read before the purges that it reports, so the file holds those too.
+    Set<RuleId> orderIds = ConcurrentHashMap.newKeySet();
+    scanner.scanStates(
+        StateScan.Scope.ERASURE_RECORDS,
+        (_, records) -> {
+          List<Document> receipts = records.stream().filter(RegistryRecords::isReceipt).toList();
+          receipts.forEach(
+              receipt -> orderIds.add(RuleId.parseId(RegistryRecords.getOrderId(receipt))));
+          writePage(scanner, writer, progress, isBackup ? records : receipts);
+        });
+    // An order that began later does not stand in the file, because its release needs a receipt.
+    return new BackupPreamble(header, orderIds, writeRules(scanner, writer, orderIds, isBackup));
+  }
+
+  /** Returns {@code states} as they follow this preamble. */
+  List<Document> selectStates(List<Document> states) {
+    return states.stream()
+        .filter(state -> !RegistryRecords.isErasureRecord(state))
+        .map(state -> retainOrderIds(state, orderIds))
+        .toList();
+  }
+
+  /** A plain selector holds content. */
+  private static Rule removePlainSelector(Rule rule) {
+    return rule.selector() instanceof RuleSelector.Plain
+        ? new Rule(rule.id(), rule.phase(), new RuleSelector.None())
+        : rule;
+  }
+
+  private static Document retainOrderIds(Document state, Set<RuleId> orderIds) {
+    Covers covers = state.covers().retainOrderIds(orderIds);
+    return new Document(
+        state.key(), state.id(), state.leaves(), covers, state.version(), state.stemVersion());
+  }
+
+  private static Set<Rule> writeRules(
+      DatabaseScanner scanner, BackupFile.Writer writer, Set<RuleId> orderIds, boolean isBackup)
+      throws IOException, InterruptedException {
+    Set<Rule> writtenRules = ConcurrentHashMap.newKeySet();
+    scanner.scanStates(
+        StateScan.Scope.RULES,
+        (shardIndex, records) -> {
+          RuleBatch batch = RuleBatch.selectRules(shardIndex, records, writtenRules);
+          List<Rule> rules =
+              batch.rules().stream()
+                  .filter(rule -> orderIds.contains(rule.id()))
+                  .map(rule -> isBackup ? rule : removePlainSelector(rule))
+                  .toList();
+          writer.writeFrame(
+              FrameType.RULES, encodeBody(RuleBatch.CODEC, new RuleBatch(shardIndex, rules)));
+          writtenRules.addAll(batch.listSelectorRules());
+        });
+    return writtenRules;
+  }
+
+  static void writePage(
+      DatabaseScanner scanner,
+      BackupFile.Writer writer,
+      Progress progress,
+      List<Document> documents)
+      throws IOException, InterruptedException {
+    List<Document> withoutChunks = new ArrayList<>();
+    for (Document document : documents) {
+      long[] chunkIds = Chunks.collectIds(document).toLongArray();
+      if (chunkIds.length == 0) {
+        withoutChunks.add(document);
+        continue;
+      }
+      byte[] owner = encodeBody(BackupProtocol.DOCUMENT, document);
+      writer.writeFrame(FrameType.OWNER_START, owner);
+      for (long chunkId : chunkIds) {
+        byte[] bytes = scanner.readChunk(document, chunkId);
+        writer.writeFrame(
+            FrameType.CHUNK,
+            encodeBody(BackupProtocol.CHUNK, new BackupProtocol.Chunk(document.key(), bytes)));
+      }
+      writer.writeFrame(FrameType.OWNER_END, owner);
+    }
+    writer.writeFrame(FrameType.STATES, encodeBody(StateScan.DOCUMENTS, withoutChunks));
+    progress.addCount(documents.size());
+  }
+}

@@ -1,0 +1,77 @@
+package io.purgedb.cli;
+
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.repository.Manifest;
+import io.purgedb.repository.ObjectStore;
+import io.purgedb.repository.Repository;
+import io.purgedb.repository.ShardReader;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The commands of a backup repository. */
+@Command(
+    name = "repository",
+    description = "Keep incremental, encrypted backups that purges reach.",
+    subcommands = {RepositoryBackupCommand.class, RepositoryRestoreCommand.class})
+final class RepositoryCommand {
+  @Command(name = "init", description = "Create a repository for one database.")
+  void createRepository(@Mixin RepositoryOptions options) throws IOException {
+    try (ObjectStore store = options.openStore()) {
+      Repository.create(store, options.keyDirectories);
+    }
+    System.out.println(
+        """
+        Created the repository. Each backup replaces its key, and without the current key every backup is lost.
+        Use two key directories on different devices, and exclude them from other backups and snapshots.""");
+  }
+
+  @Command(name = "list", description = "List the backups.")
+  void listBackups(@Mixin RepositoryOptions options) throws IOException {
+    try (ObjectStore store = options.openStore();
+        Repository repository = Repository.open(store, options.keyDirectories)) {
+      for (Manifest.Backup backup : repository.getManifest().backups()) {
+        BackupProtocol.Header header = decodeHeader(backup);
+        System.out.printf(
+            "Backup %d of %s at %s: %d documents, %d changes%n",
+            backup.number(),
+            header.name(),
+            header.time(),
+            backup.documentCount(),
+            backup.changedCount());
+      }
+    }
+  }
+
+  @Command(name = "verify", description = "Decrypt and check every backup, without a cluster.")
+  void verifyBackups(@Mixin RepositoryOptions options) throws IOException, InterruptedException {
+    Progress progress = new Progress("Versions verified");
+    try (ObjectStore store = options.openStore();
+        Repository repository = Repository.open(store, options.keyDirectories);
+        TaskPool pool = new TaskPool()) {
+      for (int index = 0; index < repository.getManifest().shards().size(); index++) {
+        int shardIndex = index;
+        pool.submitTask(
+            () -> {
+              ShardReader.readStates(
+                  repository,
+                  shardIndex,
+                  null,
+                  (_, _) -> {
+                    progress.addCount(1);
+                    return true;
+                  });
+              return true;
+            });
+      }
+      pool.awaitTasks();
+      System.out.printf(
+          "%d backups with %d document versions are intact.%n",
+          repository.getManifest().backups().size(), progress.getCount());
+    }
+  }
+
+  static BackupProtocol.Header decodeHeader(Manifest.Backup backup) {
+    return BackupProtocol.decodeBody(BackupProtocol.HEADER, backup.header());
+  }
+}

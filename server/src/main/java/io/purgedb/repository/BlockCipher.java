@@ -1,0 +1,89 @@
+package io.purgedb.repository;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Compresses and encrypts blocks. A block is a random nonce of 12 bytes, and the AES-256-GCM
+ * encryption of a Zstandard frame. Not thread-safe.
+ */
+final class BlockCipher implements AutoCloseable {
+  static final int KEY_BYTES = 32;
+
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BYTES = 16;
+
+  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1);
+  private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+  private final SecureRandom random;
+  private final Cipher cipher;
+
+  BlockCipher() {
+    try {
+      // The instances of the default generator share one lock.
+      random = SecureRandom.getInstance("DRBG");
+      cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  byte[] createKey() {
+    byte[] key = new byte[KEY_BYTES];
+    random.nextBytes(key);
+    return key;
+  }
+
+  byte[] encryptBlock(byte[] key, byte[] content) {
+    byte[] frame = compressor.compress(content);
+    byte[] nonce = new byte[NONCE_BYTES];
+    random.nextBytes(nonce);
+    byte[] block = Arrays.copyOf(nonce, NONCE_BYTES + frame.length + TAG_BYTES);
+    try {
+      initializeCipher(Cipher.ENCRYPT_MODE, key, block);
+      cipher.doFinal(frame, 0, frame.length, block, NONCE_BYTES);
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException(failure);
+    }
+    return block;
+  }
+
+  /**
+   * Throws an exception that names {@code objectName} unless {@code key} authenticates the block.
+   */
+  byte[] decryptBlock(byte[] key, byte[] block, String objectName) throws IOException {
+    if (block.length < NONCE_BYTES + TAG_BYTES) {
+      throw new IOException(objectName + " in the repository is truncated");
+    }
+    try {
+      initializeCipher(Cipher.DECRYPT_MODE, key, block);
+      byte[] frame = cipher.doFinal(block, NONCE_BYTES, block.length - NONCE_BYTES);
+      return decompressor.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
+    } catch (GeneralSecurityException failure) {
+      throw new IOException(
+          objectName + " in the repository is damaged, or its key is wrong", failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    compressor.close();
+    decompressor.close();
+  }
+
+  private void initializeCipher(int mode, byte[] key, byte[] block)
+      throws GeneralSecurityException {
+    cipher.init(
+        mode,
+        new SecretKeySpec(key, "AES"),
+        new GCMParameterSpec(TAG_BYTES * Byte.SIZE, block, 0, NONCE_BYTES));
+  }
+}

@@ -1,0 +1,111 @@
+package io.purgedb.repository;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** Keeps the objects below a prefix of an S3-compatible bucket. */
+final class S3Store implements ObjectStore {
+  private static final Pattern URL =
+      Pattern.compile("(https?://[\\w.:-]+)/([\\w.-]+)(?:/+(.*?))?/*");
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  S3Store(String url) throws IOException {
+    Matcher matcher = URL.matcher(url);
+    if (!matcher.matches()) {
+      throw new IOException("a bucket must be named as s3:https://HOST/BUCKET/PREFIX");
+    }
+    bucket = matcher.group(2);
+    String path = Objects.requireNonNullElse(matcher.group(3), "");
+    prefix = path.isEmpty() ? "" : path + "/";
+    client =
+        S3Client.builder()
+            .endpointOverride(URI.create(matcher.group(1)))
+            .forcePathStyle(true)
+            .region(Region.of(System.getenv().getOrDefault("AWS_REGION", "us-east-1")))
+            .credentialsProvider(
+                AwsCredentialsProviderChain.of(
+                    EnvironmentVariableCredentialsProvider.create(),
+                    ProfileCredentialsProvider.create()))
+            // Many compatible servers refuse trailing checksums. Each upload has a Content-MD5.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .build();
+  }
+
+  @Override
+  public void writeObject(String name, byte[] bytes) throws IOException {
+    String checksum = Md5Utils.md5AsBase64(bytes);
+    callServer(
+        "write " + name,
+        () ->
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + name).contentMD5(checksum),
+                RequestBody.fromBytes(bytes)));
+  }
+
+  @Override
+  public byte[] readRange(String name, int offset, int maxLength) throws IOException {
+    String range = "bytes=" + offset + "-" + (offset + (maxLength - 1L));
+    return callServer(
+            "read " + name,
+            () ->
+                client.getObjectAsBytes(
+                    request -> request.bucket(bucket).key(prefix + name).range(range)))
+        .asByteArrayUnsafe();
+  }
+
+  @Override
+  public List<String> listNames() throws IOException {
+    return callServer(
+        "list the objects",
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(prefix).delimiter("/"))
+                .contents()
+                .stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .filter(name -> !name.isEmpty())
+                .toList());
+  }
+
+  @Override
+  public void deleteObject(String name) throws IOException {
+    callServer(
+        "delete " + name,
+        () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private <T> T callServer(String action, Supplier<T> call) throws IOException {
+    try {
+      return call.get();
+    } catch (SdkException failure) {
+      throw new IOException(
+          "cannot %s in the bucket %s: %s".formatted(action, bucket, failure.getMessage()),
+          failure);
+    }
+  }
+}

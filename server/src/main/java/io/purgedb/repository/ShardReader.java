@@ -1,0 +1,46 @@
+package io.purgedb.repository;
+
+import io.purgedb.model.Document;
+import io.purgedb.repository.KeyTable.Extent;
+import io.purgedb.repository.KeyTable.Version;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decrypts the versions of one shard. */
+public final class ShardReader {
+  /** Receives each state between {@link #beginState} and {@link #endState}, with its chunks. */
+  public interface Visitor {
+    /** Returns false to skip the state. */
+    boolean beginState(Document state, boolean hasChunks) throws IOException, InterruptedException;
+
+    default void visitChunk(Document owner, byte[] bytes)
+        throws IOException, InterruptedException {}
+
+    default void endState(Document state, boolean hasChunks)
+        throws IOException, InterruptedException {}
+  }
+
+  private ShardReader() {}
+
+  /** Visits the states of one backup, or of all if {@code backupNumber} is null. */
+  public static void readStates(
+      Repository repository, int shardIndex, @Nullable Integer backupNumber, Visitor visitor)
+      throws IOException, InterruptedException {
+    try (Packs packs = new Packs(repository.store)) {
+      for (Version version : repository.readTable(shardIndex).versions()) {
+        if (backupNumber != null && !version.isInBackup(backupNumber)) {
+          continue;
+        }
+        Document state = packs.readState(version);
+        List<Extent> chunks = version.extents().subList(1, version.extents().size());
+        if (visitor.beginState(state, !chunks.isEmpty())) {
+          for (Extent chunk : chunks) {
+            visitor.visitChunk(state, packs.readBlock(version.key(), chunk));
+          }
+          visitor.endState(state, !chunks.isEmpty());
+        }
+      }
+    }
+  }
+}

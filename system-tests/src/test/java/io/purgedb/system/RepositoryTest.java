@@ -1,0 +1,228 @@
+package io.purgedb.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.Document;
+import io.purgedb.repository.ObjectStore;
+import io.purgedb.repository.Repository;
+import io.purgedb.repository.ShardReader;
+import io.purgedb.system.harness.Launcher;
+import io.purgedb.system.harness.Reply;
+import io.purgedb.system.harness.TestDocument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import tools.jackson.databind.JsonNode;
+
+/** The commands of a backup repository against a running cluster. */
+class RepositoryTest extends BackupTestBase {
+  private String location;
+  private Path keyDirectory;
+
+  @BeforeEach
+  void selectLocations() {
+    location = directory.resolve(name + "-repository").toString();
+    keyDirectory = directory.resolve(name + "-keys");
+  }
+
+  @Test
+  void erasedPatientLeavesEveryBackupAndEveryCopyOfTheRepository() throws Exception {
+    database.createDocuments(node, "d", 20);
+    putDocument("erased", Map.of("patient", "p1", "text", "PURGED-BODY"));
+    putDocument("reassigned", Map.of("patient", "p1", "text", "PURGED-REVISION"));
+    putDocument("updated", Map.of("text", "first"));
+    putDocument("_local/checkpoint", Map.of("text", "first"));
+    sendRequest("PUT", "purged", createAttachment("PURGED-ATTACHMENT"), 201);
+    String purgedLeaf = "1-" + "a".repeat(32);
+    sendRequest(
+        "PUT", "tree?new_edits=false&rev=" + purgedLeaf, createAttachment("PURGED-LEAF"), 201);
+    sendRequest(
+        "PUT", "tree?new_edits=false&rev=1-" + "b".repeat(32), createAttachment("KEPT"), 201);
+    JsonNode expectedTree = sendRequest("GET", "tree?attachments=true", null, 200);
+    runCommand(0, "init");
+    runCommand(0, "backup", name);
+    putDocument("reassigned", Map.of("patient", "p2"));
+    putDocument("updated", Map.of("text", "second"));
+    putDocument("_local/checkpoint", Map.of("text", "second"));
+    assertThat(runCommand(0, "backup", name)).contains("with 3 changes");
+    assertThat(decryptRepository())
+        .contains("PURGED-BODY", "PURGED-REVISION", "PURGED-ATTACHMENT", "PURGED-LEAF");
+    Path copy = Files.createDirectory(Path.of(location + "-copy"));
+    for (Path file : listFiles(Path.of(location))) {
+      assertThat(new String(Files.readAllBytes(file), UTF_8))
+          .doesNotContain("PURGED", "reassigned");
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+
+    waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
+    sendRequest("POST", "_purge", Map.of("purged", "*", "tree", List.of(purgedLeaf)), 201);
+    String time = parseTime(runCommand(0, "backup", name));
+
+    assertThat(decryptRepository())
+        .contains("KEPT", "first", "second")
+        .doesNotContain("PURGED", "erased");
+    assertThat(listFiles(keyDirectory))
+        .filteredOn(file -> file.toString().contains(".key"))
+        .singleElement()
+        .asString()
+        .endsWith("-3.key");
+    // Without the cluster's registry, only the repository knows the purges.
+    sendRequest("DELETE", "?erase_registry=true", null, 200);
+    assertThat(runCommand(1, "restore", "--backup=1")).contains("--confirm-registry-time " + time);
+    runCommand(0, "restore", "--backup=1", "--confirm-registry-time=" + time);
+    for (String id : List.of("erased", "purged", "reassigned", "tree?rev=" + purgedLeaf)) {
+      sendRequest("GET", id, null, 404);
+    }
+    assertThat(sendRequest("GET", "tree?attachments=true", null, 200)).isEqualTo(expectedTree);
+    assertTexts("first");
+    sendRequest("PUT", "new", Map.of("patient", "p1"), 403);
+    runCommand(0, "restore", "--backup=2", "--replace");
+    assertTexts("second");
+    sendRequest("GET", "reassigned", null, 200);
+    sendRequest("POST", "_purge", Map.of("tree", "*", "updated", "*", "reassigned", "*"), 201);
+    waitUntilIndexed();
+    database.assertContent(cluster.getNodes());
+    runCommand(0, "backup", name);
+    assertThat(decryptRepository()).doesNotContain("KEPT", "updated");
+    location = copy.toString();
+    assertThat(runCommand(1, "verify")).contains("a later backup has destroyed that key");
+  }
+
+  @Test
+  void failuresLeaveEarlierBackupsRestorable() throws Exception {
+    List<TestDocument> documents = database.createDocuments(node, "d", 20);
+    String secondKeys = "--key-directory=" + keyDirectory + "-second";
+    runCommand(0, "init", secondKeys);
+    runCommand(0, "backup", name, secondKeys);
+    List<Path> firstFiles = listFiles(Path.of(location));
+    assertThat(runCommand(1, "init")).contains("not empty");
+    assertThat(runCommand(1, "backup", name)).contains("--confirm-destroyed-keys");
+
+    // The copies that served the first backup are down, and the manifest cannot be written.
+    node.killProcess();
+    node = cluster.getNode(1);
+    try {
+      database.updateDocuments(node, documents.subList(0, 5));
+      database.purgeAllRevisions(node, documents.subList(5, 10));
+      Path obstacle = Files.createDirectories(Path.of(location, "manifest-2.partial"));
+      runCommand(1, "backup", name, secondKeys);
+      assertThat(runCommand(0, "verify")).contains("1 backups with");
+      Files.delete(obstacle);
+      runCommand(0, "backup", name, secondKeys);
+    } finally {
+      cluster.restoreNodes();
+      node = cluster.getNode(0);
+    }
+    runCommand(0, "restore", "--replace");
+    waitUntilIndexed();
+    database.assertContent(cluster.getNodes());
+
+    List<Path> firstPacks =
+        firstFiles.stream().filter(file -> file.toString().contains("/pack-")).toList();
+    for (Path pack : firstPacks) {
+      Files.write(pack, new byte[(int) Files.size(pack)]);
+    }
+    assertThat(runCommand(1, "verify")).contains("pack-", "is damaged");
+    assertThat(runCommand(1, "restore", "--replace")).contains("is damaged");
+    database.assertContent(cluster.getNodes());
+    runCommand(0, "backup", name, secondKeys, "--full", "--keep-last=1");
+    assertThat(listFiles(Path.of(location))).doesNotContainAnyElementsOf(firstPacks);
+    for (Path file : listFiles(keyDirectory)) {
+      Files.write(file, new byte[32]);
+    }
+    assertThat(runCommand(1, "verify")).contains("its key is wrong");
+    runCommand(0, "verify", secondKeys);
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = SeaweedFsServer.COMMAND_VARIABLE, matches = ".+")
+  void bucketHoldsARepository() throws Exception {
+    List<TestDocument> documents = database.createDocuments(node, "d", 20);
+    try (SeaweedFsServer server = new SeaweedFsServer(directory.resolve("seaweedfs"))) {
+      location = "s3:" + server.getBucketUrl() + "/patients";
+      runCommand(0, "init");
+      runCommand(0, "backup", name);
+      database.purgeAllRevisions(node, documents.subList(0, 5));
+      String output = runCommand(0, "backup", name);
+      assertThat(output).contains("keys of 5 purged versions").doesNotContain("unused objects");
+      sendRequest("DELETE", "?erase_registry=true", null, 200);
+
+      runCommand(0, "restore", "--backup=1", "--confirm-registry-time=" + parseTime(output));
+
+      waitUntilIndexed();
+      database.assertContent(cluster.getNodes());
+    }
+  }
+
+  private String runCommand(int expectedExitCode, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of("repository"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--repository=" + location, "--key-directory=" + keyDirectory));
+    if (arguments[0].matches("backup|restore")) {
+      command.add("--url=" + node.getUrl());
+    }
+    Path outputFile = Files.createTempFile(directory, "repository", ".log");
+    int exitCode = Launcher.startCommand(outputFile, command).waitFor();
+    String output = Launcher.readFile(outputFile);
+    assertThat(exitCode).as("%s printed:%n%s", command, output).isEqualTo(expectedExitCode);
+    return output;
+  }
+
+  /** Returns the ids, the bodies and the start of each chunk that the existing keys decrypt. */
+  private String decryptRepository() throws Exception {
+    StringBuilder text = new StringBuilder();
+    ShardReader.Visitor visitor =
+        new ShardReader.Visitor() {
+          @Override
+          public boolean beginState(Document state, boolean hasChunks) {
+            text.append(new String(state.id(), UTF_8));
+            state.leaves().forEach(leaf -> text.append(new String(leaf.content().body(), UTF_8)));
+            return true;
+          }
+
+          @Override
+          public void visitChunk(Document owner, byte[] bytes) {
+            text.append(new String(bytes, 0, Math.min(bytes.length, 100), UTF_8));
+          }
+        };
+    try (ObjectStore store = ObjectStore.open(location);
+        Repository repository = Repository.open(store, List.of(keyDirectory))) {
+      for (int shardIndex = 0;
+          shardIndex < repository.getManifest().shards().size();
+          shardIndex++) {
+        ShardReader.readStates(repository, shardIndex, null, visitor);
+        for (Document entry : repository.readTable(shardIndex).registry()) {
+          visitor.beginState(entry, false);
+        }
+      }
+    }
+    return text.toString();
+  }
+
+  private void putDocument(String id, Object body) {
+    Reply current = node.sendUntilDefinite("GET", database.getPath(id), null);
+    String query =
+        current.status() == 200 ? "?rev=" + current.expectStatus(200).path("_rev").asString() : "";
+    sendRequest("PUT", id + query, body, 201);
+  }
+
+  private void assertTexts(String expectedText) {
+    for (String id : List.of("updated", "_local/checkpoint")) {
+      assertThat(sendRequest("GET", id, null, 200).path("text").asString()).isEqualTo(expectedText);
+    }
+  }
+
+  private static List<Path> listFiles(Path parent) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.toList();
+    }
+  }
+}
