@@ -1,5 +1,6 @@
 package io.purgedb.index;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.IndexDefinition;
@@ -61,7 +62,7 @@ public final class IndexBenchmark {
 
   private IndexBenchmark(Path directory, int documentCount) throws IOException {
     this.documentCount = documentCount;
-    LinuxFileSystem fileSystem = new LinuxFileSystem();
+    LinuxFileSystem fileSystem = new LinuxFileSystem(directory, Files.createDirectories(directory.resolve("markers")));
     store = SegmentStore.open(loop, fileSystem, directory.resolve("store"), StoreConfig.DEFAULT);
     IndexConfig config = IndexConfig.DEFAULT.withErasureDeadlineNanos(Long.MAX_VALUE / 4);
     manager = new IndexManager(loop, fileSystem, directory.resolve("indexes"), config);
