@@ -1,6 +1,5 @@
 package io.purgedb.index;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.IndexDefinition;
@@ -24,6 +23,7 @@ import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.segment.SegmentStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,7 +62,8 @@ public final class IndexBenchmark {
 
   private IndexBenchmark(Path directory, int documentCount) throws IOException {
     this.documentCount = documentCount;
-    LinuxFileSystem fileSystem = new LinuxFileSystem(directory, Files.createDirectories(directory.resolve("markers")));
+    LinuxFileSystem fileSystem =
+        new LinuxFileSystem(directory, Files.createDirectories(directory.resolve("markers")));
     store = SegmentStore.open(loop, fileSystem, directory.resolve("store"), StoreConfig.DEFAULT);
     IndexConfig config = IndexConfig.DEFAULT.withErasureDeadlineNanos(Long.MAX_VALUE / 4);
     manager = new IndexManager(loop, fileSystem, directory.resolve("indexes"), config);

@@ -101,7 +101,7 @@ public final class RankingModel {
         if (entry.age <= search.maxAge
             && entry.hasPhrase(phrase)
             && (!search.needsAll || search.phrases.stream().allMatch(entry::hasPhrase))) {
-          int frequency = entry.countOccurrences(phrase);
+          int frequency = Math.min(255, entry.countOccurrences(phrase));
           double saturation = 1.2 * (0.25 + 0.75 * entry.getLength() / averageLength);
           scores.merge(entry.id, weight * frequency / (frequency + saturation), Double::sum);
         }

@@ -69,9 +69,7 @@ final class CharacterClasses {
     }
     return characterClass
         | (isNormalized(codePoint, UProperty.NFC_QUICK_CHECK) ? 0 : NEEDS_NORMALIZATION)
-        | (Normalizer2.getNFDInstance().hasBoundaryBefore(codePoint)
-            ? 0
-            : IS_NON_STARTER | NEEDS_NORMALIZATION);
+        | (Normalizer2.getNFDInstance().hasBoundaryBefore(codePoint) ? 0 : IS_NON_STARTER);
   }
 
   private static boolean isNormalized(int codePoint, int quickCheckProperty) {

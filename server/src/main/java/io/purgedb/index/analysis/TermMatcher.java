@@ -3,6 +3,7 @@ package io.purgedb.index.analysis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * Tests terms against a {@link TermQuery}, on one thread. For a fuzzy query it runs a bit-parallel
@@ -15,6 +16,10 @@ public final class TermMatcher {
 
   private final TermQuery query;
   private final int[] codePoints;
+
+  /** The result of {@link #findCharacter} for each ASCII character. */
+  private final long[] asciiMatches;
+
   private int rejectedPrefixLength;
 
   TermMatcher(TermQuery query) {
@@ -23,6 +28,8 @@ public final class TermMatcher {
         query.maxEditCount == 0
             ? IntArrays.EMPTY_ARRAY
             : new String(query.bytes, 0, query.wordLength, UTF_8).codePoints().toArray();
+    this.asciiMatches = new long[query.maxEditCount == 0 ? 0 : 128];
+    Arrays.setAll(asciiMatches, this::findCharacter);
   }
 
   int getCharacterCount() {
@@ -57,9 +64,14 @@ public final class TermMatcher {
     long firstSwap = 0;
     long secondSwap = 0;
     for (int position = 0; position < length; ) {
-      int decoded = JsonStrings.decodeCharacter(word, offset + position);
-      position += JsonStrings.getEncodedLength(decoded);
-      long matches = findCharacter(JsonStrings.getCodePoint(decoded));
+      long matches;
+      if (word[offset + position] >= 0) {
+        matches = asciiMatches[word[offset + position++]];
+      } else {
+        int decoded = JsonStrings.decodeCharacter(word, offset + position);
+        position += JsonStrings.getEncodedLength(decoded);
+        matches = findCharacter(JsonStrings.getCodePoint(decoded));
+      }
       long nextNone = noEdit << 1 & matches;
       long nextOne =
           (oneEdit << 1 & matches) | noEdit | (noEdit | nextNone) << 1 | (firstSwap & matches << 1);

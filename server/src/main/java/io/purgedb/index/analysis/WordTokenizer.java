@@ -92,6 +92,8 @@ public final class WordTokenizer {
     while (json[position] != '"' && terms.count < termLimit) {
       if ((json[position] & 0xFF) < 0xE0) {
         position = tokenizeShortWords(json, position, fieldHash, terms, termLimit - 1);
+      } else {
+        position = tokenizeUnspacedLetters(json, position, fieldHash, terms, termLimit - 1);
       }
       position = tokenizeWord(json, position, fieldHash, terms);
     }
@@ -145,6 +147,43 @@ public final class WordTokenizer {
       }
     }
     return start;
+  }
+
+  /**
+   * Appends three-byte letters of scripts without spaces, each with at most one mark, as long as
+   * they need no normalization. Returns the offset after them.
+   */
+  private static int tokenizeUnspacedLetters(
+      byte[] json, int offset, long fieldHash, TermList terms, int termLimit) {
+    int start = offset;
+    // A letter, a mark and the next character are read.
+    int lastStart = json.length - 2 * Long.BYTES;
+    int flags = start <= lastStart ? getThreeByteFlags(json, start) : 0;
+    while (flags == IS_WHOLE_WORD && start <= lastStart && terms.count < termLimit) {
+      int length = 3;
+      flags = getThreeByteFlags(json, start + length);
+      if ((flags & ~IS_NON_STARTER) == IS_MARK) {
+        length = 6;
+        flags = getThreeByteFlags(json, start + length);
+      }
+      if (flags != IS_WHOLE_WORD) {
+        break;
+      }
+      long[] keys = terms.reserveKeys(1);
+      int keyIndex = TermList.KEY_LENGTH * terms.count++;
+      keys[keyIndex] = Bytes.getLeadingBytes(json, start, length);
+      keys[keyIndex + 1] = 0;
+      keys[keyIndex + 2] = fieldHash;
+      start += length;
+    }
+    return start;
+  }
+
+  /** Returns the flags of the class of a character of three bytes, and 0 for any other. */
+  private static int getThreeByteFlags(byte[] json, int offset) {
+    int bytes = Bytes.getInt(json, offset);
+    int codePoint = (bytes & 0xF) << 12 | (bytes >>> 2 & 0xFC0) | (bytes >>> 16 & 0x3F);
+    return (bytes & 0xF0) == 0xE0 ? getCharacterClass(codePoint) & ~CODE_POINT_MASK : 0;
   }
 
   /**
@@ -233,6 +272,8 @@ public final class WordTokenizer {
       end =
           Math.min(
               writeFolded(output, end, characterClass & CODE_POINT_MASK), start + MAX_WORD_BYTES);
+      // Only a second mark can be out of canonical order.
+      wordFlags |= (wordFlags & characterClass & IS_NON_STARTER) != 0 ? NEEDS_NORMALIZATION : 0;
       wordFlags |= characterClass;
       wordEnd = position;
     }

@@ -52,7 +52,15 @@ final class BufferCursor implements TermPostings, PostingCursor {
 
   @Override
   public int getFrequency() {
-    return (char) postings[index];
+    return postings[index] & 0xFF;
+  }
+
+  @Override
+  public void addFrequencies(int start, int end, int[] sums) {
+    advanceTo(start);
+    for (; index < postings.length && postings[index] >>> 16 < end; index++) {
+      sums[(postings[index] >>> 16) - start] += getFrequency();
+    }
   }
 
   @Override
@@ -62,7 +70,8 @@ final class BufferCursor implements TermPostings, PostingCursor {
     int end = tokenStarts[number + 1];
     int count = getFrequency() < BufferPostings.MAX_FREQUENCY ? getFrequency() : Integer.MAX_VALUE;
     positions.clear();
-    for (int token = start; token < end; token++) {
+    int firstToken = start + (postings[index] >>> 8 & 0xFF) * BufferPostings.POSITION_STEP;
+    for (int token = firstToken; token < end; token++) {
       if (tokens.getElement(token) == termId) {
         positions.add(token - start);
         if (positions.size() == count) {
@@ -77,10 +86,14 @@ final class BufferCursor implements TermPostings, PostingCursor {
     int number = postings[index] >>> 16;
     int start = tokenStarts[number];
     int end = tokenStarts[number + 1];
-    positions.removeIf(
-        (int position) -> {
-          int token = start + position + distance;
-          return token < start || token >= end || tokens.getElement(token) != termId;
-        });
+    int[] elements = positions.elements();
+    int keptCount = 0;
+    for (int position = 0; position < positions.size(); position++) {
+      int token = start + elements[position] + distance;
+      if (token >= start && token < end && tokens.getElement(token) == termId) {
+        elements[keptCount++] = elements[position];
+      }
+    }
+    positions.size(keptCount);
   }
 }

@@ -4,13 +4,16 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /**
  * The postings of a {@link WordBuffer} without positions, which only searches need. A posting is a
- * document number above its frequency, 16 bits each. The postings of a term are in a backward
- * linked list of chunks, whose sizes double up to a limit. A chunk is the address of the last
- * posting of the previous one, followed by its own postings.
+ * document number (16 bits), a lower bound of its first position (8) and its frequency (8). The
+ * postings of a term are in a backward linked list of chunks, whose sizes double up to a limit. A
+ * chunk is the address of the last posting of the previous one, followed by its own postings.
  */
 final class BufferPostings {
   /** A higher frequency is stored as this one. */
-  static final int MAX_FREQUENCY = Character.MAX_VALUE;
+  static final int MAX_FREQUENCY = 255;
+
+  /** The unit of the bound of the first position. */
+  static final int POSITION_STEP = 4;
 
   private static final int MAX_CHUNK_LENGTH = 256;
 
@@ -23,13 +26,24 @@ final class BufferPostings {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  /** Adds occurrences in document {@code number}, which is at least that of all earlier ones. */
-  void addOccurrences(int[] termIds, int start, int end, int number, int endId) {
+  BufferPostings() {
+    // The prefetch for a new term reads address 0.
+    chunks.allocateRange(1);
+  }
+
+  /**
+   * Adds the occurrences from {@code position} on in document {@code number}, which is at least
+   * that of all earlier ones.
+   */
+  void addOccurrences(int[] termIds, int start, int end, int number, int position, int endId) {
     states = LongArrays.grow(states, endId);
     long[] termStates = states;
     long sum = 0;
     for (int index = start; index < end; index++) {
       sum += termStates[termIds[index]];
+    }
+    for (int index = start; index < end; index++) {
+      sum += chunks.getElement((int) (termStates[termIds[index]] >>> 32));
     }
     prefetchSum = sum;
     for (int index = start; index < end; index++) {
@@ -38,7 +52,7 @@ final class BufferPostings {
       if ((char) state == number + 1) {
         int[] page = chunks.getPage(address);
         int posting = page[address & IntPages.OFFSET_MASK];
-        page[address & IntPages.OFFSET_MASK] = posting + ((char) posting < MAX_FREQUENCY ? 1 : 0);
+        page[address & IntPages.OFFSET_MASK] = posting + ((posting & 0xFF) < MAX_FREQUENCY ? 1 : 0);
         continue;
       }
       int count = (char) (state >>> 16);
@@ -48,7 +62,9 @@ final class BufferPostings {
         address = chunk;
       }
       address++;
-      chunks.getPage(address)[address & IntPages.OFFSET_MASK] = number << 16 | 1;
+      int positionBound = Math.min(0xFF, (position + index - start) / POSITION_STEP);
+      chunks.getPage(address)[address & IntPages.OFFSET_MASK] =
+          number << 16 | positionBound << 8 | 1;
       termStates[termIds[index]] = (long) address << 32 | (count + 1L) << 16 | (number + 1);
     }
   }

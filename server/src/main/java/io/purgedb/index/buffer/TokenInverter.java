@@ -1,6 +1,5 @@
 package io.purgedb.index.buffer;
 
-import io.purgedb.index.postings.BitWriter;
 import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
@@ -21,6 +20,16 @@ final class TokenInverter extends TermIterator {
 
   private static final int SLICE_LENGTH = 1 << SLICE_BITS;
   private static final int WIDTH_BITS = 8;
+
+  private static final int PREFETCH_COUNT = 64;
+
+  /** Positions above their widths, on their way to a sink. */
+  private final long[] positions = new long[2048];
+
+  /**
+   * The ends of the next terms. Reading them together overlaps the cache misses of their records.
+   */
+  private final int[] nextTermEnds = new int[PREFETCH_COUNT];
 
   private final TermRecords records;
   private final int[] sortedRecords;
@@ -83,7 +92,8 @@ final class TokenInverter extends TermIterator {
       countSlice(tokens.getPage(start), start & IntPages.OFFSET_MASK, length);
     }
     int totalCount = 0;
-    for (int id = 0; id < termEnds.length; id++) {
+    for (int record : sortedRecords) {
+      int id = records.getValue(record);
       int count = termEnds[id];
       termEnds[id] = totalCount;
       totalCount += count;
@@ -108,11 +118,16 @@ final class TokenInverter extends TermIterator {
     if (recordIndex == sortedRecords.length) {
       return false;
     }
-    int record = sortedRecords[recordIndex++];
-    records.exposeTerm(record, this);
-    int termId = records.getValue(record);
-    occurrenceIndex = termEnds[termId - 1];
-    occurrenceEnd = termEnds[termId];
+    if (recordIndex % PREFETCH_COUNT == 0) {
+      for (int index = 0;
+          index < Math.min(PREFETCH_COUNT, sortedRecords.length - recordIndex);
+          index++) {
+        nextTermEnds[index] = termEnds[records.getValue(sortedRecords[recordIndex + index])];
+      }
+    }
+    occurrenceIndex = occurrenceEnd;
+    occurrenceEnd = nextTermEnds[recordIndex % PREFETCH_COUNT];
+    records.exposeTerm(sortedRecords[recordIndex++], this);
     nextNumber = getNumber(occurrenceIndex);
     return true;
   }
@@ -125,22 +140,52 @@ final class TokenInverter extends TermIterator {
 
   @Override
   public void copyPostings(int endNumber, PostingSink sink) throws IOException {
-    BitWriter positions = sink.getPositions();
-    int index = occurrenceIndex;
-    int firstIndex = index;
-    int number = nextNumber;
-    while (number < endNumber) {
-      int occurrence = occurrences[index++];
-      long slice = slices[occurrence >>> SLICE_BITS];
-      positions.appendBits((slice >>> 32) + (occurrence & (SLICE_LENGTH - 1)), (byte) slice);
-      int followingNumber = getNumber(index);
-      if (followingNumber != number) {
-        sink.addPosting(number, index - firstIndex);
-        firstIndex = index;
-        number = followingNumber;
+    int frequency = 0;
+    while (nextNumber < endNumber) {
+      frequency = copyOccurrences(frequency == 0 ? endNumber : nextNumber + 1, frequency, sink);
+      if (frequency == 0) {
+        sink.finishPostings();
       }
     }
-    occurrenceIndex = index;
-    nextNumber = number;
+  }
+
+  /**
+   * Copies occurrences until the page or {@link #positions} is full, without a branch on whether
+   * one starts a posting.
+   *
+   * @param startFrequency the occurrences of the current posting that have been copied
+   * @return the same for the next call
+   */
+  private int copyOccurrences(int endNumber, int startFrequency, PostingSink sink) {
+    int[] numbers = sink.numbers;
+    int[] frequencies = sink.frequencies;
+    int frequency = startFrequency;
+    int previous = nextNumber;
+    int target = sink.count;
+    int start = occurrenceIndex;
+    int count = 0;
+    for (int maxCount = Math.min(positions.length, occurrenceEnd - start);
+        count < maxCount;
+        count++) {
+      int occurrence = occurrences[start + count];
+      long slice = slices[occurrence >>> SLICE_BITS];
+      int number = (int) slice >>> WIDTH_BITS;
+      int isNew = (previous - number) >>> 31;
+      if (number >= endNumber || target + isNew == PostingSink.PAGE_LENGTH) {
+        break;
+      }
+      target += isNew;
+      frequency = (frequency & (isNew - 1)) + 1;
+      previous = number;
+      numbers[target] = number;
+      frequencies[target] = frequency;
+      positions[count] =
+          ((slice >>> 32) + (occurrence & (SLICE_LENGTH - 1))) << WIDTH_BITS | (slice & 0xFF);
+    }
+    sink.positions.appendWithWidths(positions, count);
+    occurrenceIndex += count;
+    nextNumber = getNumber(occurrenceIndex);
+    sink.count = nextNumber == previous ? target : target + 1;
+    return nextNumber == previous ? frequency : 0;
   }
 }

@@ -121,7 +121,12 @@ public final class WordBuffer extends PostingBuffer {
       int offset = token & IntPages.OFFSET_MASK;
       int length = Math.min(tokenStarts[postedNumber + 1] - token, IntPages.PAGE_LENGTH - offset);
       current.addOccurrences(
-          tokens.getPage(token), offset, offset + length, postedNumber, table.getEndId());
+          tokens.getPage(token),
+          offset,
+          offset + length,
+          postedNumber,
+          token - tokenStarts[postedNumber],
+          table.getEndId());
       token += length;
     }
     postedTokenCount = tokens.getSize();

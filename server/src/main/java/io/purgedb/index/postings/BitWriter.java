@@ -48,6 +48,27 @@ public final class BitWriter {
     pendingCount = bitCount;
   }
 
+  /**
+   * Appends the first {@code count} of {@code values}, each of which is above its width (8 bits).
+   */
+  public void appendWithWidths(long[] values, int count) {
+    byte[] bytes = content.reserve(count * Long.BYTES);
+    int size = content.size;
+    long bits = pendingBits;
+    int bitCount = pendingCount;
+    for (int index = 0; index < count; index++) {
+      bits |= values[index] >>> Byte.SIZE << bitCount;
+      bitCount += (byte) values[index];
+      Bytes.setLong(bytes, size, bits);
+      size += bitCount >>> 3;
+      bits >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
+    content.size = size;
+    pendingBits = bits;
+    pendingCount = bitCount;
+  }
+
   /** Appends the bits of a padded array from {@code startOffset} up to {@code endOffset}. */
   public void copyBits(byte[] padded, long startOffset, long endOffset) {
     for (long offset = startOffset; offset < endOffset; offset += MAX_WIDTH) {

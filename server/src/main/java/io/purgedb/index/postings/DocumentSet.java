@@ -22,6 +22,12 @@ public final class DocumentSet {
     void visitMember(int number) throws IOException;
   }
 
+  /** An action on the first {@code count} of {@code numbers}, which it may overwrite. */
+  @FunctionalInterface
+  public interface WindowVisitor {
+    void visitWindow(int[] numbers, int count) throws IOException;
+  }
+
   /** It fits every range. */
   public static final DocumentSet EMPTY = new DocumentSet(0, 0, new int[0], 0, null);
 
@@ -66,17 +72,46 @@ public final class DocumentSet {
 
   /** Visits the members in ascending order. */
   public void visitMembers(MemberVisitor visitor) throws IOException {
-    if (words == null) {
-      for (int index = 0; index < size; index++) {
-        visitor.visitMember(numbers[index]);
+    visitWindows(
+        1024,
+        (window, count) -> {
+          for (int index = 0; index < count; index++) {
+            visitor.visitMember(window[index]);
+          }
+        });
+  }
+
+  /** Visits the members in ascending groups that span at most {@code length}, a multiple of 64. */
+  public void visitWindows(int length, WindowVisitor visitor) throws IOException {
+    int[] window = new int[Math.min(size, length)];
+    for (int visitedCount = 0, wordIndex = 0; visitedCount < size; wordIndex += length >>> 6) {
+      int count = 0;
+      if (words != null) {
+        count =
+            listBits(
+                words, wordIndex, Math.min(getWordCount(), wordIndex + (length >>> 6)), window);
+      } else {
+        int endNumber = numbers[visitedCount] + length;
+        for (int index = visitedCount; index < size && numbers[index] < endNumber; index++) {
+          window[count++] = numbers[index];
+        }
       }
-      return;
-    }
-    for (int index = 0, count = getWordCount(); index < count; index++) {
-      for (long word = words[index]; word != 0; word &= word - 1) {
-        visitor.visitMember(getBase() + (index << 6) + Long.numberOfTrailingZeros(word));
+      visitedCount += count;
+      if (count > 0) {
+        visitor.visitWindow(window, count);
       }
     }
+  }
+
+  private int listBits(long[] bitmap, int startIndex, int endIndex, int[] target) {
+    int count = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      int base = getBase() + (index << 6);
+      for (long word = bitmap[index]; word != 0; word &= word - 1) {
+        target[count++] = base + Long.numberOfTrailingZeros(word);
+      }
+    }
+    return count;
   }
 
   /** Tests the members in ascending order. */

@@ -14,6 +14,12 @@ public interface PostingCursor {
   /** Returns the number of the term's occurrences in the current document. */
   int getFrequency();
 
+  /**
+   * Adds the frequency in each document from {@code start} up to {@code end} to {@code sums}, at
+   * its number minus {@code start}, and moves beyond those documents.
+   */
+  void addFrequencies(int start, int end, int[] sums) throws IOException;
+
   /** Replaces {@code positions} by those of the term in the current document, ascending. */
   void readPositions(IntArrayList positions) throws IOException;
 

@@ -199,6 +199,11 @@ final class ClauseMatches {
     return !fields.isEmpty() && fields.getFirst().size() > 1;
   }
 
+  /** Returns the list of the rarest word in each field, or none if each document counts once. */
+  List<TermPostings> listRarestPostings() {
+    return fields.stream().map(postings -> postings.get(sortByRarity(postings)[0])).toList();
+  }
+
   /** Permits a new pass over the documents. */
   void rewindCursors() {
     if (!fields.isEmpty()) {
@@ -217,7 +222,7 @@ final class ClauseMatches {
     for (int index = 0; index < currentFields.size(); index++) {
       frequency += currentFields.get(index).readFrequency(number);
     }
-    return Math.min(frequency, ScoreWeights.MAX_FREQUENCY);
+    return frequency;
   }
 
   boolean matchesDocument(int number) throws IOException {

@@ -26,7 +26,10 @@ final class HitCollector {
   private record Candidate(SearchResult.Hit hit, int ordinal) {}
 
   /** Up to this many times the count limit, verifying all documents is cheap enough. */
-  private static final int VERIFICATIONS_PER_COUNTED_MATCH = 16;
+  private static final int VERIFICATIONS_PER_COUNTED_MATCH = 8;
+
+  /** A verification, which may decode a page of each word, costs as much as this many scores. */
+  private static final int SCORES_PER_VERIFICATION = 10;
 
   private final SearchRequest request;
   private final SortOrder order;
@@ -96,13 +99,15 @@ final class HitCollector {
     return new SortOrder.Position(score, values, new DocumentKey((long) keyPrefix << 48, 0));
   }
 
-  /** Returns the number of documents that {@link #collectHits} will visit. */
-  long countVisits() {
-    long count = 0;
+  /** Returns the cost of {@link #collectHits} for each word of the query, in scored documents. */
+  long estimateCost() {
+    long cost = 0;
     for (PartMatches part : parts) {
-      count += needsVisit(part) ? part.getPossibleMatches().getSize() : 0;
+      long possibleCount = part.getPossibleMatches().getSize();
+      cost += needsVisit(part) ? possibleCount : 0;
+      cost += SCORES_PER_VERIFICATION * (possibleCount - part.getCertainMatches().getSize());
     }
-    return count;
+    return cost;
   }
 
   private boolean needsVisit(PartMatches part) {
@@ -115,16 +120,33 @@ final class HitCollector {
 
   HitCollector collectHits() throws IOException {
     for (PartMatches part : parts) {
-      if (needsVisit(part)) {
-        DocumentSet certain = part.getCertainMatches();
-        boolean isExact = isExact(part);
-        part.getPossibleMatches()
-            .visitMembers(
-                number -> visitDocument(part, number, isExact || certain.contains(number)));
+      if (needsVisit(part) && !part.getPossibleMatches().isEmpty()) {
+        visitPart(part);
       }
     }
     truncateCandidates();
     return this;
+  }
+
+  private void visitPart(PartMatches part) throws IOException {
+    DocumentSet certain = part.getCertainMatches();
+    boolean isExact = isExact(part);
+    ScoreFilter filter =
+        isScoreOrder && request.limit() > 0 && request.facets().isEmpty()
+            ? ScoreFilter.tryCreate(part, weights)
+            : null;
+    part.getPossibleMatches()
+        .visitWindows(
+            ScoreFilter.WINDOW_LENGTH,
+            (numbers, count) -> {
+              int keptCount = count;
+              if (filter != null && threshold != null && (isExact || !isCountExact)) {
+                keptCount = filter.retainCompetitive(numbers, count, threshold);
+              }
+              for (int index = 0; index < keptCount; index++) {
+                visitDocument(part, numbers[index], isExact || certain.contains(numbers[index]));
+              }
+            });
   }
 
   private void visitDocument(PartMatches part, int number, boolean isCertain) throws IOException {

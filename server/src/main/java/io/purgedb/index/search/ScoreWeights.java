@@ -12,7 +12,7 @@ import java.util.Arrays;
  */
 public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
   /** A clause counts at most this many times in a document. */
-  static final int MAX_FREQUENCY = Character.MAX_VALUE;
+  private static final int MAX_FREQUENCY = 255;
 
   private static final float K1 = 1.2f;
   private static final float B = 0.75f;
@@ -46,14 +46,24 @@ public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
 
   /** A query without a scored clause gives every document the score 1. */
   public double computeScore(byte lengthCode, int[] frequencies) {
-    float saturation = K1 * (1 - B) + K1 * B / averageLength * LengthCodes.decodeLength(lengthCode);
     double score = frequencies.length == 0 ? 1 : 0;
     for (int clause = 0; clause < frequencies.length; clause++) {
       // The product is exact, so the weight of a single clause does not affect the order.
-      float share = frequencies[clause] / (frequencies[clause] + saturation);
-      score += (double) inverseFrequencies[clause] * share;
+      score +=
+          (double) inverseFrequencies[clause]
+              * computeShare(frequencies[clause], lengthCode, getLengthFactor());
     }
     return score;
+  }
+
+  float getLengthFactor() {
+    return K1 * B / averageLength;
+  }
+
+  /** Returns the fraction of a clause's weight that a document gets. */
+  static float computeShare(int frequency, byte lengthCode, float lengthFactor) {
+    float count = Math.min(frequency, MAX_FREQUENCY);
+    return count / (count + (K1 * (1 - B) + lengthFactor * LengthCodes.decodeLength(lengthCode)));
   }
 
   /** Returns whether {@code other} puts any documents into the same order. */

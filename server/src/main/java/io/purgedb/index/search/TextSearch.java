@@ -225,7 +225,7 @@ public final class TextSearch {
         new ScoreWeights.Statistics(documentCount, totalLength, documentFrequencies);
     HitCollector inlineCollector = new HitCollector(request, parts, statistics, members.size());
     boolean isShort =
-        inlineCollector.countVisits() * Math.max(1, words.size()) <= MAX_INLINE_VISIT_COUNT
+        inlineCollector.estimateCost() * Math.max(1, words.size()) <= MAX_INLINE_VISIT_COUNT
             && parts.stream().noneMatch(PartMatches::mayBlock);
     return index.continueRead(
         isShort ? inlineCollector::collectHits : null,

@@ -124,32 +124,32 @@ public final class IndexAudit {
   private static long[] sumTermHashes(IndexPart part, int[] numbers) throws IOException {
     long[] sums = new long[numbers.length];
     TermIterator terms = part.iterateTerms(numbers);
-    BitWriter positions = new BitWriter();
-    long[] termHash = {0};
     PostingSink sink =
         new PostingSink() {
           @Override
-          public BitWriter getPositions() {
-            return positions;
-          }
-
-          @Override
-          public void addPosting(int number, int frequency) {
+          public void consumePage() {
+            long hash =
+                Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
             byte[] bytes = positions.finishByte().bytes;
-            sums[number] += frequency == 0 ? computeOccurrenceHash(termHash[0], 0) : 0;
-            for (long index = 0; index < frequency; index++) {
-              int width = LengthCodes.getPositionWidth(part.lengthCodes[number]);
-              sums[number] +=
-                  computeOccurrenceHash(
-                      termHash[0], BitWriter.readBits(bytes, index * width, width));
+            long bitOffset = 0;
+            for (int index = 0; index < count; index++) {
+              int number = this.numbers[index];
+              sums[number] += frequencies[index] == 0 ? computeOccurrenceHash(hash, 0) : 0;
+              for (int remaining = frequencies[index]; remaining > 0; remaining--) {
+                int width = LengthCodes.getPositionWidth(part.lengthCodes[number]);
+                sums[number] +=
+                    computeOccurrenceHash(hash, BitWriter.readBits(bytes, bitOffset, width));
+                bitOffset += width;
+              }
             }
+            count = 0;
             positions.clear();
           }
         };
     while (terms.advanceTerm()) {
       if (terms.nextNumber != PostingCursor.END) {
-        termHash[0] = Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
         terms.copyPostings(PostingCursor.END, sink);
+        sink.consumePage();
       }
     }
     return sums;

@@ -146,7 +146,7 @@ final class PostingReader implements PostingCursor {
 
   private void decodeNumbers() {
     if (numbers.length < count) {
-      numbers = new int[Math.min(PostingWriter.PAGE_LENGTH, 2 * count)];
+      numbers = new int[Math.min(PostingSink.PAGE_LENGTH, 2 * count)];
     }
     int[] target = numbers;
     byte[] bytes = documentPart;
@@ -215,6 +215,22 @@ final class PostingReader implements PostingCursor {
   @Override
   public int getFrequency() {
     return readFrequency(index);
+  }
+
+  @Override
+  public void addFrequencies(int start, int end, int[] sums) throws IOException {
+    for (int next = start; next < end && advanceTo(next) < end; next = lastNumber + 1) {
+      int[] pageNumbers = numbers;
+      byte[] bytes = documentPart;
+      int width = frequencyWidth;
+      long bitOffset = frequencyBitOffset + (long) index * width;
+      int position = index;
+      for (; position < count && pageNumbers[position] < end; position++, bitOffset += width) {
+        sums[pageNumbers[position] - start] +=
+            1 + (int) BitWriter.readBits(bytes, bitOffset, width);
+      }
+      index = position - 1;
+    }
   }
 
   private int readFrequency(int position) {
@@ -291,23 +307,37 @@ final class PostingReader implements PostingCursor {
         loadPage(page + 1);
         decodeNumbers();
       }
-      long bitOffset = seekPositions();
-      for (int position = index; position < count; position++) {
-        int newNumber = newNumbers[numbers[position]];
-        int frequency = readFrequency(position);
-        long endOffset = bitOffset + (long) frequency * getPositionWidth(position);
-        if (newNumber < endNumber) {
-          Objects.requireNonNull(sink).getPositions().copyBits(positionPart, bitOffset, endOffset);
-          sink.addPosting(newNumber, frequency);
-        } else if (newNumber != END) {
-          index = position;
-          positionIndex = position;
-          positionBitOffset = bitOffset;
-          return newNumber;
-        }
-        bitOffset = endOffset;
+      int newNumber = newNumbers[numbers[index]];
+      if (newNumber == END) {
+        index++;
+      } else if (newNumber < endNumber) {
+        copyRun(newNumbers, endNumber, Objects.requireNonNull(sink));
+      } else {
+        return newNumber;
       }
-      index = count;
     }
+  }
+
+  /** Copies consecutive postings, whose positions are one range of bits. */
+  private void copyRun(int[] newNumbers, int endNumber, PostingSink sink) throws IOException {
+    long startOffset = seekPositions();
+    long endOffset = startOffset;
+    int[] targetNumbers = sink.numbers;
+    int[] targetFrequencies = sink.frequencies;
+    int target = sink.count;
+    int position = index;
+    int endPosition = Math.min(count, position + PostingSink.PAGE_LENGTH - target);
+    for (; position < endPosition && newNumbers[numbers[position]] < endNumber; position++) {
+      int frequency = readFrequency(position);
+      targetNumbers[target] = newNumbers[numbers[position]];
+      targetFrequencies[target++] = frequency;
+      endOffset += (long) frequency * getPositionWidth(position);
+    }
+    index = position;
+    positionIndex = position;
+    positionBitOffset = endOffset;
+    sink.count = target;
+    sink.positions.copyBits(positionPart, startOffset, endOffset);
+    sink.finishPostings();
   }
 }

@@ -4,6 +4,7 @@ import io.purgedb.index.postings.BitWriter;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.PostingSink;
 import java.io.IOException;
+import java.util.Arrays;
 
 /**
  * Encodes posting lists with positions, in <em>pages</em> of up to 256 postings. A page has two
@@ -22,13 +23,10 @@ import java.io.IOException;
  * for several pages one region with their <em>table</em>. That has for each page its last number (4
  * bytes) and the ends of its two regions (4 and 8), counted from the first one of their kind.
  */
-final class PostingWriter implements PostingSink {
-  static final int PAGE_LENGTH = 256;
+final class PostingWriter extends PostingSink {
   static final int HEADER_BYTES = 3;
   static final int BITMAP = 0xFF;
   static final int TABLE_ENTRY_BYTES = 16;
-
-  private static final int MAX_PAGE_POSITION_BYTES = 16 << 10;
 
   /** A search reads a bitmap much faster, so it may take this many more bits for each posting. */
   private static final int BITMAP_BONUS_BITS = 4;
@@ -36,14 +34,10 @@ final class PostingWriter implements PostingSink {
   private final RegionWriter output;
   private final int maxInlineBytes;
   private final int[] gaps = new int[PAGE_LENGTH];
-  private final int[] frequencies = new int[PAGE_LENGTH];
-  private final BitWriter positions = new BitWriter();
+
   private final BitWriter documents = new BitWriter();
   private final ByteBuilder table = new ByteBuilder(256);
-  private int count;
-  private int gapBits;
-  private int frequencyBits;
-  private int lastNumber = -1;
+  private int lastNumber;
 
   /** The number after the last one of the previous page. */
   private int pageStart;
@@ -56,21 +50,8 @@ final class PostingWriter implements PostingSink {
   }
 
   @Override
-  public BitWriter getPositions() {
-    return positions;
-  }
-
-  @Override
-  public void addPosting(int number, int frequency) throws IOException {
-    int gap = number - lastNumber - 1;
-    lastNumber = number;
-    gaps[count] = gap;
-    gapBits |= gap;
-    frequencies[count++] = frequency - 1;
-    frequencyBits |= frequency - 1;
-    if (count == PAGE_LENGTH || positions.getSizeBytes() >= MAX_PAGE_POSITION_BYTES) {
-      writePage(encodeDocuments());
-    }
+  public void consumePage() throws IOException {
+    writePage(encodeDocuments());
   }
 
   /** Ends the list of a term, and appends its entry to {@code block}. */
@@ -105,12 +86,21 @@ final class PostingWriter implements PostingSink {
     table.size = 0;
     positionBytes = 0;
     pageStart = 0;
-    lastNumber = -1;
   }
 
   /** Appends the document part of the current page, and returns its offset. */
   private int encodeDocuments() {
     int offset = documents.getSizeBytes();
+    int gapBits = 0;
+    int frequencyBits = 0;
+    int previous = pageStart - 1;
+    for (int index = 0; index < count; index++) {
+      gaps[index] = numbers[index] - previous - 1;
+      previous = numbers[index];
+      gapBits |= gaps[index];
+      frequencyBits |= --frequencies[index];
+    }
+    lastNumber = previous;
     int gapWidth = BitWriter.getWidth(gapBits);
     int frequencyWidth = BitWriter.getWidth(frequencyBits);
     int wordCount = (lastNumber >>> 6) - (pageStart >>> 6) + 1;
@@ -121,28 +111,23 @@ final class PostingWriter implements PostingSink {
     documents.appendAll(frequencies, frequencyWidth == 0 ? 0 : count, frequencyWidth);
     ByteBuilder content = documents.finishByte();
     if (isBitmap) {
-      appendBitmap(content);
+      appendBitmap(content, wordCount);
     } else {
       documents.appendAll(gaps, count, gapWidth);
       documents.finishByte();
     }
     count = 0;
-    gapBits = 0;
-    frequencyBits = 0;
     return offset;
   }
 
-  private void appendBitmap(ByteBuilder content) {
-    long word = 0;
-    int bit = (pageStart & 63) - 1;
+  private void appendBitmap(ByteBuilder content, int wordCount) {
+    byte[] bytes = content.reserve(wordCount * Long.BYTES);
+    int offset = content.size - (pageStart >>> 6) * Long.BYTES;
+    Arrays.fill(bytes, content.size, content.size + wordCount * Long.BYTES, (byte) 0);
+    content.size += wordCount * Long.BYTES;
     for (int index = 0; index < count; index++) {
-      for (bit += gaps[index] + 1; bit >= Long.SIZE; bit -= Long.SIZE) {
-        content.appendLong(word);
-        word = 0;
-      }
-      word |= 1L << bit;
+      bytes[offset + (numbers[index] >>> 3)] |= (byte) (1 << (numbers[index] & 7));
     }
-    content.appendLong(word);
   }
 
   private void writePage(int documentOffset) throws IOException {

@@ -68,32 +68,36 @@ public interface RegionReader {
     }
   }
 
-  /** A blocking reader for one segment that reads ahead, for sequential scans. */
+  /** Reads ahead for a scan of one segment, by more with each read. */
   final class Sequential implements RegionReader {
     private static final int WINDOW_BYTES = RegionWindow.MAX_READ_BYTES;
 
+    private final RegionReader source;
     private byte[] window = new byte[0];
     private long windowOffset;
     private int windowLength;
+
+    Sequential(RegionReader source) {
+      this.source = source;
+    }
 
     @Override
     public void readUnverified(Segment segment, long offset, byte[] target, int length)
         throws IOException {
       if (length > WINDOW_BYTES / 2) {
-        BLOCKING.readUnverified(segment, offset, target, length);
+        source.readUnverified(segment, offset, target, length);
         return;
       }
       if (offset < windowOffset || offset + length > windowOffset + windowLength) {
+        boolean isClose = offset - (windowOffset + windowLength) <= WINDOW_BYTES / 8;
+        int readBytes =
+            Math.min(WINDOW_BYTES, length + (isClose ? 2 * windowLength : windowLength / 2));
         windowOffset = offset;
-        windowLength = (int) Math.min(WINDOW_BYTES, segment.sizeBytes - offset);
+        windowLength = (int) Math.min(readBytes, segment.sizeBytes - offset);
         if (window.length < windowLength) {
           window = new byte[windowLength];
         }
-        readBytes(
-            segment.path,
-            segment.file::readBytes,
-            ByteBuffer.wrap(window, 0, windowLength),
-            offset);
+        source.readUnverified(segment, offset, window, windowLength);
       }
       System.arraycopy(window, (int) (offset - windowOffset), target, 0, length);
     }

@@ -41,7 +41,7 @@ public final class SegmentCursor extends TermIterator {
 
   SegmentCursor(Segment segment, int[] newNumbers) {
     this.segment = segment;
-    this.reader = new RegionReader.Sequential();
+    this.reader = new RegionReader.Sequential(RegionReader.BLOCKING);
     this.newNumbers = newNumbers;
     this.copiedPostings =
         segment.hasPositions
@@ -103,7 +103,7 @@ public final class SegmentCursor extends TermIterator {
       postingsValue = readVarLong();
     }
     if (copiedPostings != null) {
-      copiedPostings.openList(getPostings(), true);
+      copiedPostings.openList(getPostings(RegionReader.BLOCKING), true);
       nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
     } else if (newNumbers.length > 0) {
       nextNumber = newNumbers[(int) postingsValue];
@@ -124,9 +124,9 @@ public final class SegmentCursor extends TermIterator {
   }
 
   /** Returns the list of the current term of a text index. */
-  StoredPostings getPostings() {
+  StoredPostings getPostings(RegionReader listReader) {
     return new StoredPostings(
-        segment, reader, block, pageCount, documentBytes, positionBytes, postingsValue);
+        segment, listReader, block, pageCount, documentBytes, positionBytes, postingsValue);
   }
 
   @Override

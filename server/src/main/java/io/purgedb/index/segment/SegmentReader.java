@@ -36,7 +36,10 @@ public final class SegmentReader implements PartReader, RegionReader {
   @Override
   public void readUnverified(Segment source, long offset, byte[] target, int length)
       throws IOException {
-    delegate.readUnverified(source, offset, target, length);
+    // A cached read need not queue for the disk.
+    if (!mayBlock() || !segment.file.tryReadCached(target, length, offset)) {
+      delegate.readUnverified(source, offset, target, length);
+    }
   }
 
   @Override
@@ -44,13 +47,14 @@ public final class SegmentReader implements PartReader, RegionReader {
     if (query.isExact() && !segment.mightContainStem(query.stemHash)) {
       return;
     }
-    SegmentCursor cursor = new SegmentCursor(segment, this);
+    SegmentCursor cursor =
+        new SegmentCursor(segment, query.isExact() ? this : new Sequential(this));
     TermMatcher matcher = query.createMatcher();
     boolean hasTerm = cursor.seekTerm(query.bytes, query.length);
     while (hasTerm && query.hasLeadingBytes(cursor.term, 0, cursor.termLength)) {
       if (matcher.matchesTerm(cursor.term, 0, cursor.termLength)) {
         visitor.visitTerm(
-            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), cursor.getPostings());
+            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), cursor.getPostings(this));
       }
       hasTerm = skipPrefix(cursor, matcher.getRejectedPrefixLength());
     }

@@ -10,7 +10,6 @@ import io.purgedb.index.analysis.StringValueCursor;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.analysis.TermQuery;
 import io.purgedb.index.analysis.WordTokenizer;
-import io.purgedb.index.postings.BitWriter;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.PostingCursor;
@@ -20,6 +19,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,17 +78,14 @@ class WordBufferTest {
   @Test
   void iteratesEveryTermOnceInOrder() throws IOException {
     TermIterator iterator = buffer.iterateTerms(IntStream.range(0, DOCUMENT_COUNT).toArray());
-    List<Integer> numbers = new ArrayList<>();
+    List<Integer> copiedNumbers = new ArrayList<>();
     PostingSink sink =
         new PostingSink() {
           @Override
-          public BitWriter getPositions() {
-            return new BitWriter();
-          }
-
-          @Override
-          public void addPosting(int number, int frequency) {
-            numbers.add(number);
+          public void consumePage() {
+            Arrays.stream(this.numbers, 0, count).forEach(copiedNumbers::add);
+            count = 0;
+            positions.clear();
           }
         };
     List<String> words = new ArrayList<>();
@@ -97,9 +94,10 @@ class WordBufferTest {
       words.add(new String(iterator.term, iterator.termOffset, wordLength, UTF_8));
       long fieldHash = Bytes.getLong(iterator.term, iterator.termOffset + wordLength + 1);
       String field = fieldHash == StringValueCursor.computeFieldHash("a") ? "a" : "b";
-      numbers.clear();
+      copiedNumbers.clear();
       iterator.copyPostings(PostingCursor.END, sink);
-      assertThat(numbers)
+      sink.consumePage();
+      assertThat(copiedNumbers)
           .isEqualTo(List.copyOf(expectedPostings.remove(new Term(words.getLast(), field))));
     }
     assertThat(words).isSorted();
