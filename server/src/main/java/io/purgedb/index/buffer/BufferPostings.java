@@ -15,7 +15,8 @@ final class BufferPostings {
   /** The unit of the bound of the first position. */
   static final int POSITION_STEP = 4;
 
-  private static final int MAX_CHUNK_LENGTH = 256;
+  private static final int MIN_CHUNK_LENGTH = 4;
+ private static final int MAX_CHUNK_LENGTH = 256;
 
   private final IntPages chunks = new IntPages();
 
@@ -49,23 +50,20 @@ final class BufferPostings {
     for (int index = start; index < end; index++) {
       long state = termStates[termIds[index]];
       int address = (int) (state >>> 32);
-      if ((char) state == number + 1) {
-        int[] page = chunks.getPage(address);
-        int posting = page[address & IntPages.OFFSET_MASK];
-        page[address & IntPages.OFFSET_MASK] = posting + ((posting & 0xFF) < MAX_FREQUENCY ? 1 : 0);
-        continue;
-      }
       int count = (char) (state >>> 16);
-      if (count == getFirstIndex(count)) {
-        int chunk = chunks.allocateRange(1 + Math.clamp(count, 1, MAX_CHUNK_LENGTH));
+      // A branch on whether the document has the term already would often be mispredicted.
+      int isNew = ((char) state - (number + 1)) >>> 31;
+      if (((count - getFirstIndex(count)) | (isNew ^ 1)) == 0) {
+        int chunk = chunks.allocateRange(1 + Math.clamp(count, MIN_CHUNK_LENGTH, MAX_CHUNK_LENGTH));
         chunks.getPage(chunk)[chunk & IntPages.OFFSET_MASK] = address;
         address = chunk;
       }
-      address++;
+      address += isNew;
+      int[] page = chunks.getPage(address);
       int positionBound = Math.min(0xFF, (position + index - start) / POSITION_STEP);
-      chunks.getPage(address)[address & IntPages.OFFSET_MASK] =
-          number << 16 | positionBound << 8 | 1;
-      termStates[termIds[index]] = (long) address << 32 | (count + 1L) << 16 | (number + 1);
+      int posting = page[address & IntPages.OFFSET_MASK] | (-isNew & (number << 16 | positionBound << 8));
+      page[address & IntPages.OFFSET_MASK] = posting + (((posting & 0xFF) - MAX_FREQUENCY) >>> 31);
+      termStates[termIds[index]] = (long) address << 32 | (long) (count + isNew) << 16 | (number + 1);
     }
   }
 
@@ -87,7 +85,7 @@ final class BufferPostings {
 
   /** Returns the first posting of the chunk that holds posting {@code index}. */
   private static int getFirstIndex(int index) {
-    return Math.max(Integer.highestOneBit(index), index & -MAX_CHUNK_LENGTH);
+    return Math.max(Integer.highestOneBit(index & -MIN_CHUNK_LENGTH), index & -MAX_CHUNK_LENGTH);
   }
 
   long getHeapSizeBytes() {
