@@ -1,5 +1,7 @@
 # Phrases
 
+[Positions](ranking.md) have since replaced this design.
+
 ## Problem
 
 A term of several words was their conjunction. `born:2001-03-04` also found `2001-04-03`, and

@@ -54,12 +54,12 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
     private final Evaluation evaluation;
     private final TextAnalyzer analyzer;
     private final SearchRequest request;
-    private final float loadShare;
+    private final Parameters parameters;
 
     Search(Evaluation evaluation, TextAnalyzer analyzer, Parameters parameters) {
       this.evaluation = evaluation;
       this.analyzer = analyzer;
-      this.loadShare = parameters.loadShare();
+      this.parameters = parameters;
       this.request =
           parameters.isLocal()
               ? parameters.request()
@@ -107,10 +107,13 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
       }
 
       CompletableFuture<Page> loadPage() {
-        double expectedCount = (double) loadShare * shards.cardinality() * request.limit();
+        double expectedCount =
+            (double) parameters.loadShare() * shards.cardinality() * request.limit();
         double loadCount = Math.ceil(expectedCount + LOAD_MARGIN * Math.sqrt(expectedCount));
         for (SearchResult.Hit hit : result.hits()) {
-          if (targets.size() < loadCount) {
+          // The only match of a rare word is not worth another round.
+          if (targets.size() < Math.max(loadCount, parameters.minLoadCount())
+              || result.hits().size() == 1) {
             targets.add(new Target(getCopy(hit.shard()), hit.position().documentKey()));
           }
         }

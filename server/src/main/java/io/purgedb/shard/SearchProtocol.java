@@ -26,9 +26,11 @@ public final class SearchProtocol {
    *
    * @param request its query is not sent, so the receiver parses {@code text} unless {@code
    *     isLocal}
-   * @param loadShare the expected share of each shard in the hits; 1 loads all of them
+   * @param loadShare the expected share of each shard in the hits, or 0 to load no probable hits
+   * @param minLoadCount the number of rows of a page that are known to be needed
    */
-  public record Parameters(String text, SearchRequest request, boolean isLocal, float loadShare) {}
+  public record Parameters(
+      String text, SearchRequest request, boolean isLocal, float loadShare, int minLoadCount) {}
 
   /** A match, with its id and winning revision if it has been loaded. */
   public record Row(SearchResult.Hit hit, byte @Nullable [] id, @Nullable Revision revision) {}
@@ -78,7 +80,10 @@ public final class SearchProtocol {
           Encoding.writeBytes(output.writeByte(range.field()), range.lowerBound());
           Encoding.writeBytes(output, range.upperBound());
         });
-    buffer.writeInt(request.countLimitPerShard()).writeFloat(parameters.loadShare);
+    buffer
+        .writeInt(request.countLimitPerShard())
+        .writeFloat(parameters.loadShare)
+        .writeInt(parameters.minLoadCount);
   }
 
   private static Parameters readParameters(ByteBuf buffer) {
@@ -103,7 +108,8 @@ public final class SearchProtocol {
                             Encoding.readBytes(input)))),
             buffer.readInt()),
         false,
-        buffer.readFloat());
+        buffer.readFloat(),
+        buffer.readInt());
   }
 
   public static void writeOrder(ByteBuf buffer, SortOrder order) {

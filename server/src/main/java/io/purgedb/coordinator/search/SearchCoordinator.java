@@ -94,10 +94,11 @@ public final class SearchCoordinator {
     return runRound(
         partition != null
             ? ShardQuery.getShardOf(database, partition)
-            : ShardQuery.getAllShards(database));
+            : ShardQuery.getAllShards(database),
+        0);
   }
 
-  private CompletableFuture<SearchHits> runRound(BitSet shards) {
+  private CompletableFuture<SearchHits> runRound(BitSet shards, int neededRowCount) {
     if (++roundCount > MAX_ROUND_COUNT) {
       throw DatabaseException.createUnavailable("The matching documents keep changing.");
     }
@@ -123,7 +124,11 @@ public final class SearchCoordinator {
     float firstLoadShare = isOneReplicaSet || limit >= shardCount ? 1f / shardCount : 0;
     SearchProtocol.Parameters parameters =
         new SearchProtocol.Parameters(
-            options.text(), request, true, roundCount == 1 ? firstLoadShare : 1);
+            options.text(),
+            request,
+            true,
+            roundCount == 1 ? firstLoadShare : 0,
+            roundCount > 2 ? limit : neededRowCount);
     // On one replica set, all searches use the first copies, so the others index in large batches.
     // On several, that would take a message to every node instead of one to each set.
     int preferredCopy = isOneReplicaSet ? 0 : ShardQuery.ANY_COPY;
@@ -164,7 +169,10 @@ public final class SearchCoordinator {
     rows = rows.subList(0, Math.min(rows.size(), options.limit()));
     needsExactCount |= !isCountExact && totalCount <= MIN_EXACT_COUNT;
     BitSet incompleteShards = new BitSet();
+    int[] rowCounts = new int[pages.size()];
+    int neededRowCount = 0;
     for (RankedRow ranked : rows) {
+      neededRowCount = Math.max(neededRowCount, ++rowCounts[ranked.pageIndex]);
       if (ranked.row.id() == null) {
         incompleteShards.or(pages.get(ranked.pageIndex).shards());
       }
@@ -177,7 +185,7 @@ public final class SearchCoordinator {
     return incompleteShards.isEmpty()
         ? CompletableFuture.completedFuture(
             createResult(totalCount, isCountExact, rows, globalWeights))
-        : runRound(incompleteShards);
+        : runRound(incompleteShards, neededRowCount + 1);
   }
 
   /** Returns whether a match that follows the rows of {@code page} may belong in {@code rows}. */

@@ -16,7 +16,7 @@ final class BufferPostings {
   static final int POSITION_STEP = 4;
 
   private static final int MIN_CHUNK_LENGTH = 4;
- private static final int MAX_CHUNK_LENGTH = 256;
+  private static final int MAX_CHUNK_LENGTH = 256;
 
   private final IntPages chunks = new IntPages();
 
@@ -61,9 +61,11 @@ final class BufferPostings {
       address += isNew;
       int[] page = chunks.getPage(address);
       int positionBound = Math.min(0xFF, (position + index - start) / POSITION_STEP);
-      int posting = page[address & IntPages.OFFSET_MASK] | (-isNew & (number << 16 | positionBound << 8));
+      int posting =
+          page[address & IntPages.OFFSET_MASK] | (-isNew & (number << 16 | positionBound << 8));
       page[address & IntPages.OFFSET_MASK] = posting + (((posting & 0xFF) - MAX_FREQUENCY) >>> 31);
-      termStates[termIds[index]] = (long) address << 32 | (long) (count + isNew) << 16 | (number + 1);
+      termStates[termIds[index]] =
+          (long) address << 32 | (long) (count + isNew) << 16 | (number + 1);
     }
   }
 

@@ -7,8 +7,10 @@ import java.util.Arrays;
  * readable on that thread through a {@link #createSnapshot}.
  */
 final class IntPages {
-  /** ZGC allocates arrays of this size apart from short-lived objects, and so rarely copies them. */
- static final int PAGE_BITS = 18;
+  /**
+   * ZGC allocates arrays of this size apart from short-lived objects, and so rarely copies them.
+   */
+  static final int PAGE_BITS = 18;
 
   static final int PAGE_LENGTH = 1 << PAGE_BITS;
   static final int OFFSET_MASK = PAGE_LENGTH - 1;

@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The buffer of a text index. It stores each document as its <em>tokens</em>: the ids of its terms
- * in the order of their positions. Postings are derived from them by the flush and, from the first
- * search on, for searches, so a buffer that is never searched does not pay for them.
+ * in the order of their positions. Postings are derived from them by the flush and for searches, so
+ * a buffer that is never searched does not pay for them.
  */
 public final class WordBuffer extends PostingBuffer {
   /** Growing the table beyond 524,288 terms would stall the event loop. */
   private static final int MAX_TERM_COUNT = 480_000;
+
+  /** Postings are kept up to date for this many tokens after a search. */
+  private static final int MAX_UNSEARCHED_TOKEN_COUNT = 250_000;
 
   private final TermTable table;
   private final IntPages tokens = new IntPages();
@@ -43,6 +46,9 @@ public final class WordBuffer extends PostingBuffer {
   private volatile int postedTokenCount;
 
   private int postedNumber;
+
+  /** The number of tokens at the last search. */
+  private volatile int searchedTokenCount;
 
   /** It changes only with the documents, so that a frozen buffer has a constant size. */
   private long postingBytes;
@@ -97,7 +103,8 @@ public final class WordBuffer extends PostingBuffer {
     int number = documentCount - 1;
     tokenStarts[number + 1] = tokens.getSize();
     lengthCodes[number] = LengthCodes.encodeLength(tokens.getSize() - tokenStarts[number]);
-    if (postedTokenCount > 0) {
+    if (searchedTokenCount > 0
+        && tokens.getSize() - searchedTokenCount < MAX_UNSEARCHED_TOKEN_COUNT) {
       postingBytes = updatePostings().getHeapSizeBytes();
     }
   }
@@ -138,6 +145,7 @@ public final class WordBuffer extends PostingBuffer {
    * stay valid, also on other threads, for the documents that are live now.
    */
   public PartReader openReader() {
+    searchedTokenCount = tokens.getSize();
     BufferPostings current = updatePostings();
     IntPages tokenSnapshot = tokens.createSnapshot();
     int[] startSnapshot = tokenStarts;

@@ -310,13 +310,13 @@ public final class IndexFeeder {
   }
 
   /**
-   * A backlog takes one task after another, so it gets a higher class than the bulk writes that
-   * cause it if a query waits, and their class if it keeps growing.
+   * Writes cause the batches, so those that a query waits for do not use the share of the queries.
+   * A backlog that keeps growing gets a higher class than the bulk writes that cause it.
    */
   private WorkClass selectWorkClass() {
     boolean hasBacklog = state == State.READY && completeSequence < position.updateSequence();
     if (waiters.hasQuery()) {
-      return hasBacklog ? WorkClass.BACKLOG : WorkClass.QUERY;
+      return WorkClass.BACKLOG;
     }
     return hasBacklog && (isLate || deferral.isFarBehind(position.updateSequence()))
         ? WorkClass.QUERY

@@ -19,7 +19,7 @@ public enum WorkClass {
   QUERY(16, 1500),
   /** The requests of replication: bulk reads and writes, and change feeds. */
   BULK(8, 1500),
-  /** The batches of an index that is far behind, while a query waits for it. */
+  /** The batches of an index, while a query waits for it. */
   BACKLOG(32, Long.MAX_VALUE),
   /** Catch-up, reseed and moves. */
   CATCH_UP(2, Long.MAX_VALUE),
