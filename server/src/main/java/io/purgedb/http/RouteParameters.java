@@ -81,7 +81,7 @@ public final class RouteParameters {
       case "/{db}/_design/{name}/_nouveau/{index}" -> SEARCH;
       case "/{db}/_index" -> isRead ? Set.of("skip", "limit") : Set.of();
       case "/{db}/_purge_consumers/{name}/purges" -> Set.of("cursor", "limit");
-      case "/{db}/_find", "/{db}/_explain" -> Set.of("partition");
+      case "/{db}/_find", "/{db}/_explain", "/{db}/_aggregate" -> Set.of("partition");
       case "/{db}/_revs_diff",
           "/{db}/_security",
           "/{db}/_compact",

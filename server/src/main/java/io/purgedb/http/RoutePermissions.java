@@ -17,6 +17,7 @@ final class RoutePermissions {
   /** The ends of the patterns whose POST changes no document. */
   private static final List<String> QUERY_SUFFIXES =
       List.of(
+          "/_aggregate",
           "/_all_docs",
           "/_bulk_get",
           "/_changes",

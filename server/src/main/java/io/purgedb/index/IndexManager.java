@@ -2,6 +2,7 @@ package io.purgedb.index;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.analysis.ElementAnalyzer;
 import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.analysis.IdAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
@@ -187,7 +188,10 @@ public final class IndexManager {
           definition.id(),
           switch (definition.type()) {
             case TEXT -> new TextAnalyzer(definition);
-            case JSON, PARTIAL_JSON -> new JsonAnalyzer(definition.fields());
+            case JSON, PARTIAL_JSON ->
+                ElementAnalyzer.hasElementPath(definition.fields())
+                    ? new ElementAnalyzer(definition.fields())
+                    : new JsonAnalyzer(definition.fields());
             case TOMBSTONES -> TombstoneAnalyzer.INSTANCE;
           });
     }
@@ -273,9 +277,12 @@ public final class IndexManager {
     if (lastCatchUp == null || !lastCatchUp.canShare(searched)) {
       lastCatchUp = new CatchUp(searched, nowNanos);
     }
+    WorkClass workClass = resources.loop.getWorkClass();
     return lastCatchUp
         .getResult()
-        .thenCompose(current -> GroupSearch.searchCopies(current, request, resources));
+        .thenComposeAsync(
+            current -> GroupSearch.searchCopies(current, request, resources),
+            task -> resources.loop.runAs(workClass, task));
   }
 
   /**

@@ -3,12 +3,14 @@ package io.purgedb.shard;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.ElementAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.Partition;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.DocumentLoader.Target;
@@ -17,6 +19,7 @@ import io.purgedb.transport.Codec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class FindEvaluator
       List<String> fields,
       List<IdRange> ranges,
       Selector selector,
+      @Nullable Partition partition,
       int entryCountPerShard,
       int matchLimit) {
     static Parameters read(ByteBuf buffer) {
@@ -36,6 +40,7 @@ public final class FindEvaluator
           Encoding.readList(buffer, Encoding::readString),
           Encoding.readList(buffer, IdRanges::read),
           Selector.parseLazily(Encoding.readBytes(buffer), false),
+          Encoding.readNullable(buffer, input -> new Partition(Encoding.readString(input))),
           Encoding.readVarInt(buffer),
           Encoding.readVarInt(buffer));
     }
@@ -45,6 +50,10 @@ public final class FindEvaluator
       Encoding.writeList(buffer, parameters.fields, Encoding::writeString);
       Encoding.writeList(buffer, parameters.ranges, IdRanges::write);
       Encoding.writeBytes(buffer, parameters.selector.getJson());
+      Encoding.writeNullable(
+          buffer,
+          parameters.partition,
+          (output, partition) -> Encoding.writeString(output, partition.name()));
       Encoding.writeVarLong(buffer, parameters.entryCountPerShard);
       Encoding.writeVarLong(buffer, parameters.matchLimit);
     }
@@ -113,7 +122,7 @@ public final class FindEvaluator
     }
   }
 
-  private record CopyScan(CopyPage page, ShardHead head, boolean isSnapshot) {}
+  private record CopyScan(CopyPage page, @Nullable ShardHead head, boolean isSnapshot) {}
 
   /** The first entries of one copy. {@code boundary} is null if it has no others. */
   private record CopyPage(List<Candidate> candidates, byte @Nullable [] boundary) {}
@@ -133,6 +142,8 @@ public final class FindEvaluator
   /** Bounds the duration of one message. */
   private static final int MAX_EXAMINED_BYTES = 2 << 20;
 
+  private static final int MAX_ELEMENT_PAGE_SIZE = 4096;
+
   private final IndexManager indexes;
   private final ChangeCursors cursors;
 
@@ -148,9 +159,34 @@ public final class FindEvaluator
 
   @Override
   public CompletableFuture<Page> evaluate(Evaluation evaluation, Parameters parameters) {
-    return evaluation
-        .<CopyScan>mapCopies(copy -> scanCopy(evaluation, copy, parameters))
-        .thenCompose(scans -> new Filter(evaluation.getLoader(), parameters, scans).loadMatches());
+    CompletableFuture<List<CopyScan>> scanned =
+        ElementAnalyzer.hasElementPath(parameters.fields())
+            ? scanElements(evaluation, parameters)
+            : evaluation.<CopyScan>mapCopies(copy -> scanCopy(evaluation, copy, parameters));
+    return scanned.thenCompose(
+        scans -> new Filter(evaluation.getLoader(), parameters, scans).loadMatches());
+  }
+
+  private CompletableFuture<List<CopyScan>> scanElements(
+      Evaluation evaluation, Parameters parameters) {
+    int limit =
+        Math.min(
+            MAX_ELEMENT_PAGE_SIZE,
+            parameters.matchLimit()
+                + parameters.entryCountPerShard() * evaluation.getCopies().size());
+    return new ElementScan(indexes, evaluation, parameters)
+        .readPages(
+            evaluation.getCopies(), ElementScan.findStartKey(parameters.ranges().getFirst()), limit)
+        .thenApply(pages -> pages.stream().map(FindEvaluator::convertPage).toList());
+  }
+
+  private static CopyScan convertPage(ElementScan.Page page) {
+    List<Candidate> candidates =
+        page.targets().stream()
+            .map(target -> new Candidate(ElementScan.encodeEntry(target.key()), target))
+            .toList();
+    return new CopyScan(
+        new CopyPage(candidates, page.hasMore() ? candidates.getLast().entry() : null), null, true);
   }
 
   private CompletableFuture<@Nullable CopyScan> scanCopy(
@@ -211,7 +247,10 @@ public final class FindEvaluator
   private static final class Filter {
     private final Parameters parameters;
     private final DocumentLoader loader;
-    private final JsonAnalyzer analyzer;
+
+    /** Is null for an index on array elements. */
+    private final @Nullable JsonAnalyzer analyzer;
+
     private final List<CopyScan> scans;
     private final List<Candidate> candidates = new ArrayList<>();
     private final List<Match> matches = new ArrayList<>();
@@ -224,7 +263,10 @@ public final class FindEvaluator
       this.scans = scans;
       this.loader = loader;
       this.parameters = parameters;
-      this.analyzer = new JsonAnalyzer(parameters.fields());
+      this.analyzer =
+          ElementAnalyzer.hasElementPath(parameters.fields())
+              ? null
+              : new JsonAnalyzer(parameters.fields());
       IdRange range = parameters.ranges().getFirst();
       for (CopyScan scan : scans) {
         candidates.addAll(scan.page().candidates());
@@ -248,7 +290,7 @@ public final class FindEvaluator
                           ? candidates.get(examinedCount - 1).entry()
                           : boundary,
                       examinedCount,
-                      scans.stream().map(CopyScan::head).toList(),
+                      scans.stream().map(CopyScan::head).filter(Objects::nonNull).toList(),
                       scans.stream().allMatch(CopyScan::isSnapshot)));
     }
 
@@ -256,8 +298,12 @@ public final class FindEvaluator
     private boolean examineDocument(Document document) {
       long digest = candidates.get(examinedCount++).digest();
       examinedBytes += document.getContentSizeBytes();
-      byte[] entry = analyzer.computeEntry(document);
+      byte[] entry =
+          analyzer != null
+              ? analyzer.computeEntry(document)
+              : ElementScan.encodeEntry(document.key());
       if (entry != null
+          && JsonAnalyzer.findQueriedWinner(document) != null
           && IdRanges.containsId(parameters.ranges(), entry)
           && parameters.selector().matches(document, document.leaves().getFirst())) {
         matches.add(new Match(entry, DocumentLoader.project(document, true), digest));

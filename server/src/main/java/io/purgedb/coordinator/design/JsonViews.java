@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.design;
 
+import io.purgedb.index.analysis.ElementAnalyzer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
@@ -72,6 +73,11 @@ public final class JsonViews {
     JsonNode filter = index.path(index.has(FILTER) ? FILTER : "selector");
     boolean isAbsent =
         filter.isMissingNode() || filter.isNull() || (filter.isObject() && filter.isEmpty());
+    if (!isAbsent
+        && ElementAnalyzer.hasElementPath(parsed.stream().map(SortField::name).toList())) {
+      throw new DatabaseException(
+          400, "invalid_index", "An index on array elements does not support `" + FILTER + "`.");
+    }
     return new View(parsed, isAbsent ? null : removeEmptyPaths(filter));
   }
 

@@ -9,6 +9,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.shard.AggregateEvaluator;
 import io.purgedb.shard.ChangeNotifier;
 import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.shard.FetchEvaluator;
@@ -95,6 +96,7 @@ public final class QueryWorker {
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));
     responder.register(UnchangedKeysEvaluator.METHOD, new UnchangedKeysEvaluator());
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
+    responder.register(AggregateEvaluator.METHOD, new AggregateEvaluator(indexes));
     responder.register(SearchProtocol.METHOD, new SearchEvaluator(indexes));
     responder.register(
         BulkThrottle.METHOD,

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.find;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.ElementAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.selector.Selector;
 import java.util.List;
@@ -22,6 +23,11 @@ public record FindPlan(
     @Nullable String warning) {
   long getIndexId() {
     return index == null ? IndexManager.ID_INDEX : index.id();
+  }
+
+  /** Returns whether an update can change a document's entry. */
+  boolean hasMovingEntries() {
+    return index != null && !ElementAnalyzer.hasElementPath(index.fields());
   }
 
   List<String> getFields() {

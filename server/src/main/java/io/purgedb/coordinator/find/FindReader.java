@@ -11,6 +11,8 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
+import io.purgedb.selector.Aggregation;
+import io.purgedb.shard.AggregateEvaluator;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.ChangeToken;
@@ -32,6 +34,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +74,7 @@ public final class FindReader {
   private final long skippedKeyCount;
   private final long limit;
   private final @Nullable Bookmark requestStart;
+  private final @Nullable Partition partition;
   private final BitSet shards;
   private final ShardPosition[] startPositions;
 
@@ -98,7 +102,7 @@ public final class FindReader {
     this.startPositions = createInitialPositions(database);
     this.fanOut = fanOut;
     this.database = database;
-    Partition partition = request.partition();
+    this.partition = request.partition();
     this.shards =
         partition == null
             ? ShardQuery.getAllShards(database)
@@ -193,12 +197,33 @@ public final class FindReader {
             plan.getFields(),
             unscannedRanges.subList(0, rangeCount),
             plan.selector(),
+            partition,
             RangeReader.computeShardPageSize(pageSize, shards.cardinality()),
             getMatchLimit());
     return fanOut
         .run(new ShardQuery<>(database, FindEvaluator.METHOD, shards, _ -> parameters))
         .thenApply(answers -> acceptPages(answers, rangeCount))
-        .exceptionallyCompose(this::fallBackToFullScan);
+        .exceptionallyCompose(failure -> fallBackToFullScan(failure, this::readBatch));
+  }
+
+  /** Instead of any {@link #readBatch}, returns each worker's {@link Aggregation#encodeRows}. */
+  public CompletableFuture<List<byte[]>> aggregateMatches(Aggregation aggregation) {
+    AggregateEvaluator.Parameters parameters =
+        new AggregateEvaluator.Parameters(
+            new FindEvaluator.Parameters(
+                plan.getIndexId(),
+                plan.getFields(),
+                plan.ranges(),
+                plan.selector(),
+                partition,
+                0,
+                0),
+            aggregation.encodeDefinition());
+    return fanOut
+        .run(new ShardQuery<>(database, AggregateEvaluator.METHOD, shards, _ -> parameters))
+        .thenApply(answers -> answers.stream().map(Answer::result).toList())
+        .exceptionallyCompose(
+            failure -> fallBackToFullScan(failure, () -> aggregateMatches(aggregation)));
   }
 
   private int getMatchLimit() {
@@ -208,7 +233,8 @@ public final class FindReader {
   }
 
   /** Keeps a query working while a new index for it is built, or after its index is deleted. */
-  private CompletableFuture<List<Document>> fallBackToFullScan(Throwable failure) {
+  private <T> CompletableFuture<T> fallBackToFullScan(
+      Throwable failure, Supplier<CompletableFuture<T>> restart) {
     if (hasReadPage
         || plan.index() == null
         || !DatabaseException.hasStatus(failure, 503)
@@ -217,7 +243,7 @@ public final class FindReader {
     }
     plan = planner.createPlan(List.of());
     unscannedRanges = plan.ranges();
-    return readBatch();
+    return restart.get();
   }
 
   private List<Document> acceptPages(List<Answer<Page>> answers, int rangeCount) {
@@ -242,7 +268,7 @@ public final class FindReader {
             : IdRanges.resumeAfter(unscannedRanges, boundary);
     pageSize = Math.min(MAX_PAGE_SIZE, pageSize * PAGE_GROWTH_FACTOR);
     List<Match> rows = acceptMatches(matches, boundary);
-    if (plan.index() != null && !(isSnapshot && isScanFinished())) {
+    if (plan.hasMovingEntries() && !(isSnapshot && isScanFinished())) {
       if (isSorted && isFirstPage) {
         deferredRows = new DeferredRows();
       } else if (!isSorted && unscannedRanges.isEmpty()) {
@@ -475,7 +501,7 @@ public final class FindReader {
     if (expectedRows != null) {
       expectedRows.removeKey(match.document().key());
     }
-    if (plan.index() != null) {
+    if (plan.hasMovingEntries()) {
       matchedKeys.add(match.document().key());
     }
     if (bookmark == null

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.find;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.ElementAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.selector.Condition;
@@ -48,12 +49,24 @@ final class IndexCandidate {
     this.equalityCount = (int) intervals.stream().takeWhile(IndexCandidate::isSingleValue).count();
   }
 
+  private boolean isOnElements() {
+    return index != null && ElementAnalyzer.hasElementPath(index.fields());
+  }
+
+  /** Returns whether an index on the array elements at {@code fields} can narrow the selector. */
+  private boolean narrowsSelector(List<String> fields) {
+    return new ElementAnalyzer(fields).createQuery(condition) != null;
+  }
+
   long getIndexId() {
     return index == null ? IndexManager.ID_INDEX : index.id();
   }
 
   /** Returns whether the index holds every match, in the order of {@code sortPaths}. */
   boolean isUsable(List<FieldPath> sortPaths) {
+    if (index != null && isOnElements()) {
+      return sortPaths.isEmpty() && narrowsSelector(index.fields());
+    }
     int sortedCount = 0;
     for (int column = 0; column <= paths.size() && sortedCount < sortPaths.size(); column++) {
       // Entries with equal keys are in id order.
@@ -74,6 +87,10 @@ final class IndexCandidate {
     if (index == null && intervals.getFirst().stream().allMatch(FieldBounds::isEquality)) {
       return Integer.MAX_VALUE;
     }
+    if (index != null && isOnElements()) {
+      return 2 * (int) index.fields().stream().map(List::of).filter(this::narrowsSelector).count()
+          + 1;
+    }
     boolean hasRange =
         equalityCount < paths.size()
             && !intervals.get(equalityCount).contains(FieldBounds.UNBOUNDED);
@@ -86,6 +103,9 @@ final class IndexCandidate {
 
   /** Returns disjoint ranges in scan order. */
   List<IdRange> createRanges(boolean isDescending) {
+    if (isOnElements()) {
+      return List.of(IdRange.ALL);
+    }
     List<EntryRange> ranges = new ArrayList<>();
     collectRanges(new byte[0], 0, 1, ranges);
     ranges.removeIf(range -> Arrays.compareUnsigned(range.lower, range.upper) >= 0);

@@ -16,6 +16,7 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
 import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
+import io.purgedb.selector.Aggregation;
 import io.purgedb.selector.Projection;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
@@ -29,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The routes {@code _find} and {@code _explain}. */
+/** The routes {@code _find}, {@code _explain} and {@code _aggregate}. */
 final class FindRoutes {
   private static final int DEFAULT_LIMIT = 25;
 
@@ -52,6 +53,11 @@ final class FindRoutes {
           "stable",
           "stale");
 
+  private static final Set<String> AGGREGATE_OPTION_NAMES =
+      Set.of("selector", "group_by", "aggregates", "use_index", "allow_fallback", "partition");
+
+  private static final int MAX_INLINE_ROW_BYTES = 16 << 10;
+
   private final QueryService queries;
 
   FindRoutes(QueryService queries) {
@@ -70,6 +76,11 @@ final class FindRoutes {
           prefix + "/_explain",
           Access.MEMBER,
           QueryParameters.offloadLargeRequests(this::explainQuery));
+      routes.add(
+          HttpMethod.POST,
+          prefix + "/_aggregate",
+          Access.MEMBER,
+          QueryParameters.offloadLargeRequests(this::aggregateDocuments));
     }
   }
 
@@ -104,6 +115,34 @@ final class FindRoutes {
                 reader.retainsDocuments() && !request.isAborted()
                     ? readDocuments(request, reader)
                     : CompletableFuture.completedFuture(documents));
+  }
+
+  private CompletableFuture<Response> aggregateDocuments(Request request) {
+    MangoOptions options = MangoOptions.readBody(request, AGGREGATE_OPTION_NAMES);
+    Aggregation aggregation = new Aggregation(options.object());
+    return queries
+        .openFind(request.getDatabase(), parseRequest(request, options))
+        .thenCompose(
+            reader ->
+                reader
+                    .aggregateMatches(aggregation)
+                    .thenCompose(
+                        rows ->
+                            rows.stream().mapToLong(each -> each.length).sum()
+                                    <= MAX_INLINE_ROW_BYTES
+                                ? CompletableFuture.completedFuture(
+                                    renderRows(aggregation, rows, reader))
+                                : request
+                                    .getResources()
+                                    .offloadTask(() -> renderRows(aggregation, rows, reader))));
+  }
+
+  private static Response renderRows(
+      Aggregation aggregation, List<byte[]> encodedRows, FindReader reader) {
+    encodedRows.forEach(aggregation::addEncodedRows);
+    ObjectNode result = JsonNodeFactory.instance.objectNode().set("rows", aggregation.formatRows());
+    String warning = reader.getPlan().warning();
+    return Response.serializeJson(200, warning == null ? result : result.put("warning", warning));
   }
 
   private CompletableFuture<Response> explainQuery(Request request) {

@@ -35,13 +35,21 @@ public final class JsonAnalyzer implements Analyzer {
     memberNames = paths.stream().map(path -> path.names().getFirst()).collect(Collectors.toSet());
   }
 
+  /** Returns the leaf that a query tests, or null for a deleted, local or design document. */
+  public static @Nullable Leaf findQueriedWinner(Document document) {
+    Leaf winner = document.getWinner();
+    return winner == null
+            || winner.isDeleted()
+            || document.isLocal()
+            || Document.isDesignId(document.id())
+        ? null
+        : winner;
+  }
+
   /** Returns the entry of {@code document}, or null if the index excludes it. */
   public byte @Nullable [] computeEntry(Document document) {
-    Leaf winner = document.getWinner();
-    if (winner == null
-        || winner.isDeleted()
-        || document.isLocal()
-        || Document.isDesignId(document.id())) {
+    Leaf winner = findQueriedWinner(document);
+    if (winner == null) {
       return null;
     }
     if (paths.isEmpty()) {

@@ -124,11 +124,8 @@ public final class TextAnalyzer implements Analyzer {
 
   /** Returns a cursor over the selected values, or null if the index excludes {@code document}. */
   @Nullable StringValueCursor openCursor(Document document) {
-    Leaf winner = document.getWinner();
-    if (winner == null
-        || winner.isDeleted()
-        || document.isLocal()
-        || Document.isDesignId(document.id())) {
+    Leaf winner = JsonAnalyzer.findQueriedWinner(document);
+    if (winner == null) {
       return null;
     }
     return new StringValueCursor(

@@ -47,6 +47,11 @@ public record SearchRequest(
         indexId, newQuery, partition, order, after, limit, weights, facets, countLimitPerShard);
   }
 
+  public SearchRequest withPartition(@Nullable Partition newPartition) {
+    return new SearchRequest(
+        indexId, query, newPartition, order, after, limit, weights, facets, countLimitPerShard);
+  }
+
   /** Returns no clause if the request needs no score. */
   public List<Query> listScoredClauses() {
     return limit > 0 && order.usesScore() ? query.listScoredClauses() : List.of();

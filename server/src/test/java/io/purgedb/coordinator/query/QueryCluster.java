@@ -177,7 +177,7 @@ public final class QueryCluster {
     return getQueries(0).getDocumentService().edit(getDatabase(), edit);
   }
 
-  CompletableFuture<Revision> startWrite(String id, Content content) {
+  public CompletableFuture<Revision> startWrite(String id, Content content) {
     return startEdit(new Edit.Update(id.getBytes(UTF_8), revisions.get(id), content))
         .thenApply(result -> revisions.compute(id, (_, _) -> result.revisions().getFirst()));
   }

@@ -1,0 +1,220 @@
+package io.purgedb.shard;
+
+import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.ElementAnalyzer;
+import io.purgedb.index.analysis.IdAnalyzer;
+import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.Leaf;
+import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.selector.Aggregation;
+import io.purgedb.selector.JsonTrees;
+import io.purgedb.selector.Selector;
+import io.purgedb.shard.DocumentLoader.Target;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.IntIterator;
+import org.roaringbitmap.RoaringBitmap;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Computes an {@link Aggregation} of the documents that match a selector, and returns its encoded
+ * rows. It lists a copy's candidates first and then reads each once, so a document that changes
+ * meanwhile counts in exactly one of its states.
+ */
+public final class AggregateEvaluator
+    implements ShardEvaluator<AggregateEvaluator.Parameters, byte[]> {
+  /** {@code scan} has no limits, and {@code definition} is {@link Aggregation#encodeDefinition}. */
+  public record Parameters(FindEvaluator.Parameters scan, byte[] definition) {}
+
+  /** A long aggregation is slow on every copy, so an early hedge would only repeat its work. */
+  public static final ShardMethod<Parameters, byte[]> METHOD =
+      ShardMethod.create(
+              100,
+              new Codec<Parameters>(
+                  (buffer, parameters) -> {
+                    FindEvaluator.Parameters.write(buffer, parameters.scan);
+                    Encoding.writeBytes(buffer, parameters.definition);
+                  },
+                  buffer ->
+                      new Parameters(
+                          FindEvaluator.Parameters.read(buffer), Encoding.readBytes(buffer))),
+              new Codec<>(Encoding::writeBytes, Encoding::readBytes))
+          .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(55));
+
+  /** It ends the work before the call's own timeout. */
+  private static final int TIMEOUT_SECONDS = 50;
+
+  private static final int BATCH_SIZE = 2048;
+
+  private final IndexManager indexes;
+
+  public AggregateEvaluator(IndexManager indexes) {
+    this.indexes = indexes;
+  }
+
+  @Override
+  public boolean requiresSavedState(Parameters parameters) {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> evaluate(Evaluation evaluation, Parameters parameters) {
+    return new Run(evaluation, parameters).start();
+  }
+
+  private final class Run {
+    private final Evaluation evaluation;
+    private final FindEvaluator.Parameters scan;
+    private final Aggregation aggregation;
+    private final Set<String> memberNames;
+    private final long deadlineNanos;
+
+    /** The aggregation takes the documents of one batch at a time. */
+    private final TaskLimiter batches = new TaskLimiter(1);
+
+    private final BitSet readShards = new BitSet();
+
+    Run(Evaluation evaluation, Parameters parameters) {
+      this.evaluation = evaluation;
+      scan = parameters.scan;
+      aggregation = new Aggregation(JsonTrees.parse(parameters.definition));
+      memberNames = new HashSet<>(aggregation.getMemberNames());
+      memberNames.addAll(scan.selector().getMemberNames());
+      deadlineNanos = evaluation.getLoop().getNanos() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    }
+
+    CompletableFuture<byte[]> start() {
+      CompletableFuture<?> added =
+          ElementAnalyzer.hasElementPath(scan.fields())
+              ? addElementPages(
+                  new ElementScan(indexes, evaluation, scan), evaluation.getCopies(), null)
+              : evaluation.<Void>mapCopies(
+                  copy -> listOrdinals(copy).thenCompose(ordinals -> addOrdinals(copy, ordinals)));
+      return added.thenApply(
+          _ -> {
+            readShards.andNot(evaluation.getAnsweredShards());
+            // The rows include documents of a copy that has declined since.
+            if (!readShards.isEmpty()) {
+              evaluation.getCopies().forEach(evaluation::declineCopy);
+            }
+            return aggregation.encodeRows();
+          });
+    }
+
+    private CompletableFuture<Void> addElementPages(
+        ElementScan elements, List<ShardStore> copies, @Nullable DocumentKey afterKey) {
+      return elements
+          .readPages(copies, afterKey, BATCH_SIZE)
+          .thenCompose(
+              pages -> {
+                List<CompletableFuture<Void>> tasks = new ArrayList<>();
+                for (ElementScan.Page page : pages) {
+                  CompletableFuture<Void> added = addBatch(page::targets);
+                  tasks.add(
+                      page.hasMore()
+                          ? added.thenCompose(
+                              _ ->
+                                  addElementPages(
+                                      elements, page.copies(), page.targets().getLast().key()))
+                          : added);
+                }
+                return Futures.awaitAll(tasks);
+              });
+    }
+
+    private CompletableFuture<IntIterator> listOrdinals(ShardStore copy) {
+      long startSequence = copy.getUpdateSequence();
+      RoaringBitmap ordinals = new RoaringBitmap();
+      CompletableFuture<Void> listed = CompletableFuture.completedFuture(null);
+      for (IdRange range : scan.ranges()) {
+        listed =
+            listed
+                .thenCompose(_ -> indexes.scanOrdinals(copy, scan.indexId(), range))
+                .thenCompose(found -> addAll(ordinals, found));
+      }
+      return listed.thenApply(
+          _ -> {
+            // An update may have moved an entry into a range that was already listed.
+            copy.scanChanges(
+                startSequence,
+                (_, ordinal) -> {
+                  ordinals.add(ordinal);
+                  return true;
+                });
+            return ordinals.getIntIterator();
+          });
+    }
+
+    private CompletableFuture<Void> addAll(RoaringBitmap ordinals, int[] found) {
+      return found.length > BATCH_SIZE
+          ? evaluation
+              .getLoop()
+              .offload(() -> RoaringBitmap.bitmapOfUnordered(found))
+              .thenAccept(more -> ordinals.or(more))
+          : CompletableFuture.completedFuture(found).thenAccept(ordinals::add);
+    }
+
+    private CompletableFuture<Void> addOrdinals(ShardStore copy, IntIterator ordinals) {
+      if (!ordinals.hasNext()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      Supplier<List<Target>> listTargets =
+          () -> {
+            List<Target> targets = new ArrayList<>();
+            while (targets.size() < BATCH_SIZE && ordinals.hasNext()) {
+              int ordinal = ordinals.next();
+              if (IdAnalyzer.INSTANCE.acceptsFlags(copy.getFlags(ordinal))) {
+                targets.add(new Target(copy, copy.getKey(ordinal)));
+              }
+            }
+            return targets;
+          };
+      return addBatch(listTargets).thenCompose(_ -> addOrdinals(copy, ordinals));
+    }
+
+    private CompletableFuture<Void> addBatch(Supplier<List<Target>> listTargets) {
+      return batches.submitTask(
+          () ->
+              CompletableFuture.supplyAsync(listTargets, evaluation.getLoop())
+                  .thenCompose(this::addDocuments));
+    }
+
+    private CompletableFuture<Void> addDocuments(List<Target> targets) {
+      // Status 503 would make the other copies repeat the work.
+      if (evaluation.getLoop().getNanos() - deadlineNanos > 0) {
+        throw new DatabaseException(
+            400,
+            "timeout",
+            "The aggregation exceeded "
+                + TIMEOUT_SECONDS
+                + " s. Narrow `selector`, or create an index for it.");
+      }
+      targets.forEach(target -> readShards.set(target.copy().getShard().index()));
+      return evaluation.getLoader().visitDocuments(targets, scan.selector(), this::addDocument);
+    }
+
+    private boolean addDocument(Document document) {
+      Leaf winner = JsonAnalyzer.findQueriedWinner(document);
+      JsonNode tree = winner == null ? null : Selector.createTree(document, winner, memberNames);
+      if (tree != null && scan.selector().matches(tree)) {
+        aggregation.addDocument(tree);
+      }
+      return true;
+    }
+  }
+}

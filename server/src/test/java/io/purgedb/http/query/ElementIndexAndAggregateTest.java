@@ -1,0 +1,195 @@
+package io.purgedb.http.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.query.QueryCluster;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.SimulatedClient;
+import io.purgedb.http.SimulatedClient.Reply;
+import io.purgedb.model.Content;
+import io.purgedb.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class ElementIndexAndAggregateTest {
+  private final QueryCluster cluster = new QueryCluster(3, 8, true);
+  private final RouteTable routes = new RouteTable();
+  private final SimulatedClient client =
+      new SimulatedClient(cluster.scheduler, routes, cluster::getDatabase);
+
+  @BeforeEach
+  void writeDocuments() {
+    new QueryRoutes(
+            cluster.getQueries(1), cluster.createAttachmentService(1), cluster.createPipeline(1))
+        .addTo(routes);
+    for (int number = 0; number < 120; number++) {
+      cluster.write(
+          "c" + number % 3 + ":" + number,
+          toJson(
+                  "{'identifier':[{'system':'mrn','value':'m%d'},{'system':'ward','value':%d}],'tags':%s,'date':'2026-0%d-%02d','fee':0.1}")
+              .formatted(
+                  number,
+                  number % 4,
+                  toJson(
+                      List.of("['a','b']", "'a'", "[['a'],'c']", "[]", "{'[]':'a'}")
+                          .get(number % 5)),
+                  1 + number % 2,
+                  1 + number / 5));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'identifier':{'$elemMatch':{'system':'mrn','value':'m7'}}}       | 1  | 1
+          {'identifier':{'$elemMatch':{'system':'ward','value':'m7'}}}      | 0  | 1
+          {'identifier':{'$elemMatch':{'value':{'$in':['m1','m2',3.0]}}}}   | 32 | 32
+          {'tags':{'$all':['a','b']}}                                       | 24 | 24
+          {'tags':{'$in':['a']}}                                            | 48 | 72
+          {'tags':{'$elemMatch':{'$in':['a']}}}                             | 48 | 72
+          {'$or':[{'tags':'a'},{'identifier':{'$elemMatch':{'value':'m0'}}}]} | 25 | 72
+          {'tags':{'$elemMatch':{'$eq':['a']}}}                             | 24 | 121
+          {'tags.[]':'a'}                                                   | 24 | 121
+          {'identifier':{'$elemMatch':{'value':{'$gt':'m98'}}}}             | 1  | 121
+          {'$not':{'identifier':{'$elemMatch':{'value':3}}}}                | 90 | 121
+          """)
+  void elementIndexGivesTheResultOfAFullScan(String selector, int count, int maxExaminedCount) {
+    String body = "{'selector':" + selector + ",'limit':999,'execution_stats':true}";
+    List<String> expectedIds = getIds(postQuery("_find", body));
+    createElementIndex();
+
+    JsonNode result = postQuery("_find", body);
+    assertThat(getIds(result)).hasSize(count).containsExactlyInAnyOrderElementsOf(expectedIds);
+    assertThat(result.at("/execution_stats/total_docs_examined").asInt())
+        .isEqualTo(maxExaminedCount);
+    List<String> pagedIds = new ArrayList<>();
+    String bookmark = "nil";
+    do {
+      result =
+          postQuery(
+              "_find", "{'selector':" + selector + ",'limit':7,'bookmark':'" + bookmark + "'}");
+      bookmark = result.get("bookmark").stringValue();
+    } while (pagedIds.addAll(getIds(result)));
+    assertThat(pagedIds).containsExactlyInAnyOrderElementsOf(expectedIds);
+    assertThat(
+            postQuery("_aggregate", "{'selector':" + selector + "}").at("/rows/0/count").asInt(0))
+        .isEqualTo(count);
+  }
+
+  @Test
+  void elementIndexReadsOnlyThePartitionAndFollowsPurges() {
+    createElementIndex();
+    cluster.purge(List.of("c0:0"));
+    cluster.write("c0:12", "{}");
+
+    JsonNode result =
+        postQuery(
+            "_partition/c0/_find",
+            "{'selector':{'identifier':{'$elemMatch':{'value':0}}},'execution_stats':true}");
+
+    assertThat(getIds(result)).hasSize(8).allMatch(id -> id.startsWith("c0:"));
+    assertThat(result.at("/execution_stats/total_docs_examined").asInt()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aggregatesGroupsOfOnePartition(boolean hasIndex) {
+    if (hasIndex) {
+      postQuery("_index", "{'index':{'fields':['date']}}");
+    }
+    cluster.purge(List.of("c0:0", "c0:6"));
+    cluster.delete("c0:117");
+    cluster.write("c0:text", toJson("{'date':'2026-03-01','fee':'free'}"));
+
+    JsonNode result =
+        postQuery(
+            "_partition/c0/_aggregate",
+            """
+            {'selector':{'date':{'$gte':'2026'}},'group_by':[{'field':'date','prefix':7},'absent'],
+             'aggregates':{'fees':{'$sum':'fee'},'first':{'$min':'date'},'last':{'$max':'date'},'none':{'$min':'absent'}}}""");
+
+    assertThat(result.get("rows").valueStream().map(row -> row.toString().replace("\"", "")))
+        .containsExactly(
+            "{key:[2026-01,null],count:18,fees:1.8,first:2026-01-03,last:2026-01-23,none:null}",
+            "{key:[2026-02,null],count:19,fees:1.9,first:2026-02-01,last:2026-02-23,none:null}",
+            "{key:[2026-03,null],count:1,fees:0,first:2026-03-01,last:2026-03-01,none:null}");
+  }
+
+  @Test
+  void countsEachDocumentOnceWhileUpdatesMoveItsEntry() {
+    postQuery("_index", "{'index':{'fields':['state']}}");
+    List<String> ids = QueryCluster.createIds("moving:", 40);
+    cluster.write(ids, toJson("{'state':0}"));
+    for (int step = 1; step <= 20; step++) {
+      Content content = QueryCluster.createContent(toJson("{'state':" + step * 7 % 8 + "}"));
+      CompletableFuture<?> writes =
+          Futures.collectAll(ids.stream().map(id -> cluster.startWrite(id, content)).toList());
+      JsonNode result = postQuery("_aggregate", "{'selector':{'state':{'$in':[0,1,2,3,4,5,6,7]}}}");
+      assertThat(result.at("/rows/0/count").asInt()).isEqualTo(40);
+      cluster.await(writes);
+    }
+  }
+
+  @Test
+  void refusesInvalidDefinitionsAndOversizedKeys() {
+    cluster.write("c0:large", toJson("{'note':'" + "x".repeat(2000) + "'}"));
+    for (String members :
+        List.of(
+            "'group_by':'date'",
+            "'group_by':[1]",
+            "'group_by':[{'field':'date','prefix':0}]",
+            "'group_by':['note']",
+            "'aggregates':{'count':{'$sum':'fee'}}",
+            "'aggregates':{'a':{'$avg':'fee'}}",
+            "'aggregates':{'a':{'$sum':1}}",
+            "'limit':1")) {
+      Reply reply =
+          client.sendPost("/patients/_aggregate", toJson("{'selector':{}," + members + "}"));
+      assertThat(reply.status()).as(members).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void sumOfExtremeNumbersIsRounded() {
+    cluster.write("c0:large", toJson("{'fee':1e999999}"));
+
+    Reply reply =
+        client.sendPost(
+            "/patients/_aggregate", toJson("{'selector':{},'aggregates':{'a':{'$sum':'fee'}}}"));
+
+    assertThat(reply.json().at("/rows/0/count").asInt()).isEqualTo(121);
+  }
+
+  private void createElementIndex() {
+    postQuery(
+        "_index", "{'index':{'fields':['identifier.[].system','identifier.[].value','tags.[]']}}");
+  }
+
+  private JsonNode postQuery(String path, String body) {
+    Reply reply = client.sendPost("/patients/" + path, toJson(body));
+    assertThat(reply.status()).as("%s", reply.json()).isEqualTo(200);
+    return reply.json();
+  }
+
+  private static String toJson(String text) {
+    return text.replace('\'', '"');
+  }
+
+  private static List<String> getIds(JsonNode result) {
+    return result
+        .get("docs")
+        .valueStream()
+        .map(document -> document.get("_id").stringValue())
+        .toList();
+  }
+}
