@@ -8,7 +8,11 @@ A restore of the first backup lists it as a conflict, and `--keep` stores its co
 **Cause.** The replication protocol carries no timeline, so the pushed leaf gets that of the database. Its purge therefore records no removed life, and the watermark replaces its exact covers.
 The registry entry then equals that of an unrelated document with the same id and generation.
 
-**Possible fix** (not built). A purge keeps the keyed hash of each root that arrived by replication, and a restore reports no conflict for a leaf with such a root.
-That enlarges the registry entry of every purged document that a device created.
+**Fix.** A tree that arrives by replication carries a 31-bit hash of its oldest revision, which descendants inherit. The purge of its last leaf records that hash as a removed life,
+and a restore reports no conflict for a leaf with such an ancestor. The hash is short because it stays forever, and a revision can be a digest of content.
 
-**Test.** `TimelinesTest.expectedFailurePurgeOfAReplicatedRevisionIsNoConflictWithItsBackup`.
+**Cost,** from the encodings: 5 bytes in each such leaf, and about 12 in the registry entry of its purge.
+
+**Limits.** Trees from before 0.5.0 have no hash, and a backup whose history is stemmed above the device's oldest revision cannot be matched.
+
+**Test.** `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithItsBackup`.

@@ -88,7 +88,8 @@ final class DocumentMerger {
       Leaf leaf = iterator.next();
       if (extended.covers(id, leaf)) {
         iterator.remove();
-        extended = Timelines.recordRemoval(extended, leaf);
+        extended =
+            Timelines.recordRootRemoval(Timelines.recordRemoval(extended, leaf), leaf, leaves);
       }
     }
     return Document.create(key, id, leaves, extended, version, stemVersion);

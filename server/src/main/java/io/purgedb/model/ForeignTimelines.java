@@ -10,7 +10,8 @@ import java.util.stream.Stream;
  * @param epochCounts the watermark vector: for each timeline, in ascending order, the number of
  *     epochs that its purges ended
  * @param removedLives the timeline and epoch of each life that a purge on another timeline found
- *     and removed, sorted and distinct
+ *     and removed, sorted and distinct. The root hash of a replicated tree stands for its unknown
+ *     timeline
  */
 public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives) {
   static final ForeignTimelines NONE = new ForeignTimelines(List.of(), List.of());
@@ -34,6 +35,14 @@ public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives
 
   static ForeignTimelines createRemovedLife(Leaf leaf) {
     return new ForeignTimelines(List.of(), List.of(getLife(leaf)));
+  }
+
+  static ForeignTimelines createRemovedRoot(int rootHash) {
+    return new ForeignTimelines(List.of(), List.of(new Entry(Integer.toUnsignedLong(rootHash), 0)));
+  }
+
+  boolean hasRemovedRoot(int rootHash) {
+    return removedLives.contains(new Entry(Integer.toUnsignedLong(rootHash), 0));
   }
 
   boolean hasRemovedLife(Leaf leaf) {

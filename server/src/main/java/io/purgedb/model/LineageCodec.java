@@ -20,6 +20,7 @@ final class LineageCodec {
   private static final int OWN_TIMELINE_TAG = 8;
   private static final int FOREIGN_TIMELINE_TAG = 9;
   private static final int FORK_TAG = 10;
+  private static final int ROOT_HASH_TAG = 11;
 
   private LineageCodec() {}
 
@@ -31,6 +32,9 @@ final class LineageCodec {
       implied = LegacyLeafFields.ZERO;
     } else {
       buffer.writeByte(FOREIGN_TIMELINE_TAG).writeLong(lineage.timeline());
+    }
+    if (lineage.rootHash() != 0) {
+      buffer.writeByte(ROOT_HASH_TAG).writeInt(lineage.rootHash());
     }
     ForkState fork = lineage.fork();
     if (!fork.equals(ForkState.SEEN)) {
@@ -61,6 +65,7 @@ final class LineageCodec {
     return switch (tag) {
       case OWN_TIMELINE_TAG -> Lineage.OWN;
       case FOREIGN_TIMELINE_TAG -> Lineage.OWN.withTimeline(buffer.readLong());
+      case ROOT_HASH_TAG -> lineage.withRootHash(buffer.readInt());
       case FORK_TAG ->
           lineage.withFork(
               new ForkState(

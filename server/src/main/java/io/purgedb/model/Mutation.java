@@ -62,6 +62,11 @@ public sealed interface Mutation {
       this(id, path, epoch, content, revsLimit, 0, List.of());
     }
 
+    /** Only a write with {@code new_edits=false} gets a content stamp. */
+    public boolean isReplicated() {
+      return contentStamp != 0;
+    }
+
     public AddLeaf withContentStamp(long stamp) {
       return new AddLeaf(id, path, epoch, content, revsLimit, stamp, exemptions);
     }
@@ -168,7 +173,9 @@ public sealed interface Mutation {
 
     private Lineage computeLineage(Document document, @Nullable Junction junction) {
       if (junction == null) {
-        return Lineage.OWN.withFork(AncestryBound.computeRootFork(document, this));
+        return Lineage.OWN
+            .withFork(AncestryBound.computeRootFork(document, this))
+            .withRootHash(isReplicated() ? Timelines.hashRoot(id, path.getLast()) : 0);
       }
       Leaf leaf = junction.leaf();
       return leaf.lineage()

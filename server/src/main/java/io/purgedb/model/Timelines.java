@@ -79,6 +79,27 @@ public final class Timelines {
   }
 
   /**
+   * Returns a nonzero hash of the oldest revision of a replicated tree, which any timeline may have
+   * created.
+   */
+  static int hashRoot(byte[] id, Revision root) {
+    return (int) ExactCover.computeKeyedHash(id, root).hashHigh() | Integer.MIN_VALUE;
+  }
+
+  /**
+   * Returns {@code covers} with the root of {@code removed}, if a purge here has removed the last
+   * leaf of a replicated tree.
+   */
+  static Covers recordRootRemoval(Covers covers, Leaf removed, List<Leaf> remaining) {
+    int rootHash = removed.lineage().rootHash();
+    return rootHash != 0
+            && (removed.getPosition() > covers.watermark() || countOwnEpochs(covers) > 0)
+            && remaining.stream().noneMatch(leaf -> leaf.lineage().rootHash() == rootHash)
+        ? covers.addTimelines(ForeignTimelines.createRemovedRoot(rootHash))
+        : covers;
+  }
+
+  /**
    * Returns whether {@code leaf} may have been created after the purges that end its epoch. It was
    * not if its own timeline purged it, or if a purge on another timeline found it.
    *
@@ -89,7 +110,11 @@ public final class Timelines {
     Covers known = holder.covers();
     long timeline = leaf.lineage().timeline();
     int addedCount = merged.getRootEpoch() - known.getRootEpoch();
-    if (addedCount == 0 || merged.timelines().hasRemovedLife(leaf)) {
+    if (addedCount == 0
+        || merged.timelines().hasRemovedLife(leaf)
+        || leaf.getPath(Integer.MAX_VALUE).stream()
+            .anyMatch(
+                revision -> merged.timelines().hasRemovedRoot(hashRoot(holder.id(), revision)))) {
       return false;
     }
     boolean hasOnlyLegacyPurges = countAddedEpochs(known, merged, LEGACY) == addedCount;

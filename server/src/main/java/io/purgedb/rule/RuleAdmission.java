@@ -115,9 +115,9 @@ public record RuleAdmission(RuleSet rules) {
         && (parent != null || document.leaves().isEmpty())) {
       int generation =
           Math.max(junctionGeneration, DiscardedHistory.findGeneration(document.covers()));
-      boolean isReplicated = write.contentStamp() != 0;
+
       if (generation == junctionGeneration
-          || !isReplicated
+          || !write.isReplicated()
           || DiscardedHistory.continuesHistory(document.covers(), write)) {
         rules.findViolatedRules(toRevision(write), List.copyOf(exemptions), (_, _) -> {}).stream()
             .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)

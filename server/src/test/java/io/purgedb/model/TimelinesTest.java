@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.ClusterModel.Defect;
 import io.purgedb.model.RestoreMerge.Outcome;
-import io.purgedb.testing.KnownBugs;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,14 +109,22 @@ class TimelinesTest {
   }
 
   @Test
-  void expectedFailurePurgeOfAReplicatedRevisionIsNoConflictWithItsBackup() {
+  void purgeOfAReplicatedRevisionIsNoConflictWithItsBackup() {
     Document backup = applyEdits(ABSENT, CREATE);
-    Document purged = applyEdits(ABSENT, createReplicate(backup.getWinner().revision()), PURGE);
+    Revision revision = backup.getWinner().revision();
+    Verdict.Admitted push =
+        (Verdict.Admitted) EditRules.evaluate(ABSENT, createReplicate(revision), 1000);
+    Document pushed = ((Mutation.AddLeaf) push.mutation()).withContentStamp(1).applyTo(ABSENT);
 
-    RestoreMerge merge = mergeClusters(purged, backup);
+    for (Edit purge : List.of(PURGE, new Edit.Purge(backup.id(), List.of(revision)))) {
+      RestoreMerge merge = mergeClusters(applyEdits(pushed, purge), backup);
 
-    assertThat(merge.state().leaves()).isEmpty();
-    KnownBugs.expectFailure("N410", () -> assertThat(merge.keepDroppedLeaves().leaves()).isEmpty());
+      assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
+      assertThat(merge.keepDroppedLeaves().leaves()).isEmpty();
+    }
+    Document unrelated = applyEdits(ABSENT, createReplicate(new Revision(1, 7, 7)));
+    assertThat(mergeClusters(applyEdits(pushed, PURGE), unrelated).outcome())
+        .isEqualTo(Outcome.CONFLICT);
   }
 
   private static RestoreMerge mergeClusters(Document purged, Document source) {

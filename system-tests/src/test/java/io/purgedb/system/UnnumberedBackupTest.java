@@ -129,7 +129,7 @@ class UnnumberedBackupTest extends BackupTestBase {
 
   private static Leaf convertToLegacyLeaf(Leaf leaf) {
     Lineage own = leaf.lineage();
-    Lineage legacy = new Lineage(LEGACY_TIMELINE, own.fork(), own.samples(), own.legacyFields());
+    Lineage legacy = new Lineage(LEGACY_TIMELINE, own.fork(), own.samples(), own.legacyFields(), 0);
     return new Leaf(
         leaf.revision(),
         leaf.epoch(),
