@@ -56,8 +56,8 @@ final class ErasureChecks {
 
   /**
    * After a receipt says {@code erased}, no file holds a body of its documents that was saved
-   * before the order. After a selector order, none holds any superseded body, nor a match while the
-   * order stands.
+   * before the order. After a selector order, none holds a superseded match, nor any match while
+   * the order stands.
    */
   static void checkFiles(RecordedHistory history, Consumer<String> violations) {
     List<RecordedExchange> searches = history.listExchanges(Kind.FILE_SEARCH);
@@ -117,7 +117,9 @@ final class ErasureChecks {
         .filter(
             edit ->
                 edit.revision() != null
-                    && (isPurged || isSuperseded(document, edit.revision(), submission)));
+                    && (isPurged
+                        || (order.matchesEdit(edit)
+                            && isSuperseded(document, edit.revision(), submission))));
   }
 
   /** A copy that lags may store a replay of a superseded revision, also after the order. */

@@ -73,7 +73,7 @@ public enum Promise {
    */
   ORDER_COUNTS_ITS_TARGETS,
   /**
-   * A body in a node's files after its receipt said {@code erased}, or any superseded body after a
+   * A body in a node's files after its receipt said {@code erased}, or a superseded match after a
    * selector order, unless an old disk restored it. {@code faults} searches them during each fault
    * and at the end.
    */

@@ -112,7 +112,7 @@ final class ErasureCases {
                       .addFileAction(Kind.FILE_SEARCH, "w1")),
           new Case(
               ERASED_BODY_IS_IN_NO_FILE,
-              "superseded body after a selector order",
+              "superseded match after a selector order",
               PromiseTest.UPDATE.andThen(
                   history -> history.addSelectorOrder("w1").addReceipt("erased", 0)),
               history -> history.addFileAction(Kind.FILE_SEARCH, "w2"),
