@@ -145,7 +145,7 @@ public final class Replication implements ChangeCursors {
 
     admissionServices = new EditAdmission.Services(context, writer, locks, stamps);
     new QuorumReplica(copies, writer, locks, stamps, editGate).registerMethods(rpc);
-    new SyncSource(copies, writer, syncDelay, antiEntropy).registerMethods(rpc);
+    new SyncSource(loop, copies, writer, syncDelay, antiEntropy).registerMethods(rpc);
     new PrepareReplica(copies, writer, barrier).registerMethods(rpc);
     new ConfirmationReplica(context, copies, writer).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
@@ -314,7 +314,8 @@ public final class Replication implements ChangeCursors {
                     copy.links.stream()
                             .filter(
                                 link ->
-                                    link.isPeerServing() && context.rpc().isReachable(link.nodeId))
+                                    link.isPeerServing()
+                                        && context.rpc().isReachable(link.getNodeId()))
                             .count()
                         >= 2);
   }
@@ -383,7 +384,8 @@ public final class Replication implements ChangeCursors {
     cursors[copy.getCopyIndex()] = copy.store.getUpdateSequence();
     copy.links.forEach(
         link ->
-            cursors[link.peerIndex] = copy.refetches.isOutstanding(link) ? 0 : link.updateCursor);
+            cursors[link.peerIndex] =
+                copy.refetches.isOutstanding(link) ? 0 : link.getUpdateCursor());
     return cursors;
   }
 
@@ -395,7 +397,8 @@ public final class Replication implements ChangeCursors {
     ShardCopy copy = getCopy(shard);
     long[] cursors = new long[copy.links.size() + 1];
     cursors[copy.getCopyIndex()] = copy.store.getPurgeLog().getSequence();
-    copy.links.forEach(link -> cursors[link.peerIndex] = link.isReseeding() ? 0 : link.purgeCursor);
+    copy.links.forEach(
+        link -> cursors[link.peerIndex] = link.isReseeding() ? 0 : link.getPurgeCursor());
     return cursors;
   }
 
@@ -405,7 +408,7 @@ public final class Replication implements ChangeCursors {
   public boolean isPurgeReplicated(ShardId shard, long sequence) {
     ShardCopy copy = getCopy(shard);
     return copy.links.isEmpty()
-        || copy.links.stream().anyMatch(link -> link.acknowledgedPurgeSequence >= sequence);
+        || copy.links.stream().anyMatch(link -> link.getAcknowledgedPurgeSequence() >= sequence);
   }
 
   /**
@@ -416,7 +419,7 @@ public final class Replication implements ChangeCursors {
     ShardCopy copy = copies.findCopy(shard);
     return copy != null
         && copy.isServing()
-        && copy.links.stream().anyMatch(link -> link.fullDiskRoundNanos > startNanos);
+        && copy.links.stream().anyMatch(link -> link.rounds.hasFullDiskRoundAfter(startNanos));
   }
 
   /** Returns the purge sequence after the local copy's last reseed, whose records may lack ids. */

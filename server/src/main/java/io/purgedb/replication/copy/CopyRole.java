@@ -170,7 +170,7 @@ public final class CopyRole {
     }
     if (next.generation() != previous.generation()) {
       pulledLinks.forEach(PeerLink::voidRound);
-      copy.requireRoundsIfRecovering();
+      copy.restartRecoveryPhases();
     }
     if (!hasTarget) {
       releaseTargetCheckpoint(move);

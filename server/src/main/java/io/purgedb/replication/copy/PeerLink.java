@@ -55,21 +55,23 @@ public final class PeerLink {
   /** The name of the peer's checkpoint in the local purge log. */
   public final String consumer;
 
-  public int nodeId;
+  public final RoundHistory rounds;
+
+  int nodeId;
 
   // Durable fields. They share the log with the data, so they roll back with it.
 
   /** The peer's latest known incarnation, or 0. */
-  public int incarnation;
+  private int incarnation;
 
-  public long updateCursor;
-  public long purgeCursor;
+  long updateCursor;
+  long purgeCursor;
 
   /** The update sequence through which a reseed has merged the peer's registry. */
   long registryCursor = NO_RESEED;
 
   /** Whether the copy refuses service until it has completed a round with this peer. */
-  public boolean isSyncRequired;
+  boolean isSyncRequired;
 
   /**
    * The peer's latest {@link #durableUpdateCursor}, and the local incarnation that it belongs to.
@@ -89,7 +91,7 @@ public final class PeerLink {
    * The local purge sequence through which the peer last reported durable progress. Its checkpoint
    * is no such proof, because a reseed sets that before the peer has merged anything.
    */
-  public long acknowledgedPurgeSequence;
+  private long acknowledgedPurgeSequence;
 
   /** A value of {@link #updateCursor} through which the peer's changes are synced on this copy. */
   private long durableUpdateCursor;
@@ -98,18 +100,13 @@ public final class PeerLink {
    * While a purge after {@link #purgeCursor} lacks the disk space to rewrite its document, the copy
    * has applied the others through this sequence.
    */
-  public long lookAheadPurgeCursor;
+  private long lookAheadPurgeCursor;
 
   /** During the look-ahead, the copy has all rules and covers of orders through this sequence. */
-  public long lookAheadRuleCursor;
+  private long lookAheadRuleCursor;
 
   /** Increases when the cursors are reset, which voids the round in flight. */
-  public int resetCount;
-
-  public boolean isRoundInFlight;
-
-  /** The copy's rule digest when the latest round started. */
-  public long roundRuleDigest;
+  private int resetCount;
 
   private State state = State.NEW;
   private PeerService peerService = PeerService.SERVING;
@@ -118,43 +115,10 @@ public final class PeerLink {
   private boolean hasPendingPurges;
 
   /** The peer's estimate of the changes and purge records after the cursors. */
-  public long pendingCount;
-
-  /**
-   * The logical start time of the latest complete round with a serving peer; see {@code
-   * SyncTarget}.
-   */
-  public long barrierLogicalTime;
-
-  /** The logical time at which that round ended. */
-  public long completionLogicalTime;
-
-  /** The logical start time of the latest poll, all of whose changes the copy holds. */
-  private long noticeLogicalTime;
-
-  /**
-   * The start of the latest round that applied every purge of a serving peer, but had no space for
-   * its changes.
-   */
-  public long fullDiskRoundNanos = Long.MIN_VALUE;
-
-  /** The time from the latest pull to its response, or 0 after a failed round. */
-  public long pullDurationNanos;
-
-  /** The logical start time of the latest round that the peer answered. */
-  public long responseLogicalTime;
-
-  /** The logical start time of the latest round that failed. */
-  public long failureLogicalTime;
-
-  /** The logical time of the latest catch-up step. */
-  public long lastStepLogicalTime;
-
-  /** Catch-up skips this link until then, after a failed round. */
-  public long retryAtNanos;
+  private long pendingCount;
 
   /** Whether the peer has requested a page of the local registry since the last expiry check. */
-  public boolean isPeerReseeding;
+  private boolean isPeerReseeding;
 
   PeerLink(ShardCopy copy, int peerIndex, long nowNanos) {
     this(copy, peerIndex, PurgeCheckpoint.PEER_PREFIX + peerIndex, nowNanos);
@@ -164,7 +128,63 @@ public final class PeerLink {
     this.copy = copy;
     this.peerIndex = peerIndex;
     this.consumer = consumer;
-    this.retryAtNanos = nowNanos;
+    rounds = new RoundHistory(nowNanos);
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  public int getIncarnation() {
+    return incarnation;
+  }
+
+  public long getUpdateCursor() {
+    return updateCursor;
+  }
+
+  public long getPurgeCursor() {
+    return purgeCursor;
+  }
+
+  public boolean isSyncRequired() {
+    return isSyncRequired;
+  }
+
+  public long getAcknowledgedPurgeSequence() {
+    return acknowledgedPurgeSequence;
+  }
+
+  public int getResetCount() {
+    return resetCount;
+  }
+
+  long getPendingCount() {
+    return pendingCount;
+  }
+
+  public long getLookAheadPurgeCursor() {
+    return lookAheadPurgeCursor;
+  }
+
+  public long getLookAheadRuleCursor() {
+    return lookAheadRuleCursor;
+  }
+
+  public boolean isPeerReseeding() {
+    return isPeerReseeding;
+  }
+
+  public void setPeerReseeding(boolean isReseeding) {
+    isPeerReseeding = isReseeding;
+  }
+
+  public void recordLookAheadPurges(SyncProtocol.Page page) {
+    lookAheadPurgeCursor = page.purgeCursor();
+  }
+
+  public void recordLookAheadRules(SyncProtocol.Page page) {
+    lookAheadRuleCursor = Math.max(lookAheadRuleCursor, page.purgeCursor());
   }
 
   public boolean isReseeding() {
@@ -273,7 +293,7 @@ public final class PeerLink {
     state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
     hasPendingPurges = false;
     pendingCount = 0;
-    pullDurationNanos = 0;
+    rounds.recordPullDuration(0);
     copy.updateStaleness();
   }
 
@@ -311,15 +331,11 @@ public final class PeerLink {
    * Records that the copy holds the changes of a notice that it requested at {@code logicalTime}.
    */
   public void recordNotice(long logicalTime, long syncedSequence) {
-    noticeLogicalTime = Math.max(noticeLogicalTime, logicalTime);
+    rounds.recordNotice(logicalTime);
     if (updateCursor < syncedSequence) {
       updateCursor = syncedSequence;
       copy.markDirty();
     }
-  }
-
-  public boolean hasNoticeAfter(long logicalTime) {
-    return noticeLogicalTime > logicalTime;
   }
 
   /** Records the durable progress that the peer reports in {@code position}. */
@@ -384,6 +400,11 @@ public final class PeerLink {
       registryCursor = 0;
     }
     voidRound();
+  }
+
+  /** Makes the next incarnation of the peer count as new, whatever its number. */
+  public void forgetIncarnation() {
+    incarnation = 0;
   }
 
   /** Forgets all progress, because the local copy lost records that the cursors have passed. */

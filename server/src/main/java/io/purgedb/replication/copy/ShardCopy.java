@@ -21,16 +21,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one local copy within its replica set.
- *
- * <ul>
- *   <li>{@code RECOVERING}: the disk is not provably current. The copy takes a new incarnation and
- *       completes a round with both peers. Until then it is only a source for other copies. See
- *       also {@link LossGuard}.
- *   <li>{@code RESEEDING}: a peer expired its checkpoint; see {@link CopyReseed}.
- *   <li>{@code CATCHING_UP}: it lacks many changes. It votes, but coordinators prefer its peers.
- *   <li>{@code SERVING}: otherwise.
- * </ul>
+ * One local copy within its replica set. It serves if its {@link CopyState} is {@code Recovered},
+ * its {@link CopyRole} is a member's, and {@link CopyReseed} has no notice of expiry. While it
+ * lacks many changes it is <em>catching up</em>: it votes, but coordinators prefer its peers.
  *
  * <p>The durable fields are one attribute of the {@link ShardStore}: the continuity and integrity
  * ids that they are valid for, two flags, the {@link Incarnation}, the lineage, and each {@link
@@ -67,12 +60,6 @@ public final class ShardCopy {
   /** When a serving peer last answered a pull. */
   public long lastServingPeerNanos;
 
-  /** Whether a peer lost state or its node was declared lost, at the last incarnation request. */
-  public boolean hasLostPeer;
-
-  /** Whether the recovery needed the metadata group, at the last incarnation request. */
-  public boolean awaitsHorizon;
-
   // These two belong to CopyActivity.
   boolean isBusy;
   long changeVersion;
@@ -82,8 +69,7 @@ public final class ShardCopy {
   private CompletableFuture<Void> stateSync = CompletableFuture.completedFuture(null);
   private long continuityId;
   private long integrityId;
-  private boolean isRecovering;
-  private boolean needsIncarnation;
+  private CopyState state = new CopyState.AwaitingIncarnation(false, false);
   private Incarnation incarnation = Incarnation.FIRST;
 
   /** The current incarnation and those that issued a sequence on this disk, oldest first. */
@@ -94,7 +80,6 @@ public final class ShardCopy {
   private boolean isIncarnationSynced = true;
   private boolean isStale;
   private boolean isDirty;
-  private boolean isClosed;
 
   /**
    * @param isFresh whether this copy has provably never voted, so that an empty store is current
@@ -173,12 +158,14 @@ public final class ShardCopy {
   }
 
   public boolean needsIncarnation() {
-    return needsIncarnation && role.getKind() != CopyRole.Kind.OUTGOING && !isClosed;
+    return awaitsIncarnation() && role.getKind() != CopyRole.Kind.OUTGOING;
   }
 
   /** See {@link LossGuard}. Such a copy takes no incarnation, so it stays inactive. */
   public boolean hasUnacceptedLoss() {
-    return (links.isEmpty() || hasLostPeer) && needsIncarnation && requiresIntactPeers();
+    return state instanceof CopyState.AwaitingIncarnation awaiting
+        && (links.isEmpty() || awaiting.hasLostPeer())
+        && requiresIntactPeers();
   }
 
   /** Returns whether the copy may recover only from two peers that lost nothing. */
@@ -196,17 +183,15 @@ public final class ShardCopy {
 
   /** Returns whether the copy may store changes and take part in anti-entropy. */
   public boolean isActive() {
-    return !needsIncarnation() && !isClosed && rules.isLoaded();
+    return !needsIncarnation() && !isClosed() && rules.isLoaded();
   }
 
   /** Returns whether the copy may vote and answer. */
   public boolean isServing() {
-    for (PeerLink link : links) {
-      if (link.isSyncRequired) {
-        return false;
-      }
-    }
-    return isActive() && role.isMember() && !reseed.hasExpiryNotice();
+    return state instanceof CopyState.Recovered
+        && rules.isLoaded()
+        && role.isMember()
+        && !reseed.hasExpiryNotice();
   }
 
   /**
@@ -246,29 +231,29 @@ public final class ShardCopy {
   }
 
   public CopyStatus getStatus() {
-    CopyStatus.State state;
+    CopyStatus.State reported;
     if (isServing()) {
-      state = isCatchingUp() ? CopyStatus.State.CATCHING_UP : CopyStatus.State.SERVING;
+      reported = isCatchingUp() ? CopyStatus.State.CATCHING_UP : CopyStatus.State.SERVING;
     } else {
-      state =
-          isRecovering || !rules.isLoaded()
+      reported =
+          isRecovering() || !rules.isLoaded()
               ? CopyStatus.State.RECOVERING
               : CopyStatus.State.RESEEDING;
     }
     List<Integer> awaitedNodeIds = new ArrayList<>();
     long pendingCount = 0;
     for (PeerLink link : role.getPulledLinks()) {
-      pendingCount += link.pendingCount;
-      if (link.isSyncRequired || (!isRecovering && reseed.hasExpiryNotice())) {
+      pendingCount += link.getPendingCount();
+      if (link.isSyncRequired || (!isRecovering() && reseed.hasExpiryNotice())) {
         awaitedNodeIds.add(link.nodeId);
       }
     }
     return new CopyStatus(
         getShard(),
         copyIndex,
-        state,
+        reported,
         awaitedNodeIds,
-        awaitsHorizon,
+        state instanceof CopyState.AwaitingIncarnation awaiting && awaiting.awaitsHorizon(),
         pendingCount,
         lossGuard.hasLostState(),
         hasUnacceptedLoss());
@@ -302,27 +287,69 @@ public final class ShardCopy {
 
   /** Restarts the recovery, unless the copy has yet to take an incarnation. */
   public void requireIncarnation() {
-    if (!needsIncarnation) {
+    if (!awaitsIncarnation()) {
       startRecovery();
     }
   }
 
   public boolean isRecovering() {
-    return isRecovering;
+    return state.isRecovering();
+  }
+
+  public CopyState getState() {
+    return state;
+  }
+
+  /** Throws unless {@link CopyState#permitsTransitionTo} allows {@code next}. */
+  public void enterState(CopyState next) {
+    if (!state.permitsTransitionTo(next)) {
+      throw new IllegalStateException(
+          "shard %s has no transition from %s to %s".formatted(getShard(), state, next));
+    }
+    state = next;
+  }
+
+  private void checkInvariants() {
+    if (isServing() && links.stream().anyMatch(PeerLink::isSyncRequired)) {
+      throw new IllegalStateException(
+          "shard " + getShard() + " serves, but still requires a round");
+    }
+  }
+
+  private boolean awaitsIncarnation() {
+    return state instanceof CopyState.AwaitingIncarnation;
+  }
+
+  private CopyState createFirstPullState() {
+    return role.getKind() == CopyRole.Kind.HOLDER
+        ? new CopyState.PullingPurges(0)
+        : new CopyState.PullingDocuments();
+  }
+
+  /** Repeats the phases of an unfinished recovery, because the placement changed. */
+  void restartRecoveryPhases() {
+    if (isRecovering() && !awaitsIncarnation() && role.getKind() == CopyRole.Kind.HOLDER) {
+      enterState(createFirstPullState());
+    }
+    requireRoundsIfRecovering();
   }
 
   /** Takes the copy out of service because its store may have lost acknowledged changes. */
   public void startRecovery() {
+    if (isClosed()) {
+      return;
+    }
     lossGuard.checkStoreIds();
     boolean hasLostRecords = integrityId != store.getIntegrityId();
     continuityId = store.getContinuityId();
     integrityId = store.getIntegrityId();
-    isRecovering = true;
+    if (!awaitsIncarnation()) {
+      enterState(new CopyState.AwaitingIncarnation(false, false));
+    }
     if (hasLostRecords) {
       rules.scheduleRepair();
     }
     activity.reportRecovery();
-    needsIncarnation = true;
     for (PeerLink link : Stream.concat(links.stream(), Stream.of(role.sourceLink)).toList()) {
       link.isSyncRequired = true;
       link.voidRound();
@@ -339,7 +366,7 @@ public final class ShardCopy {
    * copy of a saved change.
    */
   void requireRoundsIfRecovering() {
-    if (isRecovering) {
+    if (isRecovering()) {
       links.forEach(link -> link.isSyncRequired = true);
       save();
     }
@@ -351,9 +378,8 @@ public final class ShardCopy {
     store.startIncarnation(number);
     lineage.removeIf(earlier -> earlier > Sequences.getIncarnation(store.getUpdateSequence()));
     lineage.add((long) number);
-    hasLostPeer = false;
     isIncarnationSynced = false;
-    needsIncarnation = false;
+    enterState(createFirstPullState());
     updateVote();
     finishSync();
     store.awaitSync().thenRun(() -> isIncarnationSynced = incarnation.number() == number);
@@ -366,7 +392,7 @@ public final class ShardCopy {
 
   /** Records the incarnation of a peer if it is newer than the known one. */
   public void observeIncarnation(PeerLink link, Incarnation peerIncarnation) {
-    if (peerIncarnation.number() > link.incarnation) {
+    if (peerIncarnation.number() > link.getIncarnation()) {
       link.adoptIncarnation(peerIncarnation);
       updateVote();
       save();
@@ -422,18 +448,21 @@ public final class ShardCopy {
   }
 
   boolean isClosed() {
-    return isClosed;
+    return state instanceof CopyState.Closed;
   }
 
   void close() {
-    isClosed = true;
+    enterState(new CopyState.Closed());
     activity.removeCopy(this);
   }
 
   private void finishSync() {
-    isRecovering &=
-        needsIncarnation || role.getPulledLinks().stream().anyMatch(link -> link.isSyncRequired);
-    if (!isRecovering) {
+    if (isRecovering()
+        && !awaitsIncarnation()
+        && role.getPulledLinks().stream().noneMatch(PeerLink::isSyncRequired)) {
+      enterState(new CopyState.Recovered());
+    }
+    if (state instanceof CopyState.Recovered) {
       lossGuard.recordRecovery();
     }
     save();
@@ -442,11 +471,12 @@ public final class ShardCopy {
   private void updateVote() {
     int[] incarnations = new int[links.size() + 1];
     incarnations[copyIndex] = incarnation.number();
-    links.forEach(link -> incarnations[link.peerIndex] = link.incarnation);
+    links.forEach(link -> incarnations[link.peerIndex] = link.getIncarnation());
     vote = new Vote(copyIndex, incarnations);
   }
 
   void save() {
+    checkInvariants();
     writeAttribute();
     stateSync = store.awaitSync();
     recordChange();
@@ -454,12 +484,12 @@ public final class ShardCopy {
 
   private void writeAttribute() {
     isDirty = false;
-    if (isClosed) {
+    if (isClosed()) {
       return;
     }
     ByteBuf buffer = Unpooled.buffer();
     buffer.writeLong(continuityId).writeLong(integrityId);
-    buffer.writeBoolean(isRecovering).writeBoolean(needsIncarnation);
+    buffer.writeBoolean(isRecovering()).writeBoolean(awaitsIncarnation());
     Incarnation.write(buffer, incarnation);
     Encoding.writeList(buffer, lineage, Encoding::writeVarLong);
     links.forEach(link -> link.write(buffer));
@@ -468,12 +498,12 @@ public final class ShardCopy {
     role.saveProgress();
     for (PeerLink link : role.getPulledLinks()) {
       long purgeCursor = link.purgeCursor;
-      int resetCount = link.resetCount;
+      int resetCount = link.getResetCount();
       store
           .awaitSync()
           .thenRun(
               () -> {
-                if (link.resetCount == resetCount) {
+                if (link.getResetCount() == resetCount) {
                   link.durablePurgeCursor = purgeCursor;
                 }
               });
@@ -483,8 +513,11 @@ public final class ShardCopy {
   private void read(ByteBuf buffer) {
     continuityId = buffer.readLong();
     integrityId = buffer.readLong();
-    isRecovering = buffer.readBoolean();
-    needsIncarnation = buffer.readBoolean();
+    boolean isRecovering = buffer.readBoolean();
+    boolean awaitsIncarnation = buffer.readBoolean();
+    if (!awaitsIncarnation) {
+      state = isRecovering ? createFirstPullState() : new CopyState.Recovered();
+    }
     incarnation = Incarnation.read(buffer);
     lineage = Encoding.readList(buffer, Encoding::readVarLong);
     links.forEach(link -> link.read(buffer));

@@ -69,7 +69,7 @@ public final class EditAdmission {
                   context
                       .rpc()
                       .call(
-                          link.nodeId,
+                          link.getNodeId(),
                           QuorumProtocol.MERGE,
                           new QuorumProtocol.MergeRequest(
                               link.copy.getShard(),
@@ -350,7 +350,8 @@ public final class EditAdmission {
         document -> {
           if (!isBlocked(document)) {
             checkEarlierAttempts(document, proposalFailure);
-          } else if (copy.links.stream().allMatch(link -> context.rpc().isReachable(link.nodeId))) {
+          } else if (copy.links.stream()
+              .allMatch(link -> context.rpc().isReachable(link.getNodeId()))) {
             mergeAndRetry(document, Refusals.createUnresolvedPurge());
           } else {
             fail(Refusals.createUnresolvedPurge());

@@ -107,10 +107,10 @@ final class Proposal implements PeerHealth.Watcher {
     }
     for (PeerLink link : copy.links) {
       // A peer that is only slow still gets the proposal, or it would need a repair later.
-      if (context.rpc().isReachable(link.nodeId)) {
+      if (context.rpc().isReachable(link.getNodeId())) {
         pendingCopies |= 1 << link.peerIndex;
       } else {
-        cause = Refusals.createUnresponsive(link.nodeId);
+        cause = Refusals.createUnresponsive(link.getNodeId());
       }
     }
 
@@ -121,7 +121,7 @@ final class Proposal implements PeerHealth.Watcher {
       if (isPending(link.peerIndex)) {
         services
             .sender()
-            .sendProposal(link.nodeId, request, outcome -> receiveOutcome(link, outcome));
+            .sendProposal(link.getNodeId(), request, outcome -> receiveOutcome(link, outcome));
       }
     }
     failIfStalled();
@@ -165,7 +165,9 @@ final class Proposal implements PeerHealth.Watcher {
     }
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
-        context.rpc().call(link.nodeId, QuorumProtocol.WITHDRAW, key, QuorumProtocol.TIMEOUT_NANOS);
+        context
+            .rpc()
+            .call(link.getNodeId(), QuorumProtocol.WITHDRAW, key, QuorumProtocol.TIMEOUT_NANOS);
       }
     }
   }

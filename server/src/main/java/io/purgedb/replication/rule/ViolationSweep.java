@@ -52,7 +52,8 @@ final class ViolationSweep {
                 return LeafRecheck.testUnpulledChanges(loop, writer, copy);
               }
               if (copy.links.stream()
-                  .noneMatch(link -> link.fullDiskRoundNanos > copy.lastCompleteRoundNanos)) {
+                  .noneMatch(
+                      link -> link.rounds.hasFullDiskRoundAfter(copy.lastCompleteRoundNanos))) {
                 throw Refusals.createCopyUnavailable(
                     "The copy of shard " + copy.getShard() + " is not current.");
               }

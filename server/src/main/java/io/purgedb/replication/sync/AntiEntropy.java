@@ -76,7 +76,7 @@ public final class AntiEntropy {
 
   PeerSession getSession(PeerLink link) {
     return sessions.computeIfAbsent(
-        link.nodeId, nodeId -> new PeerSession(nodeId, loop, target, this::startCatchUp));
+        link.getNodeId(), nodeId -> new PeerSession(nodeId, loop, target, this::startCatchUp));
   }
 
   /** Starts rounds for the links that are not idle. */
@@ -88,7 +88,7 @@ public final class AntiEntropy {
     }
     for (ShardCopy copy : copies.activity.listBusyCopies()) {
       for (PeerLink link : copy.role.getPulledLinks()) {
-        if (!context.rpc().isReachable(link.nodeId)) {
+        if (!context.rpc().isReachable(link.getNodeId())) {
           link.markUnreachable();
         } else if (link.getState() != PeerLink.State.IDLE) {
           getSession(link).addDueLink(link);
@@ -101,7 +101,7 @@ public final class AntiEntropy {
   /** Starts a regular round for {@code link} before the next period. */
   void requestRound(PeerLink link) {
     link.resumeRounds();
-    if (!link.needsCatchUp() && context.rpc().isReachable(link.nodeId)) {
+    if (!link.needsCatchUp() && context.rpc().isReachable(link.getNodeId())) {
       getSession(link).addDueLink(link);
       getSession(link).requestRound();
     }
@@ -179,15 +179,22 @@ public final class AntiEntropy {
     PeerLink chosen = null;
     for (PeerLink link : copy.role.getPulledLinks()) {
       if (link.needsCatchUp()
-          && !link.isRoundInFlight
           && copy.canPull()
-          && context.rpc().isResponsive(link.nodeId)
-          && loop.getNanos() - link.retryAtNanos >= 0
-          && (chosen == null || link.lastStepLogicalTime < chosen.lastStepLogicalTime)) {
+          && context.rpc().isResponsive(link.getNodeId())
+          && link.rounds.canStartStep(loop.getNanos())
+          && (chosen == null || precedesLink(link, chosen))) {
         chosen = link;
       }
     }
     return chosen;
+  }
+
+  /**
+   * The first link supplies most documents, so a random choice divides the load among the peers.
+   */
+  private boolean precedesLink(PeerLink link, PeerLink other) {
+    long difference = link.rounds.getStepLogicalTime() - other.rounds.getStepLogicalTime();
+    return difference == 0 ? loop.getRandom().nextBoolean() : difference < 0;
   }
 
   private void runStep(ShardCopy copy) {
@@ -195,7 +202,7 @@ public final class AntiEntropy {
     if (link == null) {
       finishStep(copy);
     } else {
-      link.lastStepLogicalTime = target.incrementLogicalClock();
+      link.rounds.recordStep(target.incrementLogicalClock());
       target.runStep(getSession(link), link, () -> finishStep(copy));
     }
   }

@@ -95,10 +95,10 @@ public final class BarrierService implements Barrier {
 
   private CompletableFuture<Boolean> awaitRound(
       PeerLink link, long logicalTime, long deadlineNanos) {
-    boolean hasPassed = link.barrierLogicalTime > logicalTime;
+    boolean hasPassed = link.rounds.hasRoundAfter(logicalTime);
     if (hasPassed
         || !link.copy.isServing()
-        || !context.rpc().isReachable(link.nodeId)
+        || !context.rpc().isReachable(link.getNodeId())
         || context.loop().getNanos() - deadlineNanos >= 0) {
       return CompletableFuture.completedFuture(hasPassed);
     }
@@ -109,7 +109,7 @@ public final class BarrierService implements Barrier {
     session.awaitRound(() -> context.loop().runAs(workClass, () -> round.complete(null)));
     return round.thenCompose(
         _ ->
-            link.barrierLogicalTime > logicalTime
+            link.rounds.hasRoundAfter(logicalTime)
                 ? CompletableFuture.completedFuture(true)
                 : context
                     .loop()
@@ -227,16 +227,16 @@ public final class BarrierService implements Barrier {
 
     private NodeCalls getNode(PeerLink link) {
       for (NodeCalls node : nodes) {
-        if (node.nodeId == link.nodeId) {
+        if (node.nodeId == link.getNodeId()) {
           return node;
         }
       }
       Rpc rpc = context.rpc();
       nodes.add(
           new NodeCalls(
-              link.nodeId,
-              rpc.isReachable(link.nodeId),
-              computeCost(rpc, health, link.nodeId, startNanos)));
+              link.getNodeId(),
+              rpc.isReachable(link.getNodeId()),
+              computeCost(rpc, health, link.getNodeId(), startNanos)));
       return nodes.getLast();
     }
 
@@ -308,8 +308,8 @@ public final class BarrierService implements Barrier {
 
     private boolean hasPassed(ShardCopy copy) {
       for (PeerLink link : copy.links) {
-        if (link.barrierLogicalTime > logicalTime
-            || (acceptsNotices && link.hasNoticeAfter(logicalTime))) {
+        if (link.rounds.hasRoundAfter(logicalTime)
+            || (acceptsNotices && link.rounds.hasNoticeAfter(logicalTime))) {
           return copy.isServing();
         }
       }
@@ -333,11 +333,11 @@ public final class BarrierService implements Barrier {
     }
 
     private boolean isPeerCurrent(PeerLink link) {
-      return link.isPeerCurrent() && context.rpc().isResponsive(link.nodeId);
+      return link.isPeerCurrent() && context.rpc().isResponsive(link.getNodeId());
     }
 
     private boolean isReachable(PeerLink link) {
-      return !link.isReseeding() && context.rpc().isReachable(link.nodeId);
+      return !link.isReseeding() && context.rpc().isReachable(link.getNodeId());
     }
   }
 }

@@ -180,7 +180,7 @@ public final class ChangeConfirmation {
       for (Page page : candidates) {
         PeerLink link = page.pollNextPeer(nowNanos);
         if (link != null) {
-          pagesByNode.computeIfAbsent(link.nodeId, _ -> new ArrayList<>()).add(page);
+          pagesByNode.computeIfAbsent(link.getNodeId(), _ -> new ArrayList<>()).add(page);
           wordCount += page.changes.size();
         }
       }
@@ -314,7 +314,7 @@ public final class ChangeConfirmation {
       }
       PeerLink next = null;
       for (PeerLink link : copy.links) {
-        if (context.rpc().isReachable(link.nodeId)
+        if (context.rpc().isReachable(link.getNodeId())
             && !calledLinks.contains(link)
             && (next == null || computeCost(link, nowNanos) < computeCost(next, nowNanos))) {
           next = link;
@@ -333,7 +333,7 @@ public final class ChangeConfirmation {
     }
 
     private long computeCost(PeerLink link, long nowNanos) {
-      return BarrierService.computeCost(context.rpc(), health, link.nodeId, nowNanos)
+      return BarrierService.computeCost(context.rpc(), health, link.getNodeId(), nowNanos)
           + (link.isPeerCurrent() ? 0 : BarrierService.UNSUITABLE_COST);
     }
 
@@ -354,14 +354,14 @@ public final class ChangeConfirmation {
     private boolean isAwaitingCurrentPeer() {
       return finishedCallCount < calledLinks.size()
           && calledLinks.getLast().isPeerCurrent()
-          && context.rpc().isResponsive(calledLinks.getLast().nodeId)
+          && context.rpc().isResponsive(calledLinks.getLast().getNodeId())
           && context.loop().getNanos() - lastCallNanos < CATCHING_UP_HEDGE_DELAY_NANOS;
     }
 
     private int countReachablePeers() {
       int count = 0;
       for (PeerLink link : copy.links) {
-        count += context.rpc().isReachable(link.nodeId) ? 1 : 0;
+        count += context.rpc().isReachable(link.getNodeId()) ? 1 : 0;
       }
       return count;
     }

@@ -101,8 +101,8 @@ public final class CheckpointExpiry {
         }
       }
       CheckpointStall.saveStallsIfChanged(copy.store, stalls);
-      copy.links.forEach(link -> link.isPeerReseeding = false);
-      copy.role.targetLink.isPeerReseeding = false;
+      copy.links.forEach(link -> link.setPeerReseeding(false));
+      copy.role.targetLink.setPeerReseeding(false);
     }
     observations = nextObservations;
   }
@@ -116,7 +116,7 @@ public final class CheckpointExpiry {
         checkpoint.consumer().equals(copy.role.targetLink.consumer)
             ? copy.role.targetLink
             : findLink(copy, checkpoint.consumer());
-    if (lagCount == 0 || (link != null && link.isPeerReseeding)) {
+    if (lagCount == 0 || (link != null && link.isPeerReseeding())) {
       return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, nowNanos);
     }
     if (previous == null) {

@@ -2,6 +2,7 @@ package io.purgedb.replication.sync;
 
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyRole;
+import io.purgedb.replication.copy.CopyState;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
@@ -89,7 +90,7 @@ public final class CopyRecovery {
       // and the successors of the lost nodes may hold saved changes.
       if (!lostNodeIds.isEmpty()
           && (copies.hasReachedHorizon()
-              || copy.links.stream().anyMatch(link -> !lostNodeIds.contains(link.nodeId)))) {
+              || copy.links.stream().anyMatch(link -> !lostNodeIds.contains(link.getNodeId())))) {
         releaseLinks(copy, lostNodeIds);
       }
       if (copy.needsIncarnation() && askingCopies.add(copy)) {
@@ -101,20 +102,20 @@ public final class CopyRecovery {
 
   private static int releaseLinks(ShardCopy copy, List<Integer> nodeIds) {
     if (copy.role.getPulledLinks().stream()
-        .anyMatch(link -> copy.role.awaitsHandover(link) && nodeIds.contains(link.nodeId))) {
+        .anyMatch(link -> copy.role.awaitsHandover(link) && nodeIds.contains(link.getNodeId()))) {
       copy.recordLoss();
     }
     if (copy.requiresIntactPeers()
         && copy.links.stream()
-            .anyMatch(link -> link.isSyncRequired && nodeIds.contains(link.nodeId))) {
+            .anyMatch(link -> link.isSyncRequired() && nodeIds.contains(link.getNodeId()))) {
       copy.requireIncarnation();
     }
-    if (copy.links.stream().allMatch(link -> nodeIds.contains(link.nodeId))) {
+    if (copy.links.stream().allMatch(link -> nodeIds.contains(link.getNodeId()))) {
       copy.reseed.discardExpiryNotice();
     }
     int releasedCount = 0;
     for (PeerLink link : copy.role.getPulledLinks()) {
-      if (nodeIds.contains(link.nodeId) && link.isSyncRequired) {
+      if (nodeIds.contains(link.getNodeId()) && link.isSyncRequired()) {
         copy.releaseLink(link);
         releasedCount++;
       }
@@ -128,12 +129,12 @@ public final class CopyRecovery {
             copy.getShard(), copy.getCopyIndex(), copy.role.getGeneration());
     List<CompletableFuture<SyncProtocol.IncarnationResponse>> responses = new ArrayList<>();
     for (PeerLink link : copy.links) {
-      if (link.isSyncRequired) {
+      if (link.isSyncRequired()) {
         responses.add(
             context
                 .rpc()
                 .call(
-                    link.nodeId,
+                    link.getNodeId(),
                     SyncProtocol.GET_INCARNATION,
                     request,
                     QuorumProtocol.TIMEOUT_NANOS));
@@ -161,17 +162,18 @@ public final class CopyRecovery {
             .toList();
     boolean wasRefusing = copy.hasUnacceptedLoss();
     responses.forEach(response -> copy.checkObservedProgress(response.observed()));
-    copy.hasLostPeer =
-        copy.links.stream().anyMatch(link -> !link.isSyncRequired)
+    boolean hasLostPeer =
+        copy.links.stream().anyMatch(link -> !link.isSyncRequired())
             || responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasLostState);
     boolean arePeersActive =
         responses.stream().allMatch(SyncProtocol.IncarnationResponse::isActive);
     // A peer may find its own loss before it takes an incarnation, but not before a handover ends.
     boolean awaitsPeers = copy.requiresIntactPeers() && copy.role.isMember() && !arePeersActive;
-    copy.awaitsHorizon =
+    boolean awaitsHorizon =
         copy.role.getKind() == CopyRole.Kind.HOLDER
-            && (!arePeersActive || copy.hasLostPeer)
+            && (!arePeersActive || hasLostPeer)
             && !(copies.hasReachedHorizon() && witnesses.hasCheckedCopy(copy));
+    copy.enterState(new CopyState.AwaitingIncarnation(hasLostPeer, awaitsHorizon));
     boolean awaitsMetadata =
         copy.role.getKind() == CopyRole.Kind.HOLDER
             && responses.stream()
@@ -182,7 +184,7 @@ public final class CopyRecovery {
       }
     } else if (responses.size() == calls.size()
         && !awaitsPeers
-        && !copy.awaitsHorizon
+        && !awaitsHorizon
         && !awaitsMetadata) {
       startIncarnation(
           copy,

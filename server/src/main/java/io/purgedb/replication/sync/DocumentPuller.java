@@ -25,7 +25,7 @@ import java.util.function.ToLongFunction;
 
 /** Fetches documents from a peer in batches of bounded size, and merges them into a local copy. */
 final class DocumentPuller {
-  private static final int MAX_FETCH_COUNT = 64;
+  private static final int MAX_FETCH_COUNT = 256;
   private static final byte[] NO_ID = {};
 
   private final QuorumContext context;
@@ -73,20 +73,20 @@ final class DocumentPuller {
   private CompletableFuture<Integer> pullBatch(
       PeerLink link, List<Document> entries, MergePolicy policy) {
     ShardCopy copy = link.copy;
-    int sourceIncarnation = link.incarnation;
+    int sourceIncarnation = link.getIncarnation();
     long ruleIdDigest = copy.rules.getRuleSet().getIdDigest();
     BooleanSupplier hasSameRuleIds = () -> copy.rules.getRuleSet().getIdDigest() == ruleIdDigest;
     return context
         .rpc()
         .call(
-            link.nodeId,
+            link.getNodeId(),
             SyncProtocol.FETCH,
             new SyncProtocol.FetchRequest(copy.getShard(), ruleIdDigest, entries),
             SyncProtocol.TIMEOUT_NANOS)
         .thenCompose(
             documents -> {
               // A lost disk may have held an unsaved write that no erasure order can find.
-              if (link.incarnation != sourceIncarnation) {
+              if (link.getIncarnation() != sourceIncarnation) {
                 throw Refusals.createCopyUnavailable(
                     "The source took a new incarnation during a fetch.");
               }

@@ -150,10 +150,10 @@ public final class MoveDriver {
     for (PeerLink link : copy.role.getPulledLinks()) {
       boolean isCurrent =
           (link.isCurrentWithServingPeer()
-                  || link.completionLogicalTime >= checkLogicalTimes.element())
+                  || link.rounds.getCompletionLogicalTime() >= checkLogicalTimes.element())
               && link.isPeerServing()
-              && context.rpc().isResponsive(link.nodeId);
-      if (!isCurrent && !copies.getLostNodeIds().contains(link.nodeId)) {
+              && context.rpc().isResponsive(link.getNodeId());
+      if (!isCurrent && !copies.getLostNodeIds().contains(link.getNodeId())) {
         return false;
       }
     }

@@ -22,7 +22,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,7 +53,7 @@ public final class NoticePoller {
   private final Int2ObjectMap<Poll> nextPollsByNode = new Int2ObjectOpenHashMap<>();
 
   /** The repairs of a link run in turn, so that successive notices fetch no document twice. */
-  private final Map<PeerLink, CompletableFuture<Void>> lastRepairsByLink = new IdentityHashMap<>();
+  private final Map<PeerLink, CompletableFuture<Void>> lastRepairsByLink = new HashMap<>();
 
   /** A direct-mapped cache of the states that a local copy held when a notice listed them. */
   private final long[] savedDigests = new long[SAVED_DIGEST_COUNT];
@@ -143,7 +143,7 @@ public final class NoticePoller {
       List<NoticeSource.Request> requests = new ArrayList<>(linkLists.getFirst().size());
       for (PeerLink link : collectLinks()) {
         // The placement may have changed since the link was added.
-        if (link.nodeId == nodeId && !link.needsCatchUp() && link.copy.isServing()) {
+        if (link.getNodeId() == nodeId && !link.needsCatchUp() && link.copy.isServing()) {
           checks.add(new Check(link, logicalTime));
           requests.add(checks.getLast().request);
         }
@@ -198,14 +198,14 @@ public final class NoticePoller {
       this.link = link;
       this.logicalTime = logicalTime;
       copy = link.copy;
-      resetCount = link.resetCount;
+      resetCount = link.getResetCount();
       request =
           new NoticeSource.Request(
               copy.getShard(),
               copy.role.getGeneration(),
               copy.getVote(),
               copy.rules.getRuleSet().getStateDigest(),
-              link.updateCursor);
+              link.getUpdateCursor());
     }
 
     /** Adds to {@code repairs} if the copy lacks a change. */
@@ -239,7 +239,9 @@ public final class NoticePoller {
         return completedFuture(false);
       }
       List<DocumentKey> keys =
-          link.updateCursor >= notice.syncedSequence() ? List.of() : matchChanges(copy, notice);
+          link.getUpdateCursor() >= notice.syncedSequence()
+              ? List.of()
+              : matchChanges(copy, notice);
       return keys.size() <= MAX_FETCH_COUNT
               && keys.stream().allMatch(key -> hasId(copy, key) && !writer.isOverloaded())
           ? puller.pullDocuments(link, keys, MergePolicy.DEFAULT)
@@ -248,7 +250,7 @@ public final class NoticePoller {
 
     /** Returns whether the copy still holds everything that the request asserted. */
     private boolean isValid() {
-      return link.resetCount == resetCount
+      return link.getResetCount() == resetCount
           && copy.isServing()
           && !link.isReseeding()
           && !copy.refetches.isOutstanding(link)

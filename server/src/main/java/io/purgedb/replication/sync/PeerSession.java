@@ -121,7 +121,7 @@ final class PeerSession {
       // The placement may have changed since the link was added.
       if (link.equals(links.get(link.copy.getShard()))
           && link.copy.canPull()
-          && !link.isRoundInFlight
+          && !link.rounds.isInFlight()
           && !link.needsCatchUp()) {
         roundLinks.add(link);
       }

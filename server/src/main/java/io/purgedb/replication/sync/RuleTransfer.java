@@ -73,7 +73,10 @@ final class RuleTransfer {
   static CompletableFuture<Void> pullRules(
       Rpc rpc, CopyWriter writer, PeerLink link, long throughSequence) {
     return pullPages(
-        rpc, writer, link, new Request(link.copy.getShard(), link.incarnation, 0, throughSequence));
+        rpc,
+        writer,
+        link,
+        new Request(link.copy.getShard(), link.getIncarnation(), 0, throughSequence));
   }
 
   private static CompletableFuture<Void> pullPages(
@@ -81,7 +84,7 @@ final class RuleTransfer {
     if (request.afterSequence >= request.throughSequence) {
       return completedFuture(null);
     }
-    return rpc.call(link.nodeId, LIST_RULES, request, SyncProtocol.TIMEOUT_NANOS)
+    return rpc.call(link.getNodeId(), LIST_RULES, request, SyncProtocol.TIMEOUT_NANOS)
         .thenCompose(page -> writer.mergeRules(link.copy, page.rules).thenApply(_ -> page.cursor))
         .thenApply(
             cursor ->

@@ -69,20 +69,19 @@ public final class SyncProbe {
   }
 
   private boolean isPending(PeerLink link, long logicalTime) {
-    return link.failureLogicalTime <= logicalTime
-        && context.rpc().isReachable(link.nodeId)
-        && (link.responseLogicalTime <= logicalTime
+    return !link.rounds.hasFailureAfter(logicalTime)
+        && context.rpc().isReachable(link.getNodeId())
+        && (!link.rounds.hasResponseAfter(logicalTime)
             || (!isCurrent(link.copy, logicalTime)
-                && (link.isRoundInFlight || link.isPeerServing())));
+                && (link.rounds.isInFlight() || link.isPeerServing())));
   }
 
   private static Result createResult(ShardCopy copy, long logicalTime) {
     return new Result(
         isCurrent(copy, logicalTime),
         copy.links.stream()
-            .filter(
-                link -> link.responseLogicalTime > Math.max(logicalTime, link.failureLogicalTime))
-            .map(link -> link.nodeId)
+            .filter(link -> link.rounds.hasResponseAfter(logicalTime))
+            .map(link -> link.getNodeId())
             .sorted()
             .toList());
   }
@@ -90,6 +89,6 @@ public final class SyncProbe {
   private static boolean isCurrent(ShardCopy copy, long logicalTime) {
     return copy.isServing()
         && (copy.links.isEmpty()
-            || copy.links.stream().anyMatch(link -> link.barrierLogicalTime > logicalTime));
+            || copy.links.stream().anyMatch(link -> link.rounds.hasRoundAfter(logicalTime)));
   }
 }

@@ -23,7 +23,9 @@ import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
 import io.purgedb.replication.copy.SyncedState;
 import io.purgedb.replication.sync.ChangeMerger.ScanResult;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
@@ -42,6 +44,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class SyncSource {
   private static final int MAX_FETCH_BYTES = 512 << 10;
+  private static final int MAX_CONCURRENT_LOAD_COUNT = 16;
 
   /** The least share of one position in a response, which holds hundreds of usual records. */
   private static final int MIN_PAGE_BYTES = 32 << 10;
@@ -52,14 +55,20 @@ public final class SyncSource {
   private static final byte[] NO_ID = {};
   private static final long[] NO_CHANGES = {};
 
+  private final EventLoop loop;
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final SyncDelayMonitor syncDelay;
   private final AntiEntropy antiEntropy;
 
   public SyncSource(
-      LocalCopies copies, CopyWriter writer, SyncDelayMonitor syncDelay, AntiEntropy antiEntropy) {
+      EventLoop loop,
+      LocalCopies copies,
+      CopyWriter writer,
+      SyncDelayMonitor syncDelay,
+      AntiEntropy antiEntropy) {
     this.antiEntropy = antiEntropy;
+    this.loop = loop;
     this.copies = copies;
     this.writer = writer;
     this.syncDelay = syncDelay;
@@ -119,7 +128,7 @@ public final class SyncSource {
       }
       if (link == null
           || !link.copy.isActive()
-          || position.incarnation().number() < link.incarnation) {
+          || position.incarnation().number() < link.getIncarnation()) {
 
         results.add(completedFuture(SyncProtocol.UNAVAILABLE));
       } else {
@@ -258,7 +267,7 @@ public final class SyncSource {
     if (cursor == 0) {
       store.getPurgeLog().registerCheckpoint(link.consumer, resumeSequence);
     }
-    link.isPeerReseeding = true;
+    link.setPeerReseeding(true);
     return store
         .readColdEntries(cursor, maxCount)
         .thenCompose(
@@ -331,11 +340,11 @@ public final class SyncSource {
     }
     if (!hasEqualRuleIds(copy, request)) {
       copy.links.stream()
-          .filter(link -> link.nodeId == targetNodeId)
+          .filter(link -> link.getNodeId() == targetNodeId)
           .forEach(antiEntropy::requestRound);
       return completedFuture(List.of());
     }
-    return loadDocuments(copy, request, new ArrayList<>(), 0)
+    return loadDocuments(copy, request, new ArrayList<>(), 0, loop.getWorkClass())
         .thenApply(documents -> hasEqualRuleIds(copy, request) ? documents : List.<Document>of())
         .thenCompose(
             documents ->
@@ -354,31 +363,50 @@ public final class SyncSource {
 
   /** Loads the requested documents after those in {@code documents}, up to the size limit. */
   private CompletableFuture<List<Document>> loadDocuments(
-      ShardCopy copy, FetchRequest request, List<Document> documents, long sizeBytes) {
-    if (documents.size() == request.registryEntries().size() || sizeBytes >= MAX_FETCH_BYTES) {
-
+      ShardCopy copy,
+      FetchRequest request,
+      List<Document> documents,
+      long sizeBytes,
+      WorkClass workClass) {
+    List<Document> entries = request.registryEntries();
+    if (documents.size() == entries.size() || sizeBytes >= MAX_FETCH_BYTES) {
       return completedFuture(documents);
     }
-    Document entry = request.registryEntries().get(documents.size());
+    List<CompletableFuture<Document>> loads = new ArrayList<>();
+    int endIndex = Math.min(entries.size(), documents.size() + MAX_CONCURRENT_LOAD_COUNT);
+    long recordBytes = 0;
+    for (int index = documents.size();
+        index < endIndex && recordBytes < ShardStore.LARGE_RECORD_BYTES;
+        index++) {
+      long entryBytes = copy.store.getRecordSizeBytes(entries.get(index).key());
+      // The size of a cold key is unknown.
+      recordBytes += entryBytes == 0 ? ShardStore.LARGE_RECORD_BYTES : entryBytes;
+      loads.add(loadDocument(copy, entries.get(index)));
+    }
+    return Futures.collectAll(loads)
+        .thenComposeAsync(
+            loaded -> {
+              documents.addAll(loaded);
+              long loadedBytes =
+                  loaded.stream().mapToLong(DocumentSizes::estimateEncodedBytes).sum();
+              return loadDocuments(copy, request, documents, sizeBytes + loadedBytes, workClass);
+            },
+            loop.shouldYield() ? task -> loop.execute(workClass, task) : Runnable::run);
+  }
+
+  private CompletableFuture<Document> loadDocument(ShardCopy copy, Document entry) {
     CompletableFuture<?> pulledPurges =
         entry.covers().isEmpty() && !copy.rules.getRuleSet().hasSelector()
             ? completedFuture(null)
             : writer.merge(copy, entry, NO_ID);
     return pulledPurges
         .thenCompose(_ -> copy.store.load(entry.key(), true))
-        .thenCompose(
-            document -> {
-              // A chunk is no document: only the fetch of its owner may store it.
-              documents.add(
-                  Chunks.isChunkDocumentId(document.id())
-                      ? Document.createAbsent(entry.key())
-                      : document);
-              return loadDocuments(
-                  copy,
-                  request,
-                  documents,
-                  sizeBytes + DocumentSizes.estimateEncodedBytes(document));
-            });
+        // A chunk is no document: only the fetch of its owner may store it.
+        .thenApply(
+            document ->
+                Chunks.isChunkDocumentId(document.id())
+                    ? Document.createAbsent(entry.key())
+                    : document);
   }
 
   /** One copy's damaged record or truncated log must not fail the other shards of a pull. */

@@ -165,9 +165,8 @@ public final class SyncTarget {
       workClass = context.loop().getWorkClass();
       List<Position> positions = new ArrayList<>(links.size());
       for (PeerLink link : links) {
-        link.isRoundInFlight = true;
-        link.roundRuleDigest = link.copy.rules.getRuleSet().getRuleDigest();
-        resetCounts[positions.size()] = link.resetCount;
+        link.rounds.startRound(link.copy.rules.getRuleSet().getRuleDigest());
+        resetCounts[positions.size()] = link.getResetCount();
         positions.add(link.getPosition());
       }
       PullRequest request =
@@ -188,12 +187,12 @@ public final class SyncTarget {
             for (int index = 0; index < links.size(); index++) {
               PeerLink link = links.get(index);
               PullResult result = response.results().get(index);
-              link.pullDurationNanos = context.loop().getNanos() - startNanos;
+              link.rounds.recordPullDuration(context.loop().getNanos() - startNanos);
               applyResult(link, resetCounts[index], result);
               // Only one round at a time learns of changes, so a step could miss a later one.
               if (!isCatchUp
-                  && !link.isRoundInFlight
-                  && link.resetCount == resetCounts[index]
+                  && !link.rounds.isInFlight()
+                  && link.getResetCount() == resetCounts[index]
                   && result instanceof Page page) {
                 link.suspendRoundsIfIdle(positions.get(index), page);
               }
@@ -213,7 +212,9 @@ public final class SyncTarget {
       return isCatchUp
           ? maxCount
               * Math.clamp(
-                  links.getFirst().pullDurationNanos / STEP_GROWTH_NANOS, 1, MAX_STEP_GROWTH_FACTOR)
+                  links.getFirst().rounds.getPullDurationNanos() / STEP_GROWTH_NANOS,
+                  1,
+                  MAX_STEP_GROWTH_FACTOR)
           : maxCount;
     }
 
@@ -228,13 +229,13 @@ public final class SyncTarget {
           finishLink(link);
         }
         case Page page -> {
-          link.responseLogicalTime = logicalTime;
+          link.rounds.recordResponse(logicalTime);
           if (page.isServing()) {
             link.copy.lastServingPeerNanos = context.loop().getNanos();
           }
-          if (link.resetCount == resetCount
+          if (link.getResetCount() == resetCount
               && link.copy.role.awaitsHandover(link)
-              && (page.hasLostState() || page.incarnation().number() < link.incarnation)) {
+              && (page.hasLostState() || page.incarnation().number() < link.getIncarnation())) {
             link.copy.recordLoss();
           }
           if (isCurrent(link, resetCount, page.incarnation())) {
@@ -249,15 +250,15 @@ public final class SyncTarget {
 
     /** Returns whether the request's cursors were valid for the incarnation that answered. */
     private boolean isCurrent(PeerLink link, int resetCount, Incarnation source) {
-      if (!link.copy.isActive() || link.resetCount != resetCount) {
+      if (!link.copy.isActive() || link.getResetCount() != resetCount) {
         return false;
       }
-      if (link.peerIndex == link.copy.getCopyIndex() && source.number() < link.incarnation) {
+      if (link.peerIndex == link.copy.getCopyIndex() && source.number() < link.getIncarnation()) {
         // The outgoing copy of a move takes no new incarnation after the loss of its disk.
-        link.incarnation = 0;
+        link.forgetIncarnation();
       }
       link.copy.observeIncarnation(link, source);
-      return link.resetCount == resetCount && link.incarnation == source.number();
+      return link.getResetCount() == resetCount && link.getIncarnation() == source.number();
     }
 
     private void applyPage(PeerLink link, int resetCount, Page page) {
@@ -271,18 +272,18 @@ public final class SyncTarget {
               .applyPurges(link.copy, page.purges(), workClass)
               .thenCompose(
                   count ->
-                      endsReseed && page.hasRules() && link.resetCount == resetCount
+                      endsReseed && page.hasRules() && link.getResetCount() == resetCount
                           ? RuleTransfer.pullRules(context.rpc(), writer, link, page.cursor())
                               .thenApply(_ -> count)
                           : CompletableFuture.completedFuture(count)),
           appliedPurgeCount -> compareChanges(link, resetCount, page, appliedPurgeCount),
           _ -> {
-            if (writer.isDiskFull() && link.resetCount == resetCount && !link.isReseeding()) {
+            if (writer.isDiskFull() && link.getResetCount() == resetCount && !link.isReseeding()) {
               context.handleOutcome(
                   applyOrders(link, resetCount, link.getPosition().purgeCursor(), page)
                       .thenCompose(
                           _ ->
-                              link.resetCount == resetCount
+                              link.getResetCount() == resetCount
                                   ? applyLaterPurges(link, page)
                                   : CompletableFuture.completedFuture(false)),
                   _ -> failLink(link),
@@ -298,9 +299,9 @@ public final class SyncTarget {
      * space does not block the later ones. The checkpoint stays before that purge.
      */
     private CompletableFuture<Boolean> applyLaterPurges(PeerLink link, Page failedPage) {
-      int resetCount = link.resetCount;
+      int resetCount = link.getResetCount();
       Position position =
-          link.createPosition(Math.max(link.lookAheadPurgeCursor, failedPage.purgeCursor()));
+          link.createPosition(Math.max(link.getLookAheadPurgeCursor(), failedPage.purgeCursor()));
       PullRequest request =
           new PullRequest(List.of(position), batchCount, 1, true, session.getChangeVersion());
       return context
@@ -316,8 +317,8 @@ public final class SyncTarget {
                     .thenCompose(_ -> purgeMerger.applyCovers(link.copy, page.purges(), workClass))
                     .handle(
                         (_, failure) -> {
-                          if (link.resetCount == resetCount) {
-                            link.lookAheadPurgeCursor = page.purgeCursor();
+                          if (link.getResetCount() == resetCount) {
+                            link.recordLookAheadPurges(page);
                           }
                           return failure == null;
                         });
@@ -330,15 +331,15 @@ public final class SyncTarget {
      */
     private CompletableFuture<?> applyOrders(
         PeerLink link, int resetCount, long startCursor, Page page) {
-      if (startCursor > Math.max(link.getPosition().purgeCursor(), link.lookAheadRuleCursor)) {
+      if (startCursor > Math.max(link.getPosition().purgeCursor(), link.getLookAheadRuleCursor())) {
         return CompletableFuture.completedFuture(null);
       }
       return purgeMerger
           .applyOrders(link.copy, page.purges(), workClass)
           .handle(
               (_, failure) -> {
-                if (failure == null && link.resetCount == resetCount) {
-                  link.lookAheadRuleCursor = Math.max(link.lookAheadRuleCursor, page.purgeCursor());
+                if (failure == null && link.getResetCount() == resetCount) {
+                  link.recordLookAheadRules(page);
                 }
                 return null;
               });
@@ -349,7 +350,7 @@ public final class SyncTarget {
       // A page has changes only if it has all pending purges.
       boolean endsPurgeLog =
           !link.isReseeding() && (page.pendingCount() == 0 || page.changes().length > 0);
-      if (link.resetCount != resetCount || !link.copy.isActive()) {
+      if (link.getResetCount() != resetCount || !link.copy.isActive()) {
         finishLink(link);
       } else if (endsPurgeLog && !recoveryPhases.finishPurgeLog(link)) {
         postponeChanges(link, resetCount, page);
@@ -396,7 +397,7 @@ public final class SyncTarget {
                       .toList(),
               isCatchUp ? new MergePolicy(false, this::acquirePermits) : MergePolicy.DEFAULT),
           isComplete -> {
-            if (isComplete && link.resetCount == resetCount && link.copy.isActive()) {
+            if (isComplete && link.getResetCount() == resetCount && link.copy.isActive()) {
               link.copy.refetches.removeKeys(link, refetches);
               advanceCursors(link, page, appliedPurgeCount + missingKeys.size());
               finishLink(link);
@@ -416,23 +417,23 @@ public final class SyncTarget {
 
     /** Ends the round with the purges of {@code page}. The next one lists its changes again. */
     private void postponeChanges(PeerLink link, int resetCount, Page page) {
-      if (link.resetCount == resetCount && link.copy.isActive()) {
+      if (link.getResetCount() == resetCount && link.copy.isActive()) {
         link.advancePurgeCursor(page);
         link.resumeRounds();
-        link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
+        link.rounds.delayStepsUntil(context.loop().getNanos() + RETRY_DELAY_NANOS);
       }
       finishLink(link);
     }
 
     /** As {@link #postponeChanges}, and leaves the changes to catch-up. */
     private void deferToCatchUp(PeerLink link, int resetCount, Page page, boolean isDiskFull) {
-      if (link.resetCount == resetCount && link.copy.isActive() && !link.isReseeding()) {
+      if (link.getResetCount() == resetCount && link.copy.isActive() && !link.isReseeding()) {
         link.advancePurgeCursor(page);
         if (isDiskFull) {
           link.copy.reseed.recordRound(link, page, logicalTime);
         }
         if (isDiskFull && page.isServing()) {
-          link.fullDiskRoundNanos = startNanos;
+          link.rounds.recordFullDiskRound(startNanos);
         }
       }
       link.recordBacklog(
@@ -484,10 +485,8 @@ public final class SyncTarget {
       link.copy.releaseLink(link);
       link.copy.reseed.recordRound(link, page, logicalTime);
       if (page.isServing()) {
-        link.completionLogicalTime = logicalClock;
-        if (link.roundRuleDigest == link.copy.rules.getRuleSet().getRuleDigest()) {
-          link.barrierLogicalTime = logicalTime;
-        }
+        link.rounds.recordCompletion(
+            logicalTime, logicalClock, link.copy.rules.getRuleSet().getRuleDigest());
       }
     }
 
@@ -498,12 +497,12 @@ public final class SyncTarget {
     }
 
     private void delayRetry(PeerLink link) {
-      link.failureLogicalTime = logicalTime;
-      link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
+      link.rounds.recordFailure(logicalTime);
+      link.rounds.delayStepsUntil(context.loop().getNanos() + RETRY_DELAY_NANOS);
     }
 
     private void finishLink(PeerLink link) {
-      link.isRoundInFlight = false;
+      link.rounds.finishRound();
       link.copy.updateStaleness();
       finishPart();
     }

@@ -54,6 +54,10 @@ final class NoticeMutations {
               "CommitNoticeTest#confirmationWaitsForTheLocalSync",
               new Patch(CONFIRMATION, "store.awaitSync()", "read")),
           new SourceMutation(
+              "CONFIRMATION_OF_OTHER_CONTENT",
+              "CommitNoticeTest#peerThatKeepsAnotherBodyConfirmsNoChange",
+              new Patch("replication/sync/ConfirmationReplica", "!hasOtherContent[0]", "true")),
+          new SourceMutation(
               "CONFIRMATION_SKIPS_A_PAGE",
               "CommitNoticeTest#laterPageConfirmsNothingBeforeTheEarlierOne",
               new Patch(

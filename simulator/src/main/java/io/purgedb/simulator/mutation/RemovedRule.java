@@ -56,7 +56,10 @@ public enum RemovedRule {
           "false")),
   REFUSAL_AFTER_TWO_LOSSES(
       "OperatorMistakeTest#twoUnmountedDirectoriesRefuseServiceUntilOneIsRemounted",
-      new Patch("replication/copy/ShardCopy", "links.isEmpty() || hasLostPeer", "links.isEmpty()")),
+      new Patch(
+          "replication/copy/ShardCopy",
+          "links.isEmpty() || awaiting.hasLostPeer()",
+          "links.isEmpty()")),
   MARKER_EVIDENCE(
       "OperatorMistakeTest#markerProvesFormerDirectoriesWithoutAWitness",
       new Patch("replication/copy/LossGuard", "proofId != 0", "false")),
@@ -84,10 +87,10 @@ public enum RemovedRule {
       "MoveTest#oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone",
       new Patch("replication/sync/CopyRecovery", "&& (copies.hasReachedHorizon()", "&& (true"),
       // The wait of a copy with a lost peer also prevents this recovery.
-      new Patch("replication/sync/CopyRecovery", "|| copy.hasLostPeer", "")),
+      new Patch("replication/sync/CopyRecovery", "|| hasLostPeer", "")),
   HORIZON_WITH_LOST_PEER(
       "RollbackWitnessTest#rolledBackCopyWithALostPeerWaitsForAStoppedWitness",
-      new Patch("replication/sync/CopyRecovery", "|| copy.hasLostPeer", "")),
+      new Patch("replication/sync/CopyRecovery", "|| hasLostPeer", "")),
   LOST_NODE_FENCE(
       "MoveTest#lostNodeThatStillRunsIsNoPartOfAQuorum",
       new Patch("transport/Rpc", "fencedNodeIds = nodeIds;", "")),

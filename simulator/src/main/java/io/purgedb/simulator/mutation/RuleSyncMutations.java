@@ -69,8 +69,7 @@ final class RuleSyncMutations {
           new SourceMutation(
               "QUERY_IGNORES_RULE_DIGEST",
               "RuleSyncTest#roundFromBeforeTheDecisionPassesNoBarrier",
-              new Patch(
-                  SYNC_TARGET, "(link.roundRuleDigest ==", "(true || link.roundRuleDigest ==")),
+              new Patch("replication/copy/RoundHistory", "startRuleDigest == ruleDigest", "true")),
           new SourceMutation(
               "QUERY_IGNORES_PENDING_LEAF",
               "RuleSyncTest#pendingLeafStopsOnlyTheQueriesThatCanReachIt",

@@ -2,8 +2,12 @@ package io.purgedb.simulator.scenario;
 
 import static io.purgedb.simulator.scenario.Scenario.ID;
 import static io.purgedb.simulator.scenario.Scenario.getCopy;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.SyncProtocol;
@@ -147,6 +151,42 @@ class CommitNoticeTest {
     scenario.saveEdit(first, scenario.createUpdate("otherzq", null));
 
     assertUnconfirmed();
+  }
+
+  @SeededTest
+  void peerThatKeepsAnotherBodyConfirmsNoChange(long seed) {
+    startCluster(seed);
+    storeBodyOnOnePeer("{\"attempt\":1}", first, second);
+    first.crashProcess();
+    storeBodyOnOnePeer("{\"attempt\":2}", second, first);
+    droppedMethodIds.add(SyncProtocol.PULL.id());
+    scenario.startNode(first);
+    connectOnlySecond();
+
+    assertThat(scenario.scheduler.await(startConfirmation())).isFalse();
+  }
+
+  /** Sends a replicated write of one fixed revision through the third copy. */
+  private void storeBodyOnOnePeer(String body, SimulatedNode peer, SimulatedNode otherPeer) {
+    Edit edit =
+        new Edit.Replicate(
+            ID.getBytes(UTF_8),
+            List.of(new Revision(1, 7, 7)),
+            new Content(false, body.getBytes(UTF_8), new byte[0]));
+    scenario.network.heal();
+    droppedMethodIds.clear();
+    scenario.runForSeconds(7);
+    scenario.network.isolate(otherPeer.id);
+    scenario.network.blockOneWay(peer.id, third.id);
+    CompletableFuture<?> write =
+        third.call(
+            () ->
+                CopyRuleTestBase.createCoordinator(third)
+                    .edit(scenario.simulation.cluster.getDatabase(), edit));
+    // The proposer retries until its own timeout.
+    scenario.runForSeconds(30);
+    assertThat(write).isCompletedExceptionally();
+    assertThat(getCopy(peer).getDigests()).isNotEqualTo(getCopy(third).getDigests());
   }
 
   private void startCluster(long seed) {
