@@ -9,6 +9,8 @@ the shard answers 503 until `accept-loss`, although two copies hold every saved 
 `RollbackWitnesses.recordLosses` spares the copies that recovered meanwhile, but knows them only in memory. In the failing seed, stale metadata kept the counter at 0 for over a second.
 By the code, the window also lasts from the recovery of a worker's first copy to that of its last.
 
-**Possible fix** (not built). The commit that ends a copy's recovery also stores the highest witnessed counter, and only a higher one proves a loss of that copy.
+**Fix.** The commit that records a copy's loss also stores the witnessed counter, and only a higher one proves another loss of that copy.
+Storing it at the end of the recovery would work too, but needs a hook in the copy. A witness that first answers after the restart, with a higher counter of the former disk, still causes a second recovery.
 
-**Tests.** `RollbackWitnessTest.expectedFailureRestartRightAfterARecoveryIsNoSecondLoss`, and `shardSurvivesTwoSuccessiveDiskLosses` as its control.
+**Tests.** `RollbackWitnessTest.restartRightAfterARecoveryIsNoSecondLoss`, and `shardSurvivesTwoSuccessiveDiskLosses` as its control.
+The first version of the test crashed the node before the recovery's commit, which is a loss of two disks at once, and so failed with the fix too. With 20 ms for that commit, it fails in 8 of 8 seeds without the fix.

@@ -6,6 +6,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,10 @@ public final class RollbackWitnesses {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RollbackWitnesses.class);
   private static final String COUNTER_ATTRIBUTE = "witness_counter";
+
+  /** Of a copy: the highest witnessed counter for which its loss was recorded. */
+  private static final String PROOF_ATTRIBUTE = "witness_proof";
+
   private static final long NO_ANSWER = -1;
   private static final long UPDATE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -317,6 +322,7 @@ public final class RollbackWitnesses {
   private void handleAnswer(Witness witness, long sentCounter, long reportedCounter) {
     long ownCounter = witness.hasAnswered() ? counter : counterAtStart;
     witness.reportedCounter = reportedCounter;
+    boolean isHighest = reportedCounter > highestReportedCounter;
     highestReportedCounter = Math.max(highestReportedCounter, reportedCounter);
     if (reportedCounter == sentCounter) {
       witness.confirmedCounter = sentCounter;
@@ -335,14 +341,15 @@ public final class RollbackWitnesses {
         if (!store.hasDamagedLog()) {
           ReplacedDirectory.recordRollback(store);
         }
-        recordLosses();
       }
+      hasRecordedLosses &= !isHighest;
+      recordLosses();
     }
   }
 
   /**
-   * Spares the copies that have since recovered from their peers. Until the horizon, newer metadata
-   * may assign copies that only the latest directory has.
+   * Spares the copies that have since recovered from their peers, also in an earlier process. Until
+   * the horizon, newer metadata may assign copies that only the latest directory has.
    */
   private void recordLosses() {
     if (!hasRollbackProof || !hasAppliedMetadata || hasRecordedLosses) {
@@ -350,6 +357,12 @@ public final class RollbackWitnesses {
     }
     hasRecordedLosses = copies.hasReachedHorizon();
     for (ShardCopy copy : copies.getCopies()) {
+      byte[] proof = copy.store.getAttribute(PROOF_ATTRIBUTE);
+      if (proof != null && ByteBuffer.wrap(proof).getLong() >= highestReportedCounter) {
+        continue;
+      }
+      copy.store.setAttribute(
+          PROOF_ATTRIBUTE, ByteBuffer.allocate(Long.BYTES).putLong(highestReportedCounter).array());
       boolean hasRecovered =
           !copy.isRecovering()
               && copy.getHighestOwnIncarnation()
