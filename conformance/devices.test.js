@@ -56,8 +56,8 @@ defineTest('_purge_diff names the purged revisions, their ancestors and their ed
 
   for (const endpoint of [database, clinic]) {
     assert.deepEqual(await endpoint.fetchJson('POST', '/_purge_diff', { 'c1:kept': histories, 'c1:new': histories, 'c1:whole': histories, 'c1:part': histories }), {
-      'c1:whole': { purged: [a, b, d, c, e], leaves: [] },
-      'c1:part': { purged: [b, d], leaves: [c] },
+      'c1:whole': { purged: [a, b, d, c, e], refused: [], leaves: [] },
+      'c1:part': { purged: [b, d], refused: [], leaves: [c] },
     });
   }
   assert.equal((await clinic.sendRequest('POST', '/_purge_diff', { 'c1:part': [b] })).status, 400);
@@ -92,12 +92,14 @@ async function syncAndPurgeInBrowser({ databasePath, purge }) {
   await device.replicate.from(url);
   await device.put({ ...await device.get('c1:edited'), note: 'secret edit' });
   purge['c1:kept'] = [(await device.put({ ...await device.get('c1:kept'), note: 'secret draft' })).rev];
+  await device.bulkDocs([{ _id: 'c1:stemmed', _rev: `9-${'f'.repeat(32)}`, note: 'retained' }], { new_edits: false });
   await device.put({ _id: 'c1:unsent', note: 'retained' });
   await fetch(`${databasePath}/_purge`, { method: 'POST', headers: { 'content-type': 'application/json' }, body: JSON.stringify(purge) });
   await fetch(`${url}/c1:recreated`, { method: 'PUT', body: '{"note":"retained"}' });
   await device.replicate.from(url);
 
-  const follower = followPouchDbPurges(device, { url, deviceName: 'tablet 1' });
+  const deniedIds = new Set();
+  const follower = followPouchDbPurges(device, { url, deviceName: 'tablet 1', onDenied: (row) => deniedIds.add(row.id) });
   await follower.checkPurges();
   follower.cancel();
 
@@ -108,7 +110,8 @@ async function syncAndPurgeInBrowser({ databasePath, purge }) {
     storedText: JSON.stringify(records),
     attachmentCount: records.flatMap((record) => Object.keys(record.attachments ?? {})).length,
     docs: (await device.allDocs({ include_docs: true })).rows.map(({ doc }) => `${doc._id} ${doc.note}`),
-    failureCount: (await device.replicate.to(url)).doc_write_failures,
+    deniedIds: [...deniedIds],
+    unpushedIds: (await device.replicate.to(url)).errors.map((error) => error.id),
   };
 }
 
@@ -118,19 +121,24 @@ defineTest('PouchDB removes purged revisions from IndexedDB, and keeps all other
   await clinic.fetchJson('POST', '/_bulk_docs', {
     new_edits: false,
     docs: [
-      ...['whole', 'edited', 'recreated', 'winner', 'resolved'].map((name) => createLeaf(`c1:${name}`, 'ca', secret)),
+      ...['whole', 'edited', 'recreated', 'winner', 'resolved', 'stemmed'].map((name) => createLeaf(`c1:${name}`, 'ca', secret)),
       createLeaf('c1:deleted', 'ca', { note: 'secret', _deleted: true }), createLeaf('c1:resolved', 'dba', { _deleted: true }),
-      createLeaf('c1:winner', 'ba', retained), createLeaf('c1:kept', 'a', retained),
+      createLeaf('c1:winner', 'ba', retained), createLeaf('c1:stemmed', 'ba', retained), createLeaf('c1:kept', 'a', retained),
     ],
   });
   const leaf = [createRevision(2, 'c')];
-  const purge = { 'c1:whole': '*', 'c1:edited': leaf, 'c1:recreated': '*', 'c1:winner': leaf, 'c1:resolved': leaf, 'c1:deleted': '*' };
+  const purge = { 'c1:whole': '*', 'c1:edited': leaf, 'c1:recreated': '*', 'c1:winner': leaf, 'c1:resolved': leaf, 'c1:stemmed': leaf, 'c1:deleted': '*' };
 
   const { storedText, ...result } = await runInBrowser(context, database, syncAndPurgeInBrowser, { databasePath: `/${database.name}`, purge });
 
   assert.match(storedText, /retained/);
   assert.doesNotMatch(storedText, /secret/);
-  assert.deepEqual(result, { attachmentCount: 0, failureCount: 0, docs: ['kept', 'recreated', 'unsent', 'winner'].map((name) => `c1:${name} retained`) });
+  assert.deepEqual(result, {
+    attachmentCount: 0,
+    deniedIds: ['c1:stemmed'],
+    unpushedIds: ['c1:stemmed'],
+    docs: ['kept', 'recreated', 'stemmed', 'unsent', 'winner'].map((name) => `c1:${name} retained`),
+  });
   const [device] = (await clinic.fetchJson('GET', '/_devices')).devices;
   assert.deepEqual([device.name, typeof device.confirmed_at], ['tablet 1', 'string']);
 }, { skip: !hasChromium && 'chromium is not installed' });

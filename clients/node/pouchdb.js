@@ -33,7 +33,8 @@ function followPouchDbPurges(database, options) {
 async function purgePouchDbLeaves(database, id, options) {
   const docs = (await database.get(id, { open_revs: 'all', revs: true })).flatMap((row) => row.ok ?? []);
   const diff = await postJson(options, '_purge_diff', { [id]: docs.map((doc) => doc._revisions) });
-  const { purged = [], leaves = [] } = diff[id] ?? {};
+  const { purged = [], refused = [], leaves = [] } = diff[id] ?? {};
+  for (const rev of refused) (options.onDenied ?? console.warn)({ id, rev, reason: 'The history of the revision cannot exclude a purged ancestor.' });
   if (purged.length === 0) return;
   // After a purge, PouchDB 9 lists a remaining tombstone as a live document.
   const purgesAllLeaves = docs.every((doc) => purged.includes(doc._rev) || (doc._deleted && leaves.includes(doc._rev)));

@@ -10,10 +10,11 @@
  * @property {string} [deviceName] Registers the device in its partition, so that receipts count it.
  * @property {number} [intervalMs] The time between two checks.
  * @property {(doc: object) => unknown} [beforePurge] Is awaited before a revision is removed.
+ * @property {(row: {id: string, rev?: string, reason: string}) => void} [onDenied] Gets a refused revision, which is not removed for that reason.
  * @property {(error: Error) => void} [onError] Gets the failure of a scheduled check, which is retried.
  *
  * @typedef {{checkPurges: () => Promise<void>, cancel: () => void}} Follower
- * @typedef {Record<string, {purged: string[], leaves: string[]}>} PurgeDiff
+ * @typedef {Record<string, {purged: string[], refused: string[], leaves: string[]}>} PurgeDiff
  */
 
 const BATCH_SIZE = 5000;

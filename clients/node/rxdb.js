@@ -15,7 +15,7 @@ const { fetchDiff, scheduleChecks } = require('./purge-checks');
  * It also keeps RxDB from writing a purged document back, and from repeating a refused write.
  *
  * @param {any} replication
- * @param {Partial<Options> & {onDenied?: (row: {id: string, reason: string}) => void}} [overrides]
+ * @param {Partial<Options>} [overrides]
  * @returns {Follower}
  */
 function followRxDbPurges(replication, overrides) {

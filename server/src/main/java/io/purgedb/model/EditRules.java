@@ -233,7 +233,7 @@ public final class EditRules {
         .anyMatch(cover -> cover != null && cover.includesKind(ExactCover.Kind.NAMED));
   }
 
-  private static boolean isPurgedByName(Covers covers, byte[] id, Revision revision) {
+  static boolean isPurgedByName(Covers covers, byte[] id, Revision revision) {
     ExactCover cover = covers.findExactCover(id, revision);
     return cover != null
         && cover.includesKind(ExactCover.Kind.NAMED)

@@ -12,21 +12,20 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RowStream;
 import io.purgedb.http.document.ReadBatch;
-import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
+import io.purgedb.model.ExternalLeafStatus;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
-import io.purgedb.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -126,13 +125,18 @@ final class PurgeDiffHandler implements Handler {
       Item item = items.get(index);
       if (DiscardedHistory.hasPurges(document.covers())) {
         writer.writeName(item.id).beginObject();
+        Map<ExternalLeafStatus, List<Revision>> revisions =
+            item.paths.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        path -> ExternalLeafStatus.classifyLeaf(document, item.id, path, revsLimit),
+                        Collectors.mapping(List::getFirst, Collectors.toList())));
         writer
             .writeName("purged")
-            .writeRevisions(
-                item.paths.stream()
-                    .filter(path -> isPurged(document, item.id, path))
-                    .map(List::getFirst)
-                    .toList());
+            .writeRevisions(revisions.getOrDefault(ExternalLeafStatus.PURGED, List.of()));
+        writer
+            .writeName("refused")
+            .writeRevisions(revisions.getOrDefault(ExternalLeafStatus.REFUSED, List.of()));
         writer
             .writeName("leaves")
             .writeRevisions(document.leaves().stream().map(Leaf::revision).toList());
@@ -143,14 +147,6 @@ final class PurgeDiffHandler implements Handler {
     @Override
     public void writeTrailer(JsonWriter writer) {
       writer.endObject();
-    }
-
-    /** A revision is purged exactly if a purge forbids its replication. */
-    private boolean isPurged(Document document, byte[] id, List<Revision> path) {
-      return EditRules.evaluate(
-                  document, new Edit.Replicate(id, path, Content.TOMBSTONE), revsLimit)
-              instanceof Verdict.Refused refused
-          && refused.error().getStatus() == 403;
     }
   }
 }
