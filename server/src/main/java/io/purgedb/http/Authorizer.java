@@ -220,8 +220,9 @@ public final class Authorizer {
 
   private CompletableFuture<Route> resolveAndAuthorize(
       Caller caller, Route route, Request request) {
-    if (caller.account() == null && route.pattern().equals("/")) {
-      return completedFuture(ServerRoutes.createAnonymousRootRoute(route, metadata.getCurrent()));
+    if (caller.account() == null && ServerRoutes.ROOT_PATTERNS.contains(route.pattern())) {
+      return completedFuture(
+          ServerRoutes.createAnonymousRootRoute(route, metadata.getCurrent(), request));
     }
     if (!route.needsDatabase()) {
       return completedFuture(authorizeRequest(route, request));

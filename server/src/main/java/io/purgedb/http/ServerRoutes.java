@@ -10,7 +10,6 @@ import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +20,9 @@ import java.util.function.Supplier;
 public final class ServerRoutes {
   /** The CouchDB release whose API this server follows. Clients select features by it. */
   private static final String COUCHDB_VERSION = "3.3.1";
+
+  /** PouchDB takes the parent path of a partition for the root of its server. */
+  static final List<String> ROOT_PATTERNS = List.of("/", "/{name}/_partition");
 
   private final MetadataService metadata;
   private final Supplier<CompletableFuture<Optional<String>>> unavailabilityReason;
@@ -34,8 +36,13 @@ public final class ServerRoutes {
   }
 
   public void addTo(RouteTable routes) {
-    routes.add(
-        HttpMethod.GET, "/", Access.USER, _ -> getMetadata().thenApply(this::describeServer));
+    for (String pattern : ROOT_PATTERNS) {
+      routes.add(
+          HttpMethod.GET,
+          pattern,
+          Access.USER,
+          request -> getMetadata().thenApply(cluster -> describeServer(cluster, request)));
+    }
     routes.add(
         HttpMethod.GET,
         "/_up",
@@ -45,7 +52,7 @@ public final class ServerRoutes {
                 .get()
                 .thenApply(reason -> metadata.findLossReason().or(() -> reason))
                 .thenApply(ServerRoutes::describeHealth));
-    routes.add(HttpMethod.GET, "/{name}/_partition", Access.PUBLIC, this::describePartitionRoot);
+
     routes.add(HttpMethod.GET, "/_all_dbs", Access.SERVER_ADMIN, this::listDatabases);
 
     routes.add(
@@ -58,36 +65,27 @@ public final class ServerRoutes {
     return current.version() > 0 ? completedFuture(current) : metadata.readLatest();
   }
 
-  private Response describeServer(ClusterMetadata cluster) {
+  private Response describeServer(ClusterMetadata cluster, Request request) {
     String version = ServerRoutes.class.getPackage().getImplementationVersion();
     JsonWriter writer = new JsonWriter().beginObject();
     writer.writeName("couchdb").writeString("Welcome");
     writer.writeName("version").writeString(COUCHDB_VERSION);
-    writer.writeName("uuid").writeString(ServerUuid.computeUuid(cluster));
+    writer.writeName("uuid").writeString(computeUuid(cluster, request));
     writer.writeName("vendor").beginObject().writeName("name").writeString("PurgeDB");
     writer.writeName("version").writeString(Objects.requireNonNullElse(version, "unpackaged"));
     return Response.createJson(200, writer.endObject().endObject());
   }
 
-  /**
-   * PouchDB takes the parent path of a partition for the server's root, and identifies the
-   * partition by this uuid and its name. The response does not depend on whether the database
-   * exists.
-   */
-  private CompletableFuture<Response> describePartitionRoot(Request request) {
-    String suffix = "/" + request.getSegments().getFirst() + "/_partition/";
-    return getMetadata()
-        .thenApply(
-            cluster ->
-                Response.serializeJson(
-                    200, Map.of("uuid", ServerUuid.computeUuid(cluster) + suffix)));
+  /** PouchDB identifies an endpoint by this uuid and the last segment of its path. */
+  private static String computeUuid(ClusterMetadata cluster, Request request) {
+    return ServerUuid.computeUuid(cluster) + String.join("/", request.getSegments());
   }
 
   /** The refusal holds the uuid, which an anonymous PouchDB client of a public database needs. */
-  static Route createAnonymousRootRoute(Route root, ClusterMetadata cluster) {
+  static Route createAnonymousRootRoute(Route root, ClusterMetadata cluster, Request request) {
     JsonWriter writer = new JsonWriter().beginObject();
     writer.writeErrorMembers(createUnauthorized("Authentication required."));
-    writer.writeName("uuid").writeString(ServerUuid.computeUuid(cluster));
+    writer.writeName("uuid").writeString(computeUuid(cluster, request));
     Response response = Response.createJson(401, writer.endObject());
     return new Route(
         root.method(),

@@ -107,7 +107,6 @@ final class AccessControlTest {
     assertThat(publicRoutes)
         .containsExactlyInAnyOrder(
             "GET /_up",
-            "GET /{name}/_partition",
             "GET /_session",
             "POST /_session",
             "DELETE /_session",
@@ -121,6 +120,7 @@ final class AccessControlTest {
     assertThat(userRoutes)
         .containsExactlyInAnyOrder(
             "GET /",
+            "GET /{name}/_partition",
             "GET /_uuids",
             "GET /_receipt_key",
             "GET /_session/user",
