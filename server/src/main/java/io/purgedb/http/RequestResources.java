@@ -150,7 +150,9 @@ public final class RequestResources implements Executor {
   /** Reserves the first batch of a query of {@code route}. */
   CompletableFuture<Void> reserveFirstBatch(Route route, Request request) {
     estimateKey = Objects.hash(route.pattern(), request.getSegments().getFirst());
-    return reserveBatch();
+    return RouteClasses.isWaitingPartitionFeed(route, request)
+        ? CompletableFuture.completedFuture(null)
+        : reserveBatch();
   }
 
   /** Completes once a response may produce its next chunk. A feed reserves its own batches. */
@@ -207,13 +209,6 @@ public final class RequestResources implements Executor {
       transfer = reservation;
     }
     return reservation.awaitResize(totalBytes, loop);
-  }
-
-  /** Completes once a search that holds no batch may collect hits of {@code sizeBytes}. */
-  public CompletableFuture<Void> awaitHitMemory(long sizeBytes) {
-    return sizeBytes <= MAX_UNRESERVED_BYTES
-        ? CompletableFuture.completedFuture(null)
-        : awaitTransferMemory(sizeBytes + rowBufferBytes);
   }
 
   public void shrinkTransferMemory(long totalBytes) {

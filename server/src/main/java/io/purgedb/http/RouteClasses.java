@@ -3,6 +3,7 @@ package io.purgedb.http;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -53,6 +54,13 @@ final class RouteClasses {
     return (route.workClass() == WorkClass.QUERY || route.workClass() == WorkClass.BULK)
         && !route.pattern().endsWith("/_bulk_docs")
         && !route.pattern().endsWith("/_verify");
+  }
+
+  /** Such a feed usually loads no batch, and reserves each one that it does load. */
+  static boolean isWaitingPartitionFeed(Route route, Request request) {
+    return route.pattern().equals(PartitionPaths.PREFIX + "/_changes")
+        && !Objects.requireNonNullElse(request.getParameters().findString("feed"), "normal")
+            .equals("normal");
   }
 
   static WorkClass classifyRoute(HttpMethod method, String routePattern) {

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the next changes of each shard after a reader's position. */
@@ -133,6 +134,12 @@ public final class ChangesEvaluator
                           buffer.readBoolean())),
               Codec.createForList(ShardChanges::write, ShardChanges::read))
           .withAffinity(ShardMethod.CopyAffinity.WEAK);
+
+  /** For a reader with a position in one copy only, all of whose rows another copy would repeat. */
+  public static final ShardMethod<Parameters, List<ShardChanges>> PINNED_METHOD =
+      METHOD
+          .withAffinity(ShardMethod.CopyAffinity.STRONG)
+          .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(3));
 
   /** Bounds the purged and local keys that one request passes over, and so its event loop time. */
   private static final int MAX_HIDDEN_KEY_COUNT = 1 << 17;

@@ -11,6 +11,7 @@ import io.purgedb.shard.ChangesEvaluator.Change;
 import io.purgedb.shard.ChangesEvaluator.ShardChanges;
 import io.purgedb.shard.ChangesEvaluator.ShardRange;
 import io.purgedb.shard.FeedToken;
+import io.purgedb.shard.ShardMethod;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.Sweep;
@@ -247,7 +248,7 @@ public final class ChangeFeed {
         .run(
             new ShardQuery<>(
                 database,
-                ChangesEvaluator.METHOD,
+                selectMethod(starts[0]),
                 shards,
                 subset ->
                     new ChangesEvaluator.Parameters(
@@ -269,6 +270,15 @@ public final class ChangeFeed {
             answers ->
                 applyResults(
                     answers.stream().flatMap(answer -> answer.result().stream()).toList()));
+  }
+
+  /** The first sync of a partition gets positions in the other copies only with its last page. */
+  private ShardMethod<ChangesEvaluator.Parameters, List<ShardChanges>> selectMethod(
+      ShardPosition start) {
+    return options.filter().partition() != null
+            && Arrays.stream(start.sequences()).filter(sequence -> sequence != 0).count() == 1
+        ? ChangesEvaluator.PINNED_METHOD
+        : ChangesEvaluator.METHOD;
   }
 
   private int selectCopy(ShardPosition start) {

@@ -97,6 +97,24 @@ class PartitionFeedTest {
   }
 
   @Test
+  void firstSyncStaysWithACopyThatAnswersLate() {
+    List<String> ids = createIds("b:", 50);
+    cluster.write(ids, "{}");
+    int issuerNodeId = cluster.getDatabase().placement().getFirst().getFirst();
+    int nodeId = (issuerNodeId + 1) % 3;
+    ChangeFeed firstPage = openFeed(nodeId, "b", "0", 10);
+    List<Row> rows = readPass(firstPage);
+    cluster.network.delayMessagesUnless(
+        (source, _, message) ->
+            source != issuerNodeId || !new String(message, US_ASCII).contains("b:100049"),
+        Duration.ofSeconds(1));
+
+    rows.addAll(readPass(openFeed(nodeId, "b", getToken(firstPage), NO_LIMIT)));
+
+    assertThat(getIds(rows)).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @Test
   void passOmitsNoDocumentThatIsDeletedOrRecreatedMeanwhile() {
     List<String> ids = createIds("b:", 60);
     cluster.write(ids, "{}");

@@ -6,17 +6,19 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.JsonNode;
 
-/** Reads whole clinics while nothing writes, and checks that each document arrives once. */
+/** Reads whole clinics while nothing writes, and checks that each document arrives. */
 public final class FirstSyncs {
   /** PouchDB's default. */
   private static final int BATCH_SIZE = 100;
 
   private final LoadClient client;
   private final ClinicRecords records;
+  private final LongAdder repeatedRowCount = new LongAdder();
 
   public FirstSyncs(LoadClient client, ClinicRecords records) {
     this.client = client;
@@ -37,6 +39,11 @@ public final class FirstSyncs {
       }
     }
     return latencies;
+  }
+
+  /** Rows repeat if a copy is so late that another one answers. */
+  public long getRepeatedRowCount() {
+    return repeatedRowCount.sum();
   }
 
   /** Pulls {@code clinics} concurrently, and returns the documents per second. */
@@ -119,9 +126,10 @@ public final class FirstSyncs {
   }
 
   private void checkCompleteness(int clinic, List<Integer> numbers) {
-    assertThat(Set.copyOf(numbers).size())
+    int distinctCount = Set.copyOf(numbers).size();
+    repeatedRowCount.add(numbers.size() - distinctCount);
+    assertThat(distinctCount)
         .as("distinct rows of clinic %d", clinic)
-        .isEqualTo(numbers.size())
         .isEqualTo(records.getDocumentCount(clinic));
   }
 }

@@ -45,7 +45,8 @@ final class ClinicsScenario extends ClusterScenario {
 
   @Option(
       names = "--feeds",
-      description = "Live feeds. This process needs an open file for each, and a node for half.")
+      description =
+          "Live feeds. This process needs an open file for each; half as many are needed on a node, and as local ports.")
   private int feedCount = 100_000;
 
   @Option(
@@ -119,6 +120,9 @@ final class ClinicsScenario extends ClusterScenario {
         rate >= 100_000,
         "%,d first syncs at 100,000 documents/s: %,.0f; retries: %s"
             .formatted(firstSyncCount, rate, client.takeRetryCounts()));
+    checkTarget(
+        syncs.getRepeatedRowCount() == 0,
+        "first syncs repeat no row: %,d".formatted(syncs.getRepeatedRowCount()));
     int meanSize = documentCount / clinicCount;
     List<Integer> typicalClinics =
         clinics.stream()
