@@ -1,5 +1,7 @@
 package io.purgedb.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -21,10 +23,20 @@ public record HttpLimits(
 
   public static final HttpLimits DEFAULT =
       new HttpLimits(
-          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 16_384, 1 << 20),
-          8_192,
-          Duration.ofSeconds(10),
-          Duration.ofMinutes(2));
+          computeMaxConnectionCount(), 8_192, Duration.ofSeconds(10), Duration.ofMinutes(2));
+
+  /** Stays below the limit of open files, so that feeds cannot take every connection. */
+  private static int computeMaxConnectionCount() {
+    long descriptorCount =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return Math.clamp(
+        Math.min(
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION,
+            descriptorCount - descriptorCount / 4),
+        16_384,
+        1 << 20);
+  }
 
   /** Bounds the waiting change feeds, so that they leave connections for other requests. */
   int getMaxFeedCount() {
