@@ -48,7 +48,7 @@ public final class IndexBenchmark {
   private static final int WORDS_PER_DOCUMENT = 155;
   private static final int WRITES_PER_TASK = 64;
   private static final int UPDATE_COUNT = 600_000;
-  private static final int QUERY_COUNT = 20_000;
+  private static final int QUERY_COUNT = 2000;
 
   private final EpollEventLoop loop = new EpollEventLoop("worker", IndexBenchmark::halt);
   private final SplittableRandom random = new SplittableRandom();
@@ -101,6 +101,9 @@ public final class IndexBenchmark {
         measureQueries("rank 50000-100000", () -> getWord(random.nextInt(50_000, 100_000)));
         measureQueries("rank 1000-2000", () -> getWord(random.nextInt(1000, 2000)));
         measureQueries("rank 0-10", () -> getWord(random.nextInt(10)));
+        measureQueries(
+            "phrase of ranks 0-10",
+            () -> getWord(random.nextInt(10)) + "-" + getWord(random.nextInt(10)));
       }
       case "scan" -> measure(phase, 2000 * SHARD_COUNT, () -> repeat(2000, _ -> scanRandomRange()));
       case "compact" -> measure(phase, documentCount, this::purgeAndCompact);
@@ -120,12 +123,8 @@ public final class IndexBenchmark {
         (getCpuNanos() - startCpuNanos) / 1e3 / count);
   }
 
-  /** As in a real query, only the first shard returns hits; the others count. */
   private void measureQueries(String name, Supplier<String> texts) {
-    measure(
-        name,
-        QUERY_COUNT * SHARD_COUNT,
-        () -> repeat(QUERY_COUNT, _ -> searchAll(Query.parse(texts.get()))));
+    measure(name, QUERY_COUNT, () -> repeat(QUERY_COUNT, _ -> searchAll(Query.parse(texts.get()))));
   }
 
   private CompletableFuture<Void> searchAll(Query query) {

@@ -12,12 +12,14 @@ import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.search.SortOrder;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,34 @@ class RankingTest {
 
     assertThat(fixture.countHits("J45.909")).isEqualTo(500);
     assertThat(fixture.storeDisk.getBlockingReadCount()).isEqualTo(readCount);
+  }
+
+  @Test
+  void shortSearchDoesNotWaitForLongOnes() {
+    for (int number = 0; number < 1000; number++) {
+      fixture.write("id" + number, "common" + number);
+    }
+    fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
+    fixture.waitUntilIdle();
+    fixture.indexDisk.setCacheMissRate(1);
+    fixture.process.setMaxOffloadDelay(Duration.ofMillis(100));
+    List<CompletableFuture<SearchResult>> longSearches =
+        Stream.generate(() -> fixture.startSearch("common*")).limit(100).toList();
+
+    assertThat(fixture.countHits("common7")).isOne();
+    assertThat(longSearches).filteredOn(CompletableFuture::isDone).hasSizeLessThan(20);
+    assertThat(longSearches).allMatch(search -> fixture.await(search).totalHitCount() == 1000);
+  }
+
+  @Test
+  void findsPhrasesBeyondEveryLimitOfTheBufferAndOfAPage() {
+    fixture.write("long", "a b ".repeat(150_000) + "a c");
+    fixture.write("short", "c a");
+    for (int round = 0; round < 2; round++) {
+      assertThat(Stream.of("b-a-c", "a-b", "b-c", "c-a", "\"b a c\"*").map(fixture::countHits))
+          .containsExactly(1L, 1L, 0L, 1L, 1L);
+      fixture.waitUntilIdle();
+    }
   }
 
   @Test

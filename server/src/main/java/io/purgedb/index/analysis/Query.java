@@ -20,7 +20,9 @@ public sealed interface Query
     List<Query> clauses = new ArrayList<>();
     addTextClauses(true, clauses);
     addTextClauses(false, clauses);
-    return clauses.stream().flatMap(clause -> clause.getWords().stream()).toList();
+    List<TermQuery> words = new ArrayList<>();
+    clauses.forEach(clause -> words.addAll(clause.getWords()));
+    return words;
   }
 
   /** Returns the terms and phrases that add to a score, which are those that are not negated. */
@@ -28,6 +30,16 @@ public sealed interface Query
     List<Query> clauses = new ArrayList<>();
     addTextClauses(true, clauses);
     return clauses;
+  }
+
+  default boolean hasRange() {
+    return switch (this) {
+      case ValueRange _ -> true;
+      case Not(Query clause) -> clause.hasRange();
+      case And(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasRange);
+      case Or(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasRange);
+      case All _, TermQuery _, Phrase _ -> false;
+    };
   }
 
   /** Returns the consecutive words of a term or a phrase, and none for another query. */

@@ -24,6 +24,9 @@ final class ClauseMatches {
   /** Testing a document against a list costs as much as reading this many postings of it. */
   private static final int POSTINGS_PER_PROBE = 512;
 
+  /** Bounds the memory of a phrase that ends with a prefix. */
+  private static final int MAX_PENDING_OCCURRENCE_COUNT = 1 << 19;
+
   /** The cursors of the words in one field. */
   private static final class FieldCursor implements Comparable<FieldCursor> {
     /** Rarest first. */
@@ -118,28 +121,75 @@ final class ClauseMatches {
     }
     DocumentSet.Builder union = scope.createBuilder();
     List<List<TermPostings>> fields = new ArrayList<>();
-    visitFields(
-        lastWord,
-        reader,
-        leadingPostings,
-        (_, postings) -> {
-          if (postings.size() == 1) {
-            postings.getFirst().addDocumentsTo(union);
-          } else if (lastWord.isExact()) {
-            union.addSet(intersectLists(postings, scope));
-          } else {
-            // A prefix may stand for too many words to keep a cursor for each.
-            ClauseMatches expansion = new ClauseMatches(DocumentSet.EMPTY, List.of(postings));
-            TermPostings rarest = postings.get(sortByRarity(postings)[0]);
-            union.addSet(
-                intersectLists(List.of(rarest), scope).selectMembers(expansion::hasPhrase));
-          }
-          if (lastWord.isExact()) {
-            fields.add(postings);
-          }
-        });
+    if (lastWord.isExact()) {
+      visitFields(lastWord, reader, leadingPostings, (_, postings) -> fields.add(postings));
+    } else if (words.size() == 1) {
+      reader.visitTerms(lastWord, (_, postings) -> postings.addDocumentsTo(union));
+    } else {
+      PrefixPhrase phrase = new PrefixPhrase(leadingPostings, scope, union);
+      reader.visitTerms(lastWord, phrase);
+      phrase.addPendingMatches();
+    }
+    for (List<TermPostings> postings : fields) {
+      if (postings.size() == 1) {
+        postings.getFirst().addDocumentsTo(union);
+      } else {
+        union.addSet(intersectLists(postings, scope));
+      }
+    }
     DocumentSet documents = searchScope.restrictSet(union.build());
     return documents.isEmpty() ? NONE : new ClauseMatches(documents, fields);
+  }
+
+  /** Verifies a phrase at once, because its prefix may stand for too many words to keep cursors. */
+  private static final class PrefixPhrase implements PartReader.TermVisitor {
+    private final Long2ObjectMap<List<TermPostings>> leadingPostings;
+    private final DocumentSet candidates;
+    private final DocumentSet.Builder matches;
+    private final Long2ObjectMap<PrefixOccurrences> pendingByField = new Long2ObjectOpenHashMap<>();
+    private int pendingCount;
+
+    PrefixPhrase(
+        Long2ObjectMap<List<TermPostings>> leadingPostings,
+        DocumentSet scope,
+        DocumentSet.Builder matches)
+        throws IOException {
+      this.leadingPostings = leadingPostings;
+      this.matches = matches;
+      DocumentSet.Builder union = scope.createBuilder();
+      for (List<TermPostings> postings : leadingPostings.values()) {
+        union.addSet(intersectLists(postings, scope));
+      }
+      this.candidates = union.build();
+    }
+
+    @Override
+    public void visitTerm(long fieldHash, TermPostings postings) throws IOException {
+      if (leadingPostings.containsKey(fieldHash) && !candidates.isEmpty()) {
+        pendingCount +=
+            pendingByField
+                .computeIfAbsent(fieldHash, (long _) -> new PrefixOccurrences())
+                .addTerm(postings, candidates);
+      }
+      if (pendingCount > MAX_PENDING_OCCURRENCE_COUNT) {
+        addPendingMatches();
+      }
+    }
+
+    void addPendingMatches() throws IOException {
+      for (Long2ObjectMap.Entry<PrefixOccurrences> field : pendingByField.long2ObjectEntrySet()) {
+        List<TermPostings> postings = new ArrayList<>(leadingPostings.get(field.getLongKey()));
+        postings.add(field.getValue());
+        FieldCursor cursor = new FieldCursor(postings);
+        IntArrayList positions = new IntArrayList();
+        DocumentSet.Builder documents = candidates.createBuilder();
+        field.getValue().addDocumentsTo(documents);
+        matches.addSet(
+            documents.build().selectMembers(number -> cursor.hasPhrase(number, positions)));
+      }
+      pendingByField.clear();
+      pendingCount = 0;
+    }
   }
 
   private interface FieldVisitor {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Searches some current copies of one text index together. */
@@ -40,9 +41,13 @@ public final class GroupSearch {
     }
     List<SearchResult> results = new ArrayList<>(groups.size());
     List<CompletableFuture<Void>> searches = new ArrayList<>(groups.size());
-    groups
-        .values()
-        .forEach(group -> searches.add(resources.submitQuery(() -> group.addResult(results))));
+    for (GroupSearch group : groups.values()) {
+      Supplier<CompletableFuture<Void>> search = () -> group.addResult(results);
+      searches.add(
+          request.mayTakeLong()
+              ? resources.submitLongQuery(search)
+              : resources.submitQuery(search));
+    }
     return Futures.awaitAll(searches).thenApply(_ -> results);
   }
 

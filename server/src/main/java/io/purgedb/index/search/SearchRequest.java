@@ -1,6 +1,7 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TermQuery;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
 import java.util.List;
@@ -27,6 +28,8 @@ public record SearchRequest(
     int countLimitPerShard) {
   public static final int NO_COUNT_LIMIT = Integer.MAX_VALUE;
 
+  private static final int MAX_SHORT_WORD_COUNT = 16;
+
   /** Requests the exact count, and the first hits in key order. */
   public static SearchRequest createInKeyOrder(
       long indexId, Query query, @Nullable DocumentKey afterKey, int limit) {
@@ -50,6 +53,14 @@ public record SearchRequest(
   public SearchRequest withPartition(@Nullable Partition newPartition) {
     return new SearchRequest(
         indexId, query, newPartition, order, after, limit, weights, facets, countLimitPerShard);
+  }
+
+  /** Returns whether it scans a dictionary, has many words, or reads values in all partitions. */
+  boolean mayTakeLong() {
+    List<TermQuery> words = query.listWords();
+    return words.size() > MAX_SHORT_WORD_COUNT
+        || !words.stream().allMatch(TermQuery::isExact)
+        || (partition == null && (!facets.isEmpty() || order.usesValues() || query.hasRange()));
   }
 
   /** Returns no clause if the request needs no score. */

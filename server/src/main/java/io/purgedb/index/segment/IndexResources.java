@@ -38,6 +38,9 @@ public final class IndexResources {
   /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
   private final TaskLimiter queries = new TaskLimiter(8);
 
+  /** Leaves most of the {@link #queries} to those that are short. */
+  private final TaskLimiter longQueries = new TaskLimiter(3);
+
   private final Map<WorkClass, ArrayDeque<CompletableFuture<Void>>> queuedStarts =
       new EnumMap<>(WorkClass.class);
 
@@ -65,6 +68,11 @@ public final class IndexResources {
     // Permits that waited in the loop's queue would limit the queries per pass of that queue.
     // The second yield is for queries that one permit's release starts in a row.
     return runInQuantum(() -> submitBounded(queries, () -> runInQuantum(() -> runQuery(query))));
+  }
+
+  /** As {@link #submitQuery}, for a query that may take seconds. */
+  public <T> CompletableFuture<T> submitLongQuery(Supplier<CompletableFuture<T>> query) {
+    return submitBounded(longQueries, () -> submitQuery(query));
   }
 
   private static <T> CompletableFuture<T> submitBounded(
