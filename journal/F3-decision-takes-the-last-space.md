@@ -4,8 +4,9 @@
 
 **Symptom.** On full disks, a large selector order stayed `running`, so its rule blocked the edits and purges of its matches.
 
-**Fix.** A decision that gets 507 is replaced by one that cancels the orders with more than 64 matches.
+**First fix.** A decision that got 507 was replaced by one that cancelled the large orders. If the decision just fitted, the order still stayed `running`:
+Apply and every new owner wrote it again, when a cancellation was no longer safe.
 
-**Remains.** If the decision just fits, the order stays `running`. The likely cause is that `saveDecision` writes it a second time, when a cancellation is no longer safe.
+**Fix.** More than 64 targets are stored once, before the decision, which holds only their hash. If that write gets 507, the order is cancelled.
 
-**Test** (expected to fail). `DiskReserveTest.orderWhoseDecisionTakesTheLastFreeSpaceEnds`.
+**Test.** `DiskReserveTest.orderWhoseDecisionTakesTheLastFreeSpaceEnds`.

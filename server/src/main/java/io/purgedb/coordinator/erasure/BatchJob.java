@@ -34,11 +34,8 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
 
   record Selected(List<String> orderIds) implements Event {}
 
-  /**
-   * {@code decisions} are proposals until they are stored. If the disks lack the space, {@code
-   * smallDecisions} replace them, which cancel the orders with many matches.
-   */
-  record Prepared(List<Decision> decisions, List<Decision> smallDecisions) implements Event {}
+  /** {@code decisions} are proposals until they are stored. */
+  record Prepared(List<Decision> decisions) implements Event {}
 
   record Applied() implements Event {}
 
@@ -70,16 +67,6 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
       case Prepared prepared -> enterState(new BatchState.Applying(prepared.decisions));
       case Applied _ -> enterState(new BatchState.Idle());
     };
-  }
-
-  /**
-   * The later proposal of an owner supersedes its earlier one, unless a new owner has read that.
-   */
-  @Override
-  public @Nullable Event findFullDiskEvent(Event event) {
-    return event instanceof Prepared prepared && !prepared.smallDecisions.equals(prepared.decisions)
-        ? new Prepared(prepared.smallDecisions, prepared.smallDecisions)
-        : null;
   }
 
   private static Step<BatchState, Effect> enterState(BatchState state) {
@@ -135,12 +122,21 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
         .thenComposeAsync(ids -> ids.isEmpty() ? selectOrders() : completedFuture(ids), loop);
   }
 
-  /** An order without a request is saved, so an earlier attempt has applied its decision. */
+  /**
+   * An order without its targets or its request is saved, so an earlier attempt has applied its
+   * decision.
+   */
   private CompletableFuture<?> applyDecisions(List<Decision> decisions) {
     Map<String, Decision> decisionsByOrderId = new LinkedHashMap<>();
-    decisions.forEach(decision -> decisionsByOrderId.put(decision.orderId(), decision));
+
     return resources
         .mapRecords(decisions, records::saveDecision)
+        .thenCompose(_ -> resources.mapRecords(decisions, records::loadTargets))
+        .thenAccept(
+            loaded ->
+                loaded.stream()
+                    .flatMap(Optional::stream)
+                    .forEach(decision -> decisionsByOrderId.put(decision.orderId(), decision)))
         .thenCompose(_ -> readRequests(List.copyOf(decisionsByOrderId.keySet())))
         .thenComposeAsync(
             requests ->

@@ -3,10 +3,12 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +19,11 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
   /** If {@code needsPrepare} is true, {@code decision} lacks the matches of this database. */
   private record Entry(OrderRequest request, Decision decision, boolean needsPrepare) {}
 
-  /** Keeps the decisions within the size limit of a document. */
+  /** Bounds the memory of a batch. */
   private static final int MAX_MATCH_COUNT = 2 * ErasureService.MAX_TARGET_COUNT;
 
-  /** A cancellation would save at most 2 KiB of such a decision. */
-  private static final int MAX_SMALL_MATCH_COUNT = 64;
+  /** About 64 targets. More are stored by themselves, so the state of a batch stays small. */
+  private static final int MAX_INLINE_TARGETS_LENGTH = 2048;
 
   CompletableFuture<BatchJob.Event> prepareOrders(List<OrderRequest> requests) {
     EventLoop loop = resources.loop();
@@ -31,7 +33,8 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
             entries ->
                 prepareRules(entries)
                     .thenCompose(
-                        findings -> loop.offload(() -> proposeDecisions(entries, findings))),
+                        findings -> loop.offload(() -> proposeDecisions(entries, findings)))
+                    .thenCompose(decisions -> saveLargeTargets(entries, decisions)),
             loop);
   }
 
@@ -99,7 +102,7 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
                         resources.loop()));
   }
 
-  private BatchJob.Prepared proposeDecisions(
+  private List<Decision> proposeDecisions(
       List<Entry> entries, Map<String, DatabaseScan.Findings> findingsByOrderId) {
     List<Decision> decisions = new ArrayList<>();
     int matchCount = 0;
@@ -118,21 +121,34 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
             decision.withMatches(findings.matches, records.deriveDigestKey(decision.orderId())));
       }
     }
-    return new BatchJob.Prepared(decisions, cancelLargeDecisions(entries, decisions));
+    return decisions;
   }
 
-  /** {@code decisions} are in the order of {@code entries}. */
-  private static List<Decision> cancelLargeDecisions(
+  /**
+   * Cancels the orders whose targets do not fit on the disks. {@code decisions} are in the order of
+   * {@code entries}.
+   */
+  private CompletableFuture<BatchJob.Event> saveLargeTargets(
       List<Entry> entries, List<Decision> decisions) {
-    List<Decision> smallDecisions = new ArrayList<>(decisions);
-    for (int index = 0; index < entries.size(); index++) {
-      Decision initial = entries.get(index).decision;
-      long matchCount =
-          decisions.get(index).outcome().targetCount() - initial.outcome().targetCount();
-      if (matchCount > MAX_SMALL_MATCH_COUNT) {
-        smallDecisions.set(index, initial.withError(OrderFailures.DISKS_FULL, true));
-      }
+    List<CompletableFuture<Decision>> results = new ArrayList<>();
+    for (Decision decision : decisions) {
+      Decision cancellation =
+          entries.get(results.size()).decision.withError(OrderFailures.DISKS_FULL, true);
+      boolean isCancellable = entries.get(results.size()).needsPrepare;
+      results.add(
+          decision.targets().length() <= MAX_INLINE_TARGETS_LENGTH
+              ? completedFuture(decision)
+              : resources
+                  .recordSteps()
+                  .submitStep(() -> records.saveTargets(decision))
+                  .exceptionallyCompose(
+                      failure ->
+                          isCancellable
+                                  && (DatabaseException.hasStatus(failure, 507)
+                                      || DatabaseException.hasStatus(failure, 413))
+                              ? completedFuture(cancellation)
+                              : CompletableFuture.failedFuture(failure)));
     }
-    return smallDecisions;
+    return Futures.collectAll(results).thenApply(BatchJob.Prepared::new);
   }
 }

@@ -20,18 +20,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param targetProduct as in {@link OrderRequest}, with {@code targets}
  * @param targets in Base64: the key, the epoch and the generation of each
+ * @param targetsHash if not null, {@code targets} is empty, and this names it in the {@link
+ *     OrderRecords}
  */
 record Decision(
     String orderId,
     OrderRecord.Outcome outcome,
     @Nullable BigInteger targetProduct,
-    String targets) {
+    String targets,
+    @Nullable DocumentKey targetsHash) {
   private static final int TARGET_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
   /** Returns the decision of an order without a match. */
   static Decision createEmpty(OrderRequest request, DigestKey key) {
     return new Decision(
-        request.order().getId(), request.computeOutcome(key), request.targetProduct(), "");
+        request.order().getId(), request.computeOutcome(key), request.targetProduct(), "", null);
   }
 
   /**
@@ -52,11 +55,17 @@ record Decision(
         orderId,
         outcome.withAllPurged(newIds.size(), product == null ? null : key.digestTargets(product)),
         product,
-        encodeTargets(allTargets.stream().distinct().toList()));
+        encodeTargets(allTargets.stream().distinct().toList()),
+        null);
   }
 
   Decision withError(String reason, boolean cancelsRule) {
-    return new Decision(orderId, outcome.withError(reason, cancelsRule), targetProduct, targets);
+    return new Decision(
+        orderId, outcome.withError(reason, cancelsRule), targetProduct, targets, targetsHash);
+  }
+
+  Decision withTargets(String newTargets, @Nullable DocumentKey newHash) {
+    return new Decision(orderId, outcome, targetProduct, newTargets, newHash);
   }
 
   List<RuleTarget> decodeTargets() {

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code erasure/open/<id>/order}: the {@link OrderRequest}, until the order is saved.
  *   <li>{@code erasure/open/<id>/decision}: the {@link Decision}, until the order is saved.
+ *   <li>{@code erasure/open/<id>/targets}: the targets of each large proposed decision, for as
+ *       long.
  *   <li>{@code erasure/open/<id>/marker}: keeps a saved order unfinished until it is erased.
  *   <li>{@code erasure/open/<id>/release}: a requested release, until it is saved.
  *   <li>{@code erasure/receipt/<id>}: the {@link OrderRecord}, for as long as the database exists.
@@ -57,6 +59,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   private static final String OPEN_PREFIX = "erasure/open/";
   private static final String REQUEST_SUFFIX = "/order";
   private static final String DECISION_SUFFIX = "/decision";
+  private static final String TARGETS_SUFFIX = "/targets";
   private static final String MARKER_SUFFIX = "/marker";
   private static final int PAGE_SIZE = 256;
   private static final MonotonicDocument.Format<OrderRecord> RECORD_FORMAT =
@@ -132,6 +135,37 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         .thenApply(bodies -> bodies.findFirst().map(this::parseRequest));
   }
 
+  /** Returns {@code decision} with a reference in place of its targets. */
+  CompletableFuture<Decision> saveTargets(Decision decision) {
+    DocumentKey hash =
+        DocumentKey.compute(
+            database.hashKey(), AdminJson.MAPPER.writeValueAsBytes(List.of(decision.targets())));
+    return createOpenDocument(decision.orderId(), TARGETS_SUFFIX, List.of(decision.targets()))
+        .thenApply(_ -> decision.withTargets("", hash));
+  }
+
+  /**
+   * Reverses {@link #saveTargets}. Returns nothing if the order is saved, or if a backup lacked its
+   * targets.
+   */
+  CompletableFuture<Optional<Decision>> loadTargets(Decision decision) {
+    return decision.targetsHash() == null
+        ? completedFuture(Optional.of(decision))
+        : readOpenBodies(decision.orderId(), TARGETS_SUFFIX)
+            .thenApply(
+                bodies ->
+                    bodies
+                        .filter(
+                            body ->
+                                DocumentKey.compute(database.hashKey(), body)
+                                    .equals(decision.targetsHash()))
+                        .findFirst()
+                        .map(
+                            body ->
+                                decision.withTargets(
+                                    AdminJson.MAPPER.readValue(body, String[].class)[0], null)));
+  }
+
   /** Call it before Apply. A restore or deletion that interrupts Apply copies no batch. */
   CompletableFuture<Decision> saveDecision(Decision decision) {
     return createOpenDocument(decision.orderId(), DECISION_SUFFIX, decision)
@@ -145,7 +179,9 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             bodies ->
                 bodies
                     .map(body -> AdminJson.MAPPER.readValue(body, Decision.class))
-                    .max(Comparator.comparingLong(each -> each.outcome().targetCount())));
+                    .max(Comparator.comparingLong(each -> each.outcome().targetCount())))
+        .thenCompose(
+            decision -> decision.map(this::loadTargets).orElse(completedFuture(Optional.empty())));
   }
 
   /** Purges the request and the decision of a saved order, which stays unfinished. */
@@ -157,7 +193,9 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             _ ->
                 order.submission().kind() == Receipt.Kind.IDS
                     ? completedFuture(null)
-                    : purgeOpenDocument(orderId, DECISION_SUFFIX));
+                    : CompletableFuture.allOf(
+                        purgeOpenDocument(orderId, DECISION_SUFFIX),
+                        purgeOpenDocument(orderId, TARGETS_SUFFIX)));
   }
 
   CompletableFuture<?> markUnfinished(String orderId) {

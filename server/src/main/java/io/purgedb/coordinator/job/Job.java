@@ -20,14 +20,6 @@ public interface Job<S, F, E> {
   /** A pure function. {@code event} is null when an owner starts from a stored state. */
   Step<S, F> step(S state, @Nullable E event);
 
-  /**
-   * Returns the event that replaces {@code event} if storing its state fails with status 507, or
-   * null to end the attempt. A later owner may still read that state.
-   */
-  default @Nullable E findFullDiskEvent(E event) {
-    return null;
-  }
-
   /** A failure that changes the state must be returned as an event. Any other ends the attempt. */
   CompletableFuture<E> runEffect(F effect, long fencingToken);
 }

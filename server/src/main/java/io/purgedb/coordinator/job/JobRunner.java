@@ -7,7 +7,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -87,22 +86,8 @@ public final class JobRunner {
         runEffect(step, fencingToken);
         return;
       }
-      E fullDiskEvent = event == null ? null : job.findFullDiskEvent(event);
       continueAfter(
-          () ->
-              store
-                  .saveState(step.state(), fencingToken)
-                  .handle(
-                      (_, failure) -> Optional.ofNullable(failure).map(DatabaseException::unwrap)),
-          failure -> {
-            if (failure.isEmpty()) {
-              runEffect(step, fencingToken);
-            } else if (fullDiskEvent != null && DatabaseException.hasStatus(failure.get(), 507)) {
-              runStep(state, fullDiskEvent, fencingToken);
-            } else {
-              handleFailure(failure.get());
-            }
-          });
+          () -> store.saveState(step.state(), fencingToken), _ -> runEffect(step, fencingToken));
     }
 
     private void runEffect(Job.Step<S, F> step, long fencingToken) {

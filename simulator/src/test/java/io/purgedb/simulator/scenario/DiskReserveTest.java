@@ -68,8 +68,7 @@ class DiskReserveTest {
   void orderWhoseDecisionTakesTheLastFreeSpaceEnds() {
     Receipt receipt = runOrderWithManyMatches(RESERVE_BYTES * 3 / 4);
 
-    KnownBugs.expectFailure(
-        "F3", () -> assertThat(receipt.state()).isNotEqualTo(Receipt.State.RUNNING));
+    assertThat(receipt.state()).isNotEqualTo(Receipt.State.RUNNING);
   }
 
   @SeededTest
