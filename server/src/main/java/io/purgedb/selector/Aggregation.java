@@ -166,8 +166,8 @@ public final class Aggregation {
         row.set(column, addNumbers(previous, value));
       } else if (!value.isNull()
           && (previous.isNull()
-              || Collation.UNICODE.compare(value, previous) * (operator == Operator.MIN ? -1 : 1)
-                  > 0)) {
+              || Integer.signum(Collation.UNICODE.compare(value, previous))
+                  == (operator == Operator.MIN ? -1 : 1))) {
         row.set(column, retainValue(value, JsonTrees.serialize(previous).length));
       }
     }
