@@ -87,8 +87,8 @@ public final class IndexManager {
   private final DirectoryEraser eraser;
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
-  private Map<ShardStore, List<IndexDefinition>> definitionsByCopy = new HashMap<>();
-  private Map<Long, FieldAnalyzer> fieldAnalyzersByDatabaseId = Map.of();
+  private final Map<ShardStore, List<IndexDefinition>> definitionsByCopy = new HashMap<>();
+  private final Map<Long, FieldAnalyzer> fieldAnalyzersByDatabaseId = new HashMap<>();
   private @Nullable CopyLookup lastLookup;
   private @Nullable CatchUp lastCatchUp;
 
@@ -107,12 +107,15 @@ public final class IndexManager {
   }
 
   /**
-   * Sets the field indexes that the next {@link #setCopies} opens or builds, and erases the others.
+   * Sets the field indexes that the next update of {@code copies} opens or builds, and erases their
+   * others.
    */
-  public void setFieldAnalyzers(Map<Long, FieldAnalyzer> analyzersByDatabaseId) {
-    fieldAnalyzersByDatabaseId = analyzersByDatabaseId;
-    for (ShardStore copy : List.copyOf(indexesByCopy.keySet())) {
-      FieldAnalyzer analyzer = analyzersByDatabaseId.get(copy.getShard().databaseId());
+  public void setFieldAnalyzers(
+      Set<ShardStore> copies, Map<Long, FieldAnalyzer> analyzersByDatabaseId) {
+    for (ShardStore copy : copies) {
+      FieldAnalyzer analyzer =
+          fieldAnalyzersByDatabaseId.compute(
+              copy.getShard().databaseId(), (id, _) -> analyzersByDatabaseId.get(id));
       FedCopy fed = findCopy(copy, FIELD_INDEX);
       if (fed != null
           && (analyzer == null
@@ -160,14 +163,29 @@ public final class IndexManager {
         List.copyOf(Objects.requireNonNull(indexesByCopy.remove(copy))).forEach(this::removeCopy);
       }
     }
-    Map<ShardStore, List<IndexDefinition>> previousDefinitions = definitionsByCopy;
-    definitionsByCopy = new HashMap<>(copies);
+    definitionsByCopy.keySet().retainAll(copies.keySet());
+    fieldAnalyzersByDatabaseId
+        .keySet()
+        .retainAll(
+            copies.keySet().stream()
+                .map(copy -> copy.getShard().databaseId())
+                .collect(Collectors.toSet()));
+    updateCopies(copies, isFirstCopy);
+  }
+
+  /** As {@link #setCopies}, which must have run once, but keeps the other copies. */
+  public void updateCopies(
+      Map<ShardStore, List<IndexDefinition>> copies, Predicate<ShardStore> isFirstCopy) {
+    if (isClosed) {
+      return;
+    }
     copies.entrySet().stream()
-        .filter(entry -> !entry.getValue().equals(previousDefinitions.get(entry.getKey())))
+        .filter(entry -> !entry.getValue().equals(definitionsByCopy.get(entry.getKey())))
         .sorted(Comparator.comparing(entry -> entry.getKey().getShard()))
         .forEach(
             entry ->
                 setDefinitions(entry.getKey(), entry.getValue(), isFirstCopy.test(entry.getKey())));
+    definitionsByCopy.putAll(copies);
     if (!isStarted) {
       isStarted = true;
       eraser.eraseUnused(directory, indexesByPath::containsKey);

@@ -19,7 +19,9 @@ import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.Replication;
+import io.purgedb.replication.copy.CopyUpdate;
 import io.purgedb.replication.copy.ReplicationConfig;
+import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.WitnessFile;
 import io.purgedb.rule.FieldSet;
 import io.purgedb.runtime.EventLoop;
@@ -39,6 +41,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -91,7 +94,7 @@ public final class Worker {
   private final JobRunner jobRunner;
   private final ErasureWorker erasureWorker;
   private final StoreRegistration registration;
-  private Map<ShardStore, ConsumerInput> consumerInputs = Map.of();
+  private final Map<ShardStore, ConsumerInput> consumerInputs = new HashMap<>();
 
   /** Opens the worker's files in {@code directory} and starts it. Blocks; call it on the loop. */
   public Worker(
@@ -213,43 +216,42 @@ public final class Worker {
     return indexManager.close().thenCompose(_ -> store.close());
   }
 
-  /** Updates the consumers and indexes of the copies that {@code metadata} changes. */
-  private void updateCopies(ClusterMetadata metadata) {
-    Map<Long, DatabaseInfo> databasesById = new HashMap<>();
-    for (DatabaseInfo database : metadata.databases().values()) {
-      databasesById.put(database.id(), database);
-    }
+  /** Updates the consumers and indexes of the copies in {@code update}. */
+  private void updateCopies(CopyUpdate update) {
+    ClusterMetadata metadata = update.metadata();
     Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();
     Set<ShardStore> firstCopies = new HashSet<>();
     Map<Long, FieldAnalyzer> fieldAnalyzers = new HashMap<>();
-    Map<ShardStore, ConsumerInput> nextInputs = HashMap.newHashMap(consumerInputs.size());
-    for (ShardStore copy : store.getShards()) {
-      DatabaseInfo database = databasesById.get(copy.getShard().databaseId());
-      if (database != null) {
-        ConsumerInput input = new ConsumerInput(copy.getIntegrityId(), database.properties());
-        nextInputs.put(copy, input);
-        FieldSet fields = ErasureFields.listFields(database);
-        if (!fields.pathHashes().isEmpty()) {
-          fieldAnalyzers.computeIfAbsent(
-              database.id(), _ -> new FieldAnalyzer(database.hashKey(), fields));
-        }
-        if (!input.equals(consumerInputs.get(copy))) {
-          ConsumerCheckpoints.updateCopy(copy, database);
-        }
-        copies.put(
-            copy,
-            database.isPartitioned()
-                ? Stream.concat(database.indexes().stream(), Stream.of(IndexDefinition.TOMBSTONES))
-                    .toList()
-                : database.indexes());
-        if (database.hasFirstCopyOn(copy.getShard().index(), rpc.getLocalNodeId())) {
-          firstCopies.add(copy);
-        }
+    for (ShardCopy updated : update.copies()) {
+      ShardStore copy = Objects.requireNonNull(store.findShard(updated.getShard()));
+      DatabaseInfo database = metadata.getDatabase(copy.getShard().databaseId());
+      ConsumerInput input = new ConsumerInput(copy.getIntegrityId(), database.properties());
+      FieldSet fields = ErasureFields.listFields(database);
+      if (!fields.pathHashes().isEmpty()) {
+        fieldAnalyzers.computeIfAbsent(
+            database.id(), _ -> new FieldAnalyzer(database.hashKey(), fields));
+      }
+      if (!input.equals(consumerInputs.put(copy, input))) {
+        ConsumerCheckpoints.updateCopy(copy, database);
+      }
+      copies.put(
+          copy,
+          database.isPartitioned()
+              ? Stream.concat(database.indexes().stream(), Stream.of(IndexDefinition.TOMBSTONES))
+                  .toList()
+              : database.indexes());
+      if (database.hasFirstCopyOn(copy.getShard().index(), rpc.getLocalNodeId())) {
+        firstCopies.add(copy);
       }
     }
-    consumerInputs = nextInputs;
-    indexManager.setFieldAnalyzers(fieldAnalyzers);
-    indexManager.setCopies(copies, firstCopies::contains);
+
+    indexManager.setFieldAnalyzers(copies.keySet(), fieldAnalyzers);
+    if (update.isComplete()) {
+      consumerInputs.keySet().retainAll(copies.keySet());
+      indexManager.setCopies(copies, firstCopies::contains);
+    } else {
+      indexManager.updateCopies(copies, firstCopies::contains);
+    }
     registration.setAppliedState(metadata);
   }
 }

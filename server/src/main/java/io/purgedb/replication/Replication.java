@@ -14,6 +14,7 @@ import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.replication.copy.CopyUpdate;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.QuorumContext;
@@ -99,7 +100,7 @@ public final class Replication implements ChangeCursors {
   private final MoveDriver moveDriver;
   private final CheckpointExpiry expiry;
   private final EditAdmission.Services admissionServices;
-  private Consumer<ClusterMetadata> copiesListener = _ -> {};
+  private Consumer<CopyUpdate> copiesListener = _ -> {};
   private long appliedVersion;
   private boolean isReadingHorizon;
   private boolean isStopping;
@@ -164,7 +165,7 @@ public final class Replication implements ChangeCursors {
   }
 
   /** Starts to follow the metadata. {@code listener} runs after the copies match a new state. */
-  public void start(@Nullable WitnessFile witnessFile, Consumer<ClusterMetadata> listener) {
+  public void start(@Nullable WitnessFile witnessFile, Consumer<CopyUpdate> listener) {
     copiesListener = listener;
     if (witnessFile != null) {
       witnesses.addFile(witnessFile);
@@ -484,14 +485,15 @@ public final class Replication implements ChangeCursors {
 
   private void updateCopies(ClusterMetadata metadata) {
     updateFences();
-    if (copies.applyMetadata(metadata)) {
+    CopyUpdate update = copies.applyMetadata(metadata);
+    if (update != null) {
       appliedVersion = metadata.version();
       editGate.applyMetadata(metadata);
       writer.forgetFormerStates();
-      antiEntropy.updateLinks();
+      antiEntropy.updateLinks(update);
       witnesses.applyMetadata();
       recovery.requestIncarnations();
-      copiesListener.accept(metadata);
+      copiesListener.accept(update);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseTable;
 import io.purgedb.cluster.MetadataHistory;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -53,6 +55,15 @@ public final class LocalCopies {
   private static final long UNKNOWN_HORIZON = Long.MAX_VALUE;
   private static final long PEER_GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Everything besides its own database on which the update of a copy depends. */
+  private record SharedInput(
+      Map<Integer, NodeInfo> nodes,
+      Map<String, String> properties,
+      List<MetadataHistory.Timeline> timelines,
+      long continuityId,
+      long lossProofId,
+      long otherStoreVersion) {}
+
   public final CopyActivity activity;
 
   final StoreIdentity identity;
@@ -71,6 +82,10 @@ public final class LocalCopies {
   private long continuityId;
   private long horizon = UNKNOWN_HORIZON;
   private long appliedVersion;
+  private DatabaseTable appliedDatabases = DatabaseTable.copyOf(Map.of());
+
+  /** Null if the next update must visit every copy. */
+  private @Nullable SharedInput appliedInput;
 
   /** The horizon that this process read, until the metadata names no other store. */
   private long otherStoreHorizon = UNKNOWN_HORIZON;
@@ -190,25 +205,25 @@ public final class LocalCopies {
     continuityId = store.getContinuityId();
     horizon = Math.max(latestVersion, appliedVersion);
     otherStoreHorizon = horizon;
-    clearLossesOfIncomingCopies();
+    clearLossesOfIncomingCopies(copies.values());
     save();
   }
 
   /**
    * Creates, updates and drops copies as {@code metadata} places them.
    *
-   * @return false, without a change, if the store has already applied a later version, or belongs
-   *     to another cluster or history
+   * @return null, without a change, if the store has already applied a later version, or belongs to
+   *     another cluster or history
    */
-  public boolean applyMetadata(ClusterMetadata metadata) {
+  public @Nullable CopyUpdate applyMetadata(ClusterMetadata metadata) {
     byte[] savedClusterId = store.getAttribute(CLUSTER_ATTRIBUTE);
     if (savedClusterId != null && !new String(savedClusterId, UTF_8).equals(metadata.clusterId())) {
       haltOnMetadataMismatch(
           "cluster id " + new String(savedClusterId, UTF_8), "cluster id " + metadata.clusterId());
-      return false;
+      return null;
     }
     if (metadata.version() < appliedVersion) {
-      return false;
+      return null;
     }
     MetadataHistory history = metadata.getHistory();
     MetadataHistory appliedHistory = AppliedHistory.readHistory(store, appliedVersion);
@@ -219,7 +234,7 @@ public final class LocalCopies {
       dropCopies(shard -> shard.databaseId() > commonVersion);
     } else if (!history.includesState(appliedHistory)) {
       haltOnMetadataMismatch(appliedHistory.describeState(), history.describeState());
-      return false;
+      return null;
     }
     AppliedHistory.writeHistory(store, history);
     clusterId = metadata.clusterId();
@@ -253,7 +268,25 @@ public final class LocalCopies {
             .toList();
     Map<ShardId, ShardCopy> nextCopies = new LinkedHashMap<>();
     Map<ShardId, ReplicaSet> nextReplicaSets = new HashMap<>();
-    for (DatabaseInfo database : metadata.databases().values()) {
+    SharedInput input =
+        new SharedInput(
+            metadata.nodes(),
+            metadata.properties(),
+            metadata.timelines(),
+            store.getContinuityId(),
+            lossProofId,
+            otherStoreVersion);
+    List<String> changedNames = metadata.databases().listChangedNames(appliedDatabases);
+    boolean isComplete =
+        !input.equals(appliedInput)
+            || !hasReachedHorizon()
+            || changedNames.stream()
+                .anyMatch(
+                    name ->
+                        changesPlacement(
+                            appliedDatabases.get(name), metadata.databases().get(name)));
+    for (String name : isComplete ? metadata.databases().keySet() : changedNames) {
+      DatabaseInfo database = Objects.requireNonNull(metadata.databases().get(name));
       for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
         ShardId shard = new ShardId(database.id(), shardIndex);
         if (shard.getWorkerIndex(workerCount) != workerIndex) {
@@ -273,20 +306,38 @@ public final class LocalCopies {
             new ReplicaSet(shard, nodeIds, metadata.nodes(), heldCopy, rpc, loop.getNanos()));
       }
     }
-    dropCopies(shard -> !nextCopies.containsKey(shard) && shard.databaseId() <= metadata.version());
-    copies = nextCopies;
-    ruleIndexesByDatabaseId
-        .keySet()
-        .retainAll(copies.keySet().stream().map(ShardId::databaseId).collect(Collectors.toSet()));
+    if (isComplete) {
+      dropCopies(
+          shard -> !nextCopies.containsKey(shard) && shard.databaseId() <= metadata.version());
+      copies = nextCopies;
+      replicaSets = nextReplicaSets;
+      ruleIndexesByDatabaseId
+          .keySet()
+          .retainAll(copies.keySet().stream().map(ShardId::databaseId).collect(Collectors.toSet()));
+    } else {
+      copies.putAll(nextCopies);
+      replicaSets.putAll(nextReplicaSets);
+    }
     if (isRolledBack) {
       copies.values().forEach(ShardCopy::recordLoss);
     }
-    replicaSets = nextReplicaSets;
+    appliedInput = input;
+    appliedDatabases = metadata.databases();
     appliedVersion = metadata.version();
     horizon = Math.max(horizon, appliedVersion);
-    clearLossesOfIncomingCopies();
+    clearLossesOfIncomingCopies(nextCopies.values());
     save();
-    return true;
+    return new CopyUpdate(metadata, nextCopies.values(), isComplete);
+  }
+
+  private static boolean changesPlacement(
+      @Nullable DatabaseInfo previous, @Nullable DatabaseInfo next) {
+    return previous != null
+        && (next == null
+            || next.id() != previous.id()
+            || !next.placement().equals(previous.placement())
+            || !next.generations().equals(previous.generations())
+            || !next.moves().equals(previous.moves()));
   }
 
   /**
@@ -341,6 +392,7 @@ public final class LocalCopies {
 
   /** Erases the copy. The next {@link #applyMetadata} creates an empty one if it is assigned. */
   public void dropCopy(ShardId shard) {
+    appliedInput = null;
     ShardCopy dropped = copies.remove(shard);
     if (dropped != null) {
       dropped.close();
@@ -457,9 +509,9 @@ public final class LocalCopies {
    * An incoming copy has never voted, so it has lost no saved change. Below the horizon, another
    * disk of this node may have applied the cut-over and voted.
    */
-  private void clearLossesOfIncomingCopies() {
+  private void clearLossesOfIncomingCopies(Collection<ShardCopy> candidates) {
     if (hasReachedHorizon()) {
-      copies.values().stream()
+      candidates.stream()
           .filter(copy -> copy.role.getKind() == CopyRole.Kind.INCOMING)
           .forEach(copy -> copy.lossGuard.recordRecovery());
     }

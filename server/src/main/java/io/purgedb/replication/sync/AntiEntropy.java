@@ -1,6 +1,7 @@
 package io.purgedb.replication.sync;
 
 import io.purgedb.replication.copy.CopyRole;
+import io.purgedb.replication.copy.CopyUpdate;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
@@ -64,10 +65,11 @@ public final class AntiEntropy {
   }
 
   /** Regroups the links by node after a change of the placement. */
-  public void updateLinks() {
-
-    sessions.values().forEach(session -> session.links.clear());
-    for (ShardCopy copy : copies.getCopies()) {
+  public void updateLinks(CopyUpdate update) {
+    if (update.isComplete()) {
+      sessions.values().forEach(session -> session.links.clear());
+    }
+    for (ShardCopy copy : update.copies()) {
       for (PeerLink link : copy.role.getPulledLinks()) {
         getSession(link).links.put(copy.getShard(), link);
       }

@@ -1,0 +1,13 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.cluster.ClusterMetadata;
+import java.util.Collection;
+
+/**
+ * The copies that a worker has created or updated for {@code metadata}.
+ *
+ * @param isComplete whether {@code copies} are all of the worker's copies. Otherwise the others are
+ *     unchanged, and none was dropped or moved
+ */
+public record CopyUpdate(
+    ClusterMetadata metadata, Collection<ShardCopy> copies, boolean isComplete) {}
