@@ -161,18 +161,30 @@ public final class JsonScanner {
       skipValue();
       return;
     }
-    int depth = 0;
-    boolean isInString = false;
+    JsonNesting nesting = new JsonNesting();
     do {
-      switch (getByte(offset++)) {
-        case END -> throw createError("unterminated value");
-        case '\\' -> offset++;
-        case '"' -> isInString = !isInString;
-        case '{', '[' -> depth += isInString ? 0 : 1;
-        case '}', ']' -> depth -= isInString ? 0 : 1;
-        default -> {}
+      if (offset == bytes.length) {
+        throw createError("unterminated value");
       }
-    } while (isInString || depth > 0);
+      nesting.addByte(bytes[offset++]);
+    } while (nesting.isInString() || nesting.getDepth() > 0);
+  }
+
+  /** Returns the valid {@code json} without whitespace between tokens. Overwrites its argument. */
+  public static byte[] removeWhitespace(byte[] json) {
+    JsonScanner scanner = new JsonScanner(json);
+    int size = 0;
+    for (int next = scanner.peekByte(); next != END; next = scanner.peekByte()) {
+      if (next == '"') {
+        int start = scanner.offset;
+        scanner.skipString();
+        System.arraycopy(json, start, json, size, scanner.offset - start);
+        size += scanner.offset - start;
+      } else {
+        json[size++] = json[scanner.offset++];
+      }
+    }
+    return Arrays.copyOf(json, size);
   }
 
   /** Requires that only whitespace remains. */

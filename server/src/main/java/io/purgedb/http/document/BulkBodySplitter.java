@@ -1,5 +1,6 @@
 package io.purgedb.http.document;
 
+import io.purgedb.http.JsonNesting;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.model.DatabaseException;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -25,14 +26,12 @@ final class BulkBodySplitter {
 
   private final ByteArrayList envelope = new ByteArrayList();
   private final List<Group> groups = new ArrayList<>();
+  private final JsonNesting nesting = new JsonNesting();
   private int firstGroupOffset;
   private int groupSizeBytes;
   private int elementSizeBytes;
   private int nameOffset = -1;
-  private int depth;
   private boolean isInDocs;
-  private boolean isInString;
-  private boolean isEscaped;
 
   void scanBytes(byte[] bytes, int length) {
     for (int index = 0; index < length; index++) {
@@ -58,17 +57,9 @@ final class BulkBodySplitter {
   }
 
   private void scanByte(byte next) {
-    boolean isStructural = !isInString;
-    if (isInString) {
-      isInString = isEscaped || next != '"';
-      isEscaped = !isEscaped && next == '\\';
-    } else if (next == '{' || next == '[') {
-      depth++;
-    } else if (next == '}' || next == ']') {
-      depth--;
-    } else {
-      isInString = next == '"';
-    }
+    boolean isStructural = !nesting.isInString();
+    nesting.addByte(next);
+    int depth = nesting.getDepth();
     if (isInDocs && depth > 1) {
       countElementByte(isStructural && depth == 2 && next == ',');
       return;

@@ -8,7 +8,6 @@ import io.purgedb.model.Revision;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +89,7 @@ final class DocumentParser {
     }
     byte[] body = copyBodyMembers();
     if (scanner.getWhitespaceCount() != initialWhitespaceCount) {
-      body = removeWhitespace(body);
+      body = JsonScanner.removeWhitespace(body);
     }
     if (body.length > MAX_BODY_BYTES) {
       throw new DatabaseException(
@@ -240,23 +239,6 @@ final class DocumentParser {
   }
 
   /** Overwrites {@code json}, which must be valid. */
-  private static byte[] removeWhitespace(byte[] json) {
-    int size = 0;
-    boolean isInString = false;
-    for (int index = 0; index < json.length; index++) {
-      byte next = json[index];
-      if (isInString || next > ' ') {
-        json[size++] = next;
-      }
-      if (next == '\\') {
-        json[size++] = json[++index];
-      } else if (next == '"') {
-        isInString = !isInString;
-      }
-    }
-    return Arrays.copyOf(json, size);
-  }
-
   private static DatabaseException createValidationError(String reason) {
     return new DatabaseException(400, "doc_validation", reason);
   }
