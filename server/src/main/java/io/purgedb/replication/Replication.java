@@ -291,6 +291,10 @@ public final class Replication implements ChangeCursors {
     return copies.activity.listBusyCopies().stream().map(ShardCopy::getShard).toList();
   }
 
+  public @Nullable ShardCopy findCopy(ShardId shard) {
+    return copies.findCopy(shard);
+  }
+
   public @Nullable CopyRules findRules(ShardId shard) {
     ShardCopy copy = copies.findCopy(shard);
     return copy == null ? null : copy.rules;

@@ -4,12 +4,15 @@ import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.search.SortOrder;
 import io.purgedb.index.search.TextSearch;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.shard.SearchProtocol.Page;
@@ -20,15 +23,22 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Searches a text index, and loads the hits that will probably be on the merged page. */
 public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Page>> {
   /** A result loads its expected share of the hits, and this many standard deviations more. */
   private static final double LOAD_MARGIN = 3;
 
-  private final IndexManager indexes;
+  /** A search indexes this many changes of a copy within a few milliseconds. */
+  private static final int MAX_PENDING_CHANGE_COUNT = 256;
 
-  public SearchEvaluator(IndexManager indexes) {
+  private final IndexManager indexes;
+  private final Function<ShardId, @Nullable ShardCopy> findCopy;
+
+  public SearchEvaluator(IndexManager indexes, Function<ShardId, @Nullable ShardCopy> findCopy) {
+    this.findCopy = findCopy;
     this.indexes = indexes;
   }
 
@@ -37,12 +47,24 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
     for (IndexDefinition index : evaluation.getDatabase().indexes()) {
       if (index.id() == parameters.request().indexId()) {
         Search search = new Search(evaluation, new TextAnalyzer(index), parameters);
-        return indexes
-            .search(evaluation.getCopies(), search.request)
-            .thenCompose(search::loadPages);
+        List<ShardStore> copies = new ArrayList<>(evaluation.getCopies());
+        copies.removeIf(copy -> defersSearches(copy, index.id()));
+        return copies.isEmpty()
+            ? search.loadPages(List.of())
+            : indexes.search(copies, search.request).thenCompose(search::loadPages);
       }
     }
     throw DatabaseException.createUnavailable("This node does not know the index.");
+  }
+
+  private boolean defersSearches(ShardStore store, long indexId) {
+    ShardCopy copy = findCopy.apply(store.getShard());
+    return copy != null
+        && copy.defersSearches(
+            () -> {
+              IndexStatus status = indexes.findStatus(store, indexId);
+              return status != null && status.pendingChangeCount() > MAX_PENDING_CHANGE_COUNT;
+            });
   }
 
   @Override

@@ -97,7 +97,7 @@ public final class QueryWorker {
     responder.register(UnchangedKeysEvaluator.METHOD, new UnchangedKeysEvaluator());
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
     responder.register(AggregateEvaluator.METHOD, new AggregateEvaluator(indexes));
-    responder.register(SearchProtocol.METHOD, new SearchEvaluator(indexes));
+    responder.register(SearchProtocol.METHOD, new SearchEvaluator(indexes, replication::findCopy));
     responder.register(
         BulkThrottle.METHOD,
         (evaluation, _) ->

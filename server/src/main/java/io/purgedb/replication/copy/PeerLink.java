@@ -263,10 +263,7 @@ public final class PeerLink {
       enterBacklogState(false);
       return;
     }
-    peerService =
-        !page.isServing()
-            ? PeerService.UNAVAILABLE
-            : page.isCatchingUp() ? PeerService.CATCHING_UP : PeerService.SERVING;
+    recordPeerService(page);
     if (pendingCount > 0) {
       enterBacklogState(lacksManyChanges);
     } else {
@@ -274,10 +271,18 @@ public final class PeerLink {
     }
   }
 
-  /** Leaves {@code changeCount} changes, many of which the copy lacks, to catch-up. */
-  public void recordBacklog(long changeCount) {
+  private void recordPeerService(SyncProtocol.Page page) {
+    peerService =
+        !page.isServing()
+            ? PeerService.UNAVAILABLE
+            : page.isCatchingUp() ? PeerService.CATCHING_UP : PeerService.SERVING;
+  }
+
+  /** Leaves the changes from {@code page} on, many of which the copy lacks, to catch-up. */
+  public void recordBacklog(SyncProtocol.Page page) {
     copy.markBusy();
-    pendingCount = changeCount;
+    recordPeerService(page);
+    pendingCount = page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE;
     hasPendingPurges = false;
     enterBacklogState(true);
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,7 @@ public final class ShardCopy {
   private Vote vote = new Vote(0, new int[0]);
   private boolean isIncarnationSynced = true;
   private boolean isStale;
+  private boolean mayHaveIndexBacklog;
   private boolean isDirty;
 
   /**
@@ -219,10 +221,23 @@ public final class ShardCopy {
     for (PeerLink link : links) {
       isCutOff &= link.isCutOff();
     }
+    mayHaveIndexBacklog |= isRecovering() || isCatchingUp();
     if (isStale != (isCutOff || isCatchingUp())) {
       isStale = !isStale;
       recordChange();
     }
+  }
+
+  /**
+   * Returns whether a peer should go on answering searches after a catch-up of this copy, which is
+   * so until {@code hasIndexBacklog} is first false. Only the first copy defers, so one always
+   * answers.
+   */
+  public boolean defersSearches(BooleanSupplier hasIndexBacklog) {
+    mayHaveIndexBacklog = mayHaveIndexBacklog && hasIndexBacklog.getAsBoolean();
+    return mayHaveIndexBacklog
+        && copyIndex == 0
+        && links.stream().anyMatch(PeerLink::isPeerCurrent);
   }
 
   public @Nullable PeerLink findLink(int peerIndex) {

@@ -212,7 +212,7 @@ public final class BarrierService implements Barrier {
         for (PeerLink link : copy.links) {
           NodeCalls node = getNode(link);
           long cost =
-              node.cost + (link.isPeerServing() && !link.needsCatchUp() ? 0 : UNSUITABLE_COST);
+              node.cost + (link.isPeerCurrent() && !link.needsCatchUp() ? 0 : UNSUITABLE_COST);
           if (cost < bestCost && node.wasReachable && !link.isReseeding()) {
             best = link;
             bestCost = cost;

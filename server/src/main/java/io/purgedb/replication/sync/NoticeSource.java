@@ -114,7 +114,9 @@ public final class NoticeSource {
       return new Notice(cursor, LongArrays.EMPTY_ARRAY);
     }
     int startIndex = words.size();
+    // A copy that is far behind must not use up the limit of the others.
     return cursor < synced.updateSequence()
+            && copy.store.estimateChangeCount(cursor) <= MAX_CHANGE_COUNT / 4
             && ChangeMerger.listSyncedDigests(
                         copy.store, cursor, synced, ColdPage.EMPTY, words, MAX_CHANGE_COUNT)
                     .pendingCount()

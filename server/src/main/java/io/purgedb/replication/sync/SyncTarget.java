@@ -436,8 +436,7 @@ public final class SyncTarget {
           link.rounds.recordFullDiskRound(startNanos);
         }
       }
-      link.recordBacklog(
-          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
+      link.recordBacklog(page);
       finishLink(link);
     }
 

@@ -18,6 +18,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.sync.ConfirmationProtocol;
+import io.purgedb.replication.sync.NoticeSource;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.DocumentLoader;
@@ -160,7 +161,9 @@ class UnsavedChangeTest {
             calledNodeIds.add(targetId);
             return false;
           }
-          return methodId != SyncProtocol.PULL.id() || sourceId != scenario.third.id;
+          // Neither a commit notice nor a cursor may confirm the change first.
+          return methodId != NoticeSource.POLL_METHOD_ID
+              && (methodId != SyncProtocol.PULL.id() || sourceId != scenario.third.id);
         });
     scenario.saveUpdate(holder, revision);
 
