@@ -5,11 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -33,15 +39,18 @@ public final class LiveTraffic {
    *
    * @param otherNodeReads the reads of the clients that did not start on {@link
    *     #FAILING_NODE_INDEX}
+   * @param echoes the control: one byte through a loopback connection within this process
    */
   public record Phase(
       Histogram reads,
       Histogram otherNodeReads,
       Histogram writes,
       Histogram deliveries,
+      Histogram echoes,
       LongAdder repeatedRowCount) {
     Phase() {
       this(
+          new ConcurrentHistogram(3),
           new ConcurrentHistogram(3),
           new ConcurrentHistogram(3),
           new ConcurrentHistogram(3),
@@ -54,6 +63,7 @@ public final class LiveTraffic {
   private record Write(
       int generation, long dueNanos, Phase phase, BitSet receivers, @Nullable Write previous) {}
 
+  private static final long ECHO_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int REQUESTS_PER_CONNECTION_SECOND = 16;
 
   private final LoadClient client;
@@ -110,6 +120,7 @@ public final class LiveTraffic {
     int readerCount = Math.ceilDiv(readRate, REQUESTS_PER_CONNECTION_SECOND);
     requests =
         CompletableFuture.allOf(
+            VirtualThreads.startEach(1, _ -> repeatEcho()),
             VirtualThreads.startEach(
                 writerCount,
                 writer ->
@@ -150,11 +161,32 @@ public final class LiveTraffic {
       for (long dueNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(periodNanos);
           !isStopped;
           dueNanos += periodNanos) {
-        while (dueNanos - System.nanoTime() > 0) {
-          LockSupport.parkNanos(dueNanos - System.nanoTime());
-        }
+        sleepUntil(dueNanos);
         request.accept(connection, dueNanos);
       }
+    }
+  }
+
+  private void repeatEcho() {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket sender = new Socket(listener.getInetAddress(), listener.getLocalPort());
+        Socket receiver = listener.accept()) {
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> receiver.getInputStream().transferTo(receiver.getOutputStream())));
+      for (long dueNanos = System.nanoTime(); !isStopped; dueNanos += ECHO_PERIOD_NANOS) {
+        sleepUntil(dueNanos);
+        sender.getOutputStream().write(0);
+        sender.getInputStream().readNBytes(1);
+        phase.echoes.recordValue(System.nanoTime() - dueNanos);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void sleepUntil(long dueNanos) {
+    while (dueNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
     }
   }
 

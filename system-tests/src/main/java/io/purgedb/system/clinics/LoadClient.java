@@ -57,12 +57,14 @@ public final class LoadClient implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 4), EpollIoHandler.newFactory());
   private final List<InetSocketAddress> addresses;
-  private final String authorization;
+  private final String adminAuthorization;
+  private final ClinicUsers users;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final Map<String, LongAdder> retryCounts = new ConcurrentSkipListMap<>();
 
-  public LoadClient(List<HttpEndpoint> endpoints) {
-    authorization = endpoints.getFirst().getAuthorization();
+  public LoadClient(List<HttpEndpoint> endpoints, ClinicUsers users) {
+    this.users = users;
+    adminAuthorization = endpoints.getFirst().getAuthorization();
     addresses =
         endpoints.stream()
             .map(endpoint -> URI.create(endpoint.getUrl()))
@@ -149,7 +151,9 @@ public final class LoadClient implements AutoCloseable {
       request
           .headers()
           .set(HttpHeaderNames.HOST, "localhost")
-          .set(HttpHeaderNames.AUTHORIZATION, authorization)
+          .set(
+              HttpHeaderNames.AUTHORIZATION,
+              users.findAuthorization(path).orElse(adminAuthorization))
           .set(HttpHeaderNames.CONTENT_TYPE, "application/json")
           .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
       if (connecting == null || !connecting.channel().isOpen()) {

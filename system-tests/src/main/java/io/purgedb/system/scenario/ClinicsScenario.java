@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.purgedb.system.clinics.ClinicRecords;
+import io.purgedb.system.clinics.ClinicUsers;
 import io.purgedb.system.clinics.FirstSyncs;
 import io.purgedb.system.clinics.LiveTraffic;
 import io.purgedb.system.clinics.LoadClient;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -72,6 +74,12 @@ final class ClinicsScenario extends ClusterScenario {
   private boolean isReportOnly;
 
   private final List<String> missedTargets = new ArrayList<>();
+  private final ClinicUsers users = new ClinicUsers();
+
+  @Override
+  Map<String, Object> getSettings() {
+    return users.getSettings();
+  }
 
   @Override
   boolean needsProxies() {
@@ -96,8 +104,12 @@ final class ClinicsScenario extends ClusterScenario {
         .getNode(0)
         .sendUntilDefinite(
             "PUT", ClinicRecords.DATABASE_PATH + "?partitioned=true&q=" + shardCount, null);
+    cluster
+        .getNode(0)
+        .sendUntilDefinite("PUT", ClinicRecords.DATABASE_PATH + "/_security", ClinicUsers.SECURITY)
+        .expectStatus(200);
     ClinicRecords records = new ClinicRecords(clinicCount, documentCount, textLength);
-    try (LoadClient client = new LoadClient(cluster.getEndpoints())) {
+    try (LoadClient client = new LoadClient(cluster.getEndpoints(), users)) {
       records.loadDocuments(client);
       printProgress(
           "Loaded %,d documents; retries: %s".formatted(documentCount, client.takeRetryCounts()));
@@ -169,7 +181,10 @@ final class ClinicsScenario extends ClusterScenario {
   private LiveTraffic.Phase runPhase(String name, LiveTraffic traffic, LoadClient client) {
     LiveTraffic.Phase phase = traffic.startPhase();
     Polling.sleepFor(Duration.ofSeconds(phaseSeconds));
-    printProgress("End of phase: %s; retries: %s".formatted(name, client.takeRetryCounts()));
+    printProgress(
+        "End of phase: %s; echo p99 %.1f ms; retries: %s"
+            .formatted(
+                name, phase.echoes().getValueAtPercentile(99) / 1e6, client.takeRetryCounts()));
     return phase;
   }
 
