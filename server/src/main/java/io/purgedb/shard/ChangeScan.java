@@ -9,6 +9,7 @@ import io.purgedb.shard.ChangesEvaluator.ShardChanges;
 import io.purgedb.shard.ChangesEvaluator.ShardRange;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -190,11 +191,10 @@ final class ChangeScan {
     int[] ordinals = selected.filter(ordinal -> isAfterCursor(ordinal, startCursor)).toArray();
     long[] sequences = new long[ordinals.length];
     Arrays.setAll(sequences, index -> copy.getUpdateSequence(ordinals[index]));
-    int direction = isDescending ? -1 : 1;
+    IntComparator order = (left, right) -> Long.compare(sequences[left], sequences[right]);
     IntPriorityQueue queue =
         new IntHeapPriorityQueue(
-            IntStream.range(0, ordinals.length).toArray(),
-            (left, right) -> direction * Long.compare(sequences[left], sequences[right]));
+            IntStream.range(0, ordinals.length).toArray(), isDescending ? order.reversed() : order);
     while (!queue.isEmpty()) {
       int index = queue.dequeueInt();
       long cursor = sequences[index] - (isDescending ? 1 : 0);

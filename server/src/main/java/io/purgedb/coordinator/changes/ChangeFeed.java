@@ -181,6 +181,10 @@ public final class ChangeFeed {
     }
   }
 
+  public boolean hasSkippedPass() {
+    return hasSkippedPass;
+  }
+
   /** Starts a pass and returns true if no barrier has followed the opening of the feed. */
   public boolean startSkippedPass() {
     if (!hasSkippedPass) {

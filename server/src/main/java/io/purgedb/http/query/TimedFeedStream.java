@@ -28,6 +28,9 @@ final class TimedFeedStream implements BodySource {
 
   private static final byte[] HEARTBEAT = {'\n'};
 
+  /** A busy longpoll gets its rows within this time, and then takes one socket write. */
+  private static final long MAX_HEAD_DELAY_MILLIS = 1000;
+
   private final ScheduledExecutorService loop;
   private final RequestResources resources;
   private final ChangeFeed feed;
@@ -77,9 +80,12 @@ final class TimedFeedStream implements BodySource {
     CompletableFuture<byte[]> read = new CompletableFuture<>();
     pendingRead = read;
     advanceFeed();
-    if (!read.isDone() && policy.heartbeatMillis() > 0) {
-      heartbeatTimer =
-          loop.schedule(this::sendHeartbeat, policy.heartbeatMillis(), TimeUnit.MILLISECONDS);
+    long delayMillis =
+        Math.min(
+            policy.heartbeatMillis() > 0 ? policy.heartbeatMillis() : Long.MAX_VALUE,
+            defersHead() ? MAX_HEAD_DELAY_MILLIS : Long.MAX_VALUE);
+    if (!read.isDone() && delayMillis < Long.MAX_VALUE) {
+      heartbeatTimer = loop.schedule(this::sendHeartbeat, delayMillis, TimeUnit.MILLISECONDS);
     }
     return read;
   }
@@ -101,7 +107,7 @@ final class TimedFeedStream implements BodySource {
     } else if (!isComplete && operation == null && feed.isFinished() && hasAwaitedRows()) {
       // The trailer shares a chunk with the last rows.
       waitOrFinish();
-    } else if (writer.getSizeBytes() > 0 || isComplete) {
+    } else if ((writer.getSizeBytes() > 0 && !defersHead()) || isComplete) {
       sendChunk(writer.takeBytes());
       if (format.isContinuous()) {
         // An idle feed must not retain the buffer of its largest batch.
@@ -149,6 +155,10 @@ final class TimedFeedStream implements BodySource {
       }
     }
     advanceFeed();
+  }
+
+  private boolean defersHead() {
+    return !hasSentBytes && !format.isContinuous() && feed.hasSkippedPass();
   }
 
   private boolean hasAwaitedRows() {
