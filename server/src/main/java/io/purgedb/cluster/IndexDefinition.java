@@ -26,6 +26,10 @@ public record IndexDefinition(
   public static final IndexDefinition TOMBSTONES =
       new IndexDefinition(-2, "", "tombstones", Type.TOMBSTONES, List.of());
 
+  public boolean isValidation() {
+    return type == Type.VALIDATION;
+  }
+
   /** How the index derives its terms from a document. */
   public enum Type {
     TEXT,
@@ -33,6 +37,8 @@ public record IndexDefinition(
     /** Has the entries of {@link #JSON}. A query applies the filter in the design document. */
     PARTIAL_JSON,
     /** The ids of the deleted documents. */
-    TOMBSTONES
+    TOMBSTONES,
+    /** Has no terms. Its only field is the selector that every write must match, as JSON. */
+    VALIDATION
   }
 }

@@ -202,16 +202,18 @@ public final class IndexManager {
       analyzers.put(FIELD_INDEX, fieldAnalyzer);
     }
     for (IndexDefinition definition : definitions) {
-      analyzers.put(
+      analyzers.computeIfAbsent(
           definition.id(),
-          switch (definition.type()) {
-            case TEXT -> new TextAnalyzer(definition);
-            case JSON, PARTIAL_JSON ->
-                ElementAnalyzer.hasElementPath(definition.fields())
-                    ? new ElementAnalyzer(definition.fields())
-                    : new JsonAnalyzer(definition.fields());
-            case TOMBSTONES -> TombstoneAnalyzer.INSTANCE;
-          });
+          _ ->
+              switch (definition.type()) {
+                case TEXT -> new TextAnalyzer(definition);
+                case JSON, PARTIAL_JSON ->
+                    ElementAnalyzer.hasElementPath(definition.fields())
+                        ? new ElementAnalyzer(definition.fields())
+                        : new JsonAnalyzer(definition.fields());
+                case TOMBSTONES -> TombstoneAnalyzer.INSTANCE;
+                case VALIDATION -> null;
+              });
     }
     Set<String> keptIds =
         analyzers.keySet().stream().map(IndexCheckpoint::formatIndexId).collect(Collectors.toSet());

@@ -60,6 +60,7 @@ public final class EditPipeline {
             queries.getBulkThrottle(),
             queries.getIndexSynchronizer(),
             new UserWriter(PasswordHash.DEFAULT_ITERATION_COUNT, afterUserLease),
+            new DocumentValidator(loop),
             attachments,
             new BranchSuppression(loop, documents)));
   }

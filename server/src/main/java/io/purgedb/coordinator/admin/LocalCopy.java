@@ -27,7 +27,9 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
       names.put(IndexDefinition.TOMBSTONES.id(), IndexDefinition.TOMBSTONES.name());
     }
     for (IndexDefinition index : database.indexes()) {
-      names.put(index.id(), truncateName(index.designDocumentId() + "/" + index.name()));
+      if (!index.isValidation()) {
+        names.put(index.id(), truncateName(index.designDocumentId() + "/" + index.name()));
+      }
     }
     return names;
   }

@@ -9,6 +9,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.selector.JsonTrees;
+import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -31,10 +32,15 @@ public final class DesignDocuments {
   /** Keeps the definitions of one design document within the size of a metadata command. */
   private static final int MAX_DEFINITION_BYTES = 16 << 10;
 
+  public static final String NEW_DOCUMENT = "newDoc";
+  public static final String OLD_DOCUMENT = "oldDoc";
+
+  private static final String VALIDATION = "validate_doc_update";
+
   private DesignDocuments() {}
 
   /** Returns the content that {@code edit} stores, or null for a purge. */
-  static @Nullable Content findContent(Edit edit) {
+  public static @Nullable Content findContent(Edit edit) {
     return switch (edit) {
       case Edit.Update update -> update.content();
       case Edit.Replicate replicate -> replicate.content();
@@ -42,10 +48,57 @@ public final class DesignDocuments {
     };
   }
 
-  static boolean storesValidationFunction(Edit edit) {
+  /**
+   * Throws if {@code edit} stores a validation that would have no effect. Replicators skip a
+   * forbidden document, and abort on most other errors.
+   */
+  static void checkValidation(Edit edit) {
     Content content = findContent(edit);
-    return content != null
-        && !JsonTrees.parseMembers(content.body(), "validate_doc_update"::equals).isEmpty();
+    if (content == null) {
+      return;
+    }
+    JsonNode root =
+        JsonTrees.parseMembers(content.body(), Set.of("language", VALIDATION)::contains);
+    if (root.has(VALIDATION) && !root.get(VALIDATION).isObject()) {
+      throw DatabaseException.createForbidden(
+          "`validate_doc_update` must be a selector, because PurgeDB runs no JavaScript.");
+    }
+    parseValidation(
+        "",
+        root,
+        reason -> {
+          throw edit instanceof Edit.Replicate
+              ? DatabaseException.createForbidden(reason)
+              : new DatabaseException(400, "invalid_design_doc", reason);
+        });
+  }
+
+  private static List<IndexDefinition> parseValidation(
+      String designId, JsonNode root, Consumer<String> reportError) {
+    JsonNode source = checkSection(VALIDATION, root.path(VALIDATION), reportError);
+    if (!source.isObject()) {
+      return List.of();
+    }
+    Selector selector;
+    try {
+      selector = Selector.parse(source);
+    } catch (DatabaseException failure) {
+      reportError.accept("`validate_doc_update` is no valid selector: " + failure.getReason());
+      return List.of();
+    }
+    if (!root.path("language").stringValue("").equals("query")
+        || !Set.of(NEW_DOCUMENT, OLD_DOCUMENT).containsAll(selector.getMemberNames())) {
+      reportError.accept(
+          "`validate_doc_update` needs the `language` query, and may test only `newDoc` and `oldDoc`.");
+      return List.of();
+    }
+    return List.of(
+        new IndexDefinition(
+            0,
+            designId,
+            VALIDATION,
+            IndexDefinition.Type.VALIDATION,
+            List.of(new String(selector.getJson(), StandardCharsets.UTF_8))));
   }
 
   /** Throws a {@link DatabaseException} with status 400 if {@code body} has a malformed index. */
@@ -100,7 +153,8 @@ public final class DesignDocuments {
 
   /** Returns the members of the design document {@code body} that can define an index. */
   public static JsonNode parseIndexMembers(byte[] body) {
-    return JsonTrees.parseMembers(body, Set.of("language", "views", "nouveau")::contains);
+    return JsonTrees.parseMembers(
+        body, Set.of("language", "views", "nouveau", VALIDATION)::contains);
   }
 
   private static List<IndexDefinition> parseDefinitions(
@@ -127,6 +181,7 @@ public final class DesignDocuments {
         definitions.add(definition);
       }
     }
+    definitions.addAll(parseValidation(designId, root, reportError));
     return definitions;
   }
 

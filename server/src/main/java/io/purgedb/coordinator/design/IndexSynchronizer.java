@@ -81,18 +81,13 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
     if (!Document.isDesignId(edit.id())) {
       return next.edit(database, edit);
     }
-    if (DesignDocuments.storesValidationFunction(edit)) {
-      // Replicators skip a forbidden document, and abort on most other errors.
-      return CompletableFuture.failedFuture(
-          DatabaseException.createForbidden(
-              "`validate_doc_update` is not supported, because PurgeDB runs no JavaScript."));
-    }
-    if (edit instanceof Edit.Update update && !update.content().isDeleted()) {
-      try {
+    try {
+      DesignDocuments.checkValidation(edit);
+      if (edit instanceof Edit.Update update && !update.content().isDeleted()) {
         DesignDocuments.validate(update.content().body());
-      } catch (DatabaseException exception) {
-        return CompletableFuture.failedFuture(exception);
       }
+    } catch (DatabaseException exception) {
+      return CompletableFuture.failedFuture(exception);
     }
     String designId = new String(edit.id(), StandardCharsets.UTF_8);
     Supplier<CompletableFuture<EditResult>> saveEdit =

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unit of transmission after the handshake. Integers are big-endian, and the format version is
- * {@link HandshakeMessage#PROTOCOL_VERSION}.
+ * the {@link io.purgedb.model.FeatureLevels feature level}.
  *
  * <pre>
  * int32  payload length

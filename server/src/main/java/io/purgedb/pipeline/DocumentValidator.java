@@ -1,0 +1,143 @@
+package io.purgedb.pipeline;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.design.DesignDocuments;
+import io.purgedb.coordinator.document.EditChain;
+import io.purgedb.coordinator.document.EditContext;
+import io.purgedb.coordinator.document.EditStage;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentSizes;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.selector.RevisionTrees;
+import io.purgedb.selector.Selector;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Refuses a write that fails the {@code validate_doc_update} selector of a design document. */
+final class DocumentValidator implements EditStage {
+  private static final int MAX_CACHED_SELECTOR_COUNT = 1024;
+
+  /** Larger documents are parsed off the event loop. */
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+
+  private static final Revision NO_REVISION = Revision.parse("1-" + "0".repeat(32));
+
+  private final EventLoop loop;
+  private final Map<String, Selector> selectorsByJson = new ConcurrentHashMap<>();
+
+  DocumentValidator(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public boolean appliesTo(EditContext context, Edit edit) {
+    for (IndexDefinition definition : context.database().indexes()) {
+      if (definition.isValidation()) {
+        return DesignDocuments.findContent(edit) != null
+            && !Document.isDesignId(edit.id())
+            && !Document.isLocalId(edit.id());
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
+    DatabaseInfo database = context.database();
+    boolean readsOldDocument =
+        database.indexes().stream()
+            .anyMatch(
+                each ->
+                    each.isValidation()
+                        && getSelector(each)
+                            .getMemberNames()
+                            .contains(DesignDocuments.OLD_DOCUMENT));
+    return (readsOldDocument
+            ? next.read(database, edit.id(), edit instanceof Edit.Replicate)
+            : CompletableFuture.completedFuture(
+                Document.createAbsent(database.computeKey(edit.id()))))
+        .thenCompose(stored -> checkUpload(context, stored, edit))
+        .thenCompose(_ -> next.edit(database, edit));
+  }
+
+  @Override
+  public CompletableFuture<Void> checkUpload(EditContext context, Document owner, Edit edit) {
+    if (edit instanceof Edit.Replicate replicate
+        && owner.findDescendant(replicate.path().getFirst()) != null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Boolean> checks = CompletableFuture.completedFuture(true);
+    for (IndexDefinition definition : context.database().indexes()) {
+      if (definition.isValidation()) {
+        checks =
+            getSelector(definition).isExpensive()
+                    || edit.getContentSizeBytes() + DocumentSizes.estimateEncodedBytes(owner)
+                        > MAX_INLINE_BYTES
+                ? checks.thenComposeAsync(
+                    _ -> loop.offload(() -> checkEdit(definition, owner, edit)), loop)
+                : checks.thenApply(_ -> checkEdit(definition, owner, edit));
+      }
+    }
+    return checks.thenRun(() -> {});
+  }
+
+  /** Returns true, or throws status 403 or 409. */
+  private boolean checkEdit(IndexDefinition definition, Document stored, Edit edit) {
+    Selector selector = getSelector(definition);
+    List<Revision> path =
+        edit instanceof Edit.Replicate replicate
+            ? replicate.path()
+            : Stream.ofNullable(((Edit.Update) edit).parent()).toList();
+    ObjectNode input = JsonNodeFactory.instance.objectNode();
+    input.set(
+        DesignDocuments.NEW_DOCUMENT,
+        RevisionTrees.createTree(
+                edit.id(),
+                path.isEmpty() ? NO_REVISION : path.getFirst(),
+                Objects.requireNonNull(DesignDocuments.findContent(edit)),
+                _ -> true)
+            .without(path.isEmpty() ? List.of("_rev") : List.of()));
+    if (selector.getMemberNames().contains(DesignDocuments.OLD_DOCUMENT)) {
+      Leaf parent =
+          path.stream().map(stored::findLeaf).filter(Objects::nonNull).findFirst().orElse(null);
+      // Otherwise a parent that arrives after this check would escape it.
+      if (parent == null && edit instanceof Edit.Update && !path.isEmpty()) {
+        throw DatabaseException.createConflict();
+      }
+      Leaf old = parent != null ? parent : stored.getWinner();
+      if (old != null && !old.isDeleted()) {
+        input.set(
+            DesignDocuments.OLD_DOCUMENT,
+            RevisionTrees.createTree(edit.id(), old.revision(), old.content(), _ -> true));
+      }
+    }
+    if (!selector.matches(input)) {
+      throw DatabaseException.createForbidden(
+          "document is not valid: it fails `validate_doc_update` of "
+              + definition.designDocumentId());
+    }
+    return true;
+  }
+
+  private Selector getSelector(IndexDefinition definition) {
+    if (selectorsByJson.size() > MAX_CACHED_SELECTOR_COUNT) {
+      selectorsByJson.clear();
+    }
+    return selectorsByJson.computeIfAbsent(
+        definition.fields().getFirst(),
+        json -> Selector.parse(json.getBytes(StandardCharsets.UTF_8)));
+  }
+}
