@@ -424,7 +424,7 @@ public final class LogSegmentFiles {
    *
    * @return null if there is nothing to do now
    */
-  @Nullable CompletableFuture<Void> adjustAllocation(long endPosition) {
+  @Nullable CompletableFuture<Void> adjustAllocation(long endPosition, boolean hasLargeCommits) {
     if (isAllocating || isClosed) {
       return null;
     }
@@ -448,7 +448,7 @@ public final class LogSegmentFiles {
               .thenCompose(_ -> isReusable ? reuseSegment(retired) : deleteSegment(retired))
               .thenRun(freeSegments::removeFirst);
     } else {
-      step = continueSegment(capacityBytes, surplusBytes);
+      step = continueSegment(capacityBytes, surplusBytes, hasLargeCommits && hasFreeSpace());
       if (step == null) {
         return null;
       }
@@ -463,7 +463,8 @@ public final class LogSegmentFiles {
    *
    * @param surplusBytes the ready bytes beyond the reserve; the segment is complete when they are 0
    */
-  private @Nullable CompletableFuture<Void> continueSegment(long capacityBytes, long surplusBytes) {
+  private @Nullable CompletableFuture<Void> continueSegment(
+      long capacityBytes, long surplusBytes, boolean mayOmitWrite) {
     LogSegmentBuilder current =
         builder != null
             ? builder
@@ -480,7 +481,7 @@ public final class LogSegmentFiles {
     builder = current;
     long basePosition = allocatedPosition;
     return call(_ -> {
-          LogSegment segment = current.fillZeros(dueBytes, basePosition);
+          LogSegment segment = current.fillZeros(dueBytes, basePosition, mayOmitWrite);
           return Optional.ofNullable(segment == null ? null : recordSegment(segment));
         })
         .thenCompose(
