@@ -31,9 +31,10 @@ final class BenchRun {
     reportFile = directory.resolve(name + ".json");
     stopFile = directory.resolve(name + ".stop");
     List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                "bench", "--workload=plain", "--json=" + reportFile, "--stop-file=" + stopFile));
+        new ArrayList<>(List.of("bench", "--json=" + reportFile, "--stop-file=" + stopFile));
+    if (options.stream().noneMatch(option -> option.startsWith("--workload="))) {
+      arguments.add("--workload=plain");
+    }
     arguments.addAll(options);
     nodes.forEach(node -> arguments.add(node.getUrl()));
     process = Launcher.startCommand(logFile, arguments);

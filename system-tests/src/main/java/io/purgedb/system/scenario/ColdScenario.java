@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** The main workload on data of which the page cache holds only a part, during compaction. */
 @Command(
@@ -31,6 +33,9 @@ final class ColdScenario extends LatencyScenario {
 
   @Option(names = "--keys", description = "The key distribution: zipfian or uniform.")
   private String keyDistribution = "zipfian";
+
+  @Option(names = "--workload", description = "The generator's data set: clinical or plain.")
+  private String workload = "clinical";
 
   @Option(names = "--steady-seconds", description = "The measured load before the split.")
   private int steadySeconds = 60;
@@ -69,6 +74,7 @@ final class ColdScenario extends LatencyScenario {
         startOpenLoop(
             cluster,
             "cold",
+            "--workload=" + workload,
             "--phase=run",
             "--keys=" + keyDistribution,
             "--verify=none",
@@ -86,9 +92,14 @@ final class ColdScenario extends LatencyScenario {
       if (splitSeconds > 0) {
         runHeal(cluster, bench);
       }
+      JsonNode run = bench.waitForReport();
+      printProgress(
+          "Control: echo p99 %.1f ms, steal time %.2f%%"
+              .formatted(
+                  run.requiredAt("/control/echo_ms/p99").doubleValue(),
+                  run.requiredAt("/control/steal_percent").doubleValue()));
       checkSteadyPhase(
-          Timeline.parseRun(bench.waitForReport())
-              .selectIndexes(warmupSeconds, warmupSeconds + steadySeconds));
+          Timeline.parseRun(run).selectIndexes(warmupSeconds, warmupSeconds + steadySeconds));
     }
     new ClusterAdmin(cluster).assertCopiesIdentical();
     assertConditions();
@@ -103,6 +114,7 @@ final class ColdScenario extends LatencyScenario {
         startBench(
             cluster,
             "updates",
+            "--workload=" + workload,
             "--keys=uniform",
             "--verify=none",
             "--warmup=0",
@@ -156,7 +168,8 @@ final class ColdScenario extends LatencyScenario {
     printPhase("Before the split", timeline);
     checkP99("read", timeline, Timeline.READS, 25);
     checkP99("write", timeline, Timeline.WRITES, 50);
-    checkP99("search", timeline, Timeline.SEARCHES, 100);
+    checkP99(
+        "search and phrase", timeline, Set.of("query", "phrase", "common_phrase")::contains, 100);
     checkSuccessPercent("all requests", timeline, Timeline.ALL_OPERATIONS, 100);
   }
 
