@@ -66,16 +66,6 @@ public interface FileHandle extends Closeable {
    */
   void syncAndDropCache() throws IOException;
 
-  /**
-   * Extends the file by a range that reads as zeros and has its disk space, without writing it. The
-   * first durable write to each part of it is slower. Blocks.
-   *
-   * @return false if the caller must write the zeros
-   */
-  default boolean tryAllocate(long offset, long length) throws IOException {
-    return false;
-  }
-
   long getSize() throws IOException;
 
   void truncate(long sizeBytes) throws IOException;

@@ -81,15 +81,6 @@ final class ReopeningFileHandle implements FileHandle {
   }
 
   @Override
-  public boolean tryAllocate(long offset, long length) throws IOException {
-    try (Lease lease = acquireLease()) {
-      boolean isAllocated = lease.file.tryAllocate(offset, length);
-      recordWrite();
-      return isAllocated;
-    }
-  }
-
-  @Override
   public void truncate(long sizeBytes) throws IOException {
     try (Lease lease = acquireLease()) {
       lease.file.truncate(sizeBytes);

@@ -87,9 +87,6 @@ final class Libc {
       linkWithErrno("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
   private static final MethodHandle FTRUNCATE =
       linkWithErrno("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
-  private static final MethodHandle FALLOCATE =
-      linkFunction(
-          "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle MKDIR = linkWithErrno("mkdir", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle RENAME = linkWithErrno("rename", JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle POSIX_FADVISE =
@@ -328,10 +325,6 @@ final class Libc {
   static void ftruncate(int descriptor, long sizeBytes, Path path) throws IOException {
     callChecked(
         "ftruncate", path, state -> (int) FTRUNCATE.invokeExact(state, descriptor, sizeBytes));
-  }
-
-  static boolean tryFallocate(int descriptor, long offset, long length) {
-    return callOnce(_ -> (int) FALLOCATE.invokeExact(descriptor, 0, offset, length)) == 0;
   }
 
   /** Creates {@code directory}, unless an entry of that name exists. */

@@ -164,11 +164,6 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   }
 
   @Override
-  public boolean tryAllocate(long offset, long length) throws IOException {
-    return Libc.tryFallocate(getOpenDescriptor(), offset, length);
-  }
-
-  @Override
   public long getSize() throws IOException {
     return Libc.getSize(getOpenDescriptor(), path);
   }

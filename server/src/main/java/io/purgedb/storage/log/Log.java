@@ -33,11 +33,6 @@ public final class Log {
   /** For each class below {@link WorkClass#WRITE}, which must not fill the queue of the device. */
   private static final int MAX_RUNNING_SCAN_READ_COUNT = 8;
 
-  /** From this mean size, zeroing a segment costs more than it saves its commits. */
-  private static final int LARGE_COMMIT_BYTES = 128 << 10;
-
-  private static final int COMMIT_SAMPLE_COUNT = 16;
-
   /** A slow disk would need many seconds for the full backlog, and erasure waits for commits. */
   private static final int SLOW_DISK_BACKLOG_DIVISOR = 32;
 
@@ -64,7 +59,6 @@ public final class Log {
   private Batch closedBatch = new Batch();
   private Runnable commitListener = () -> {};
   private long appendedRecordCount;
-  private long meanCommitBytes;
   private long syncedPosition;
   private long sealedPosition;
   private long lastLargeRecordNanos;
@@ -424,8 +418,7 @@ public final class Log {
   }
 
   private void startAllocationStep() {
-    CompletableFuture<Void> step =
-        files.adjustAllocation(getEndPosition(), meanCommitBytes >= LARGE_COMMIT_BYTES);
+    CompletableFuture<Void> step = files.adjustAllocation(getEndPosition());
     if (step != null) {
       haltOnFailure(step.thenRun(this::adjustAllocation));
     }
@@ -445,7 +438,6 @@ public final class Log {
     sealedPosition = closedBatch.position;
     syncedPosition = closedBatch.getEndPosition();
     marker.setSyncedPosition(syncedPosition);
-    meanCommitBytes += (syncedPosition - sealedPosition - meanCommitBytes) / COMMIT_SAMPLE_COUNT;
     pacer.recordCommit(closedBatch.recordCount - 1, openBatch.recordCount > 0, groupSize);
     while (!closedBatch.waiters.isEmpty()) {
       loop.runAs(

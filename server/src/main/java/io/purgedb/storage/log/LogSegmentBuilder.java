@@ -39,11 +39,9 @@ final class LogSegmentBuilder {
   /**
    * Writes up to {@code sizeBytes} of zeros. A failure leaves no file behind. Blocks.
    *
-   * @param mayOmitWrite whether {@link FileHandle#tryAllocate} suffices
    * @return the durable segment for {@code basePosition}, or null if more steps are needed
    */
-  @Nullable LogSegment fillZeros(long sizeBytes, long basePosition, boolean mayOmitWrite)
-      throws IOException {
+  @Nullable LogSegment fillZeros(long sizeBytes, long basePosition) throws IOException {
     Path temporaryPath = directory.resolve(TEMPORARY_NAME);
     if (file == null) {
       file = fileSystem.openMapped(temporaryPath, FileHeader.SIZE_BYTES + capacityBytes);
@@ -58,10 +56,7 @@ final class LogSegmentBuilder {
         // The next step then starts at an aligned file offset.
         endBytes -= (FileHeader.SIZE_BYTES + endBytes) % LogSegment.ZEROS_PER_WRITE_BYTES;
       }
-      if (!mayOmitWrite
-          || !file.tryAllocate(FileHeader.SIZE_BYTES + filledBytes, endBytes - filledBytes)) {
-        segment.writeZeros(basePosition + filledBytes, basePosition + endBytes);
-      }
+      segment.writeZeros(basePosition + filledBytes, basePosition + endBytes);
       filledBytes = endBytes;
       if (filledBytes < capacityBytes) {
         return null;

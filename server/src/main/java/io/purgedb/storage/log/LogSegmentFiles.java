@@ -424,7 +424,7 @@ public final class LogSegmentFiles {
    *
    * @return null if there is nothing to do now
    */
-  @Nullable CompletableFuture<Void> adjustAllocation(long endPosition, boolean hasLargeCommits) {
+  @Nullable CompletableFuture<Void> adjustAllocation(long endPosition) {
     if (isAllocating || isClosed) {
       return null;
     }
@@ -448,7 +448,7 @@ public final class LogSegmentFiles {
               .thenCompose(_ -> isReusable ? reuseSegment(retired) : deleteSegment(retired))
               .thenRun(freeSegments::removeFirst);
     } else {
-      step = continueSegment(capacityBytes, surplusBytes, hasLargeCommits && hasFreeSpace());
+      step = continueSegment(capacityBytes, surplusBytes);
       if (step == null) {
         return null;
       }
@@ -463,8 +463,7 @@ public final class LogSegmentFiles {
    *
    * @param surplusBytes the ready bytes beyond the reserve; the segment is complete when they are 0
    */
-  private @Nullable CompletableFuture<Void> continueSegment(
-      long capacityBytes, long surplusBytes, boolean mayOmitWrite) {
+  private @Nullable CompletableFuture<Void> continueSegment(long capacityBytes, long surplusBytes) {
     LogSegmentBuilder current =
         builder != null
             ? builder
@@ -481,7 +480,7 @@ public final class LogSegmentFiles {
     builder = current;
     long basePosition = allocatedPosition;
     return call(_ -> {
-          LogSegment segment = current.fillZeros(dueBytes, basePosition, mayOmitWrite);
+          LogSegment segment = current.fillZeros(dueBytes, basePosition);
           return Optional.ofNullable(segment == null ? null : recordSegment(segment));
         })
         .thenCompose(
