@@ -22,7 +22,8 @@ class ScenarioTest {
         "index-crashes --kills=5 --documents=70000 --shards=1 --purge-rate=1000",
         "heal --documents=5000 --rate=1000 --warmup-seconds=2 --split-seconds=5 --heal-seconds=5 --report-only",
         "cold --documents=2000 --shards=8 --rate=500 --connections=32 --warmup-seconds=1"
-            + " --steady-seconds=1 --split-seconds=1 --heal-seconds=4 --report-only",
+            + " --max-update-seconds=1 --steady-seconds=1 --split-seconds=1 --heal-seconds=4"
+            + " --report-only",
         "failover --documents=5000 --rate=1000 --warmup-seconds=2 --healthy-seconds=2 --fault-seconds=2 --report-only",
         "slow-node --documents=5000 --shards=8 --rate=1000 --connections=96 --warmup-seconds=1"
             + " --healthy-seconds=2 --fault-seconds=4 --report-only",

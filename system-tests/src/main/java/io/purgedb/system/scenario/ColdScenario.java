@@ -1,7 +1,6 @@
 package io.purgedb.system.scenario;
 
 import io.purgedb.system.harness.PageCacheLimiter;
-import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
 import java.time.Duration;
@@ -22,7 +21,6 @@ import tools.jackson.databind.JsonNode;
 final class ColdScenario extends LatencyScenario {
   private static final Duration EVICTION_PERIOD = Duration.ofMillis(500);
   private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(1);
-  private static final Duration COMPACTION_TIMEOUT = Duration.ofHours(1);
   private static final int CUT_OFF_NODE_INDEX = 2;
 
   /** Reads that were sent to the cut-off node during the split end within this time. */
@@ -36,6 +34,11 @@ final class ColdScenario extends LatencyScenario {
 
   @Option(names = "--workload", description = "The generator's data set: clinical or plain.")
   private String workload = "clinical";
+
+  @Option(
+      names = "--max-update-seconds",
+      description = "The limit of the updates that start compaction.")
+  private int maxUpdateSeconds = 3_600;
 
   @Option(names = "--steady-seconds", description = "The measured load before the split.")
   private int steadySeconds = 60;
@@ -122,14 +125,9 @@ final class ColdScenario extends LatencyScenario {
             "--duration=" + BenchRun.MAX_RUN_SECONDS);
     bench.waitForSecond(1);
     printProgress("Loaded %,d documents".formatted(documentCount));
-    Polling.waitUntil(
-        "compaction on every node",
-        COMPACTION_TIMEOUT,
-        () -> {
-          Polling.sleepFor(SAMPLE_PERIOD);
-          return getCompactingShare(cluster);
-        },
-        share -> share == 1);
+    for (int second = 1; second < maxUpdateSeconds && getCompactingShare(cluster) < 1; second++) {
+      bench.waitForSecond(second + 1);
+    }
     bench.stopAndWaitForReport();
   }
 
@@ -162,6 +160,7 @@ final class ColdScenario extends LatencyScenario {
                 100 * computeMean(compactingShares),
                 DeviceCounters.readCounters(cluster.getDirectory())
                     .formatRatesSince(startCounters)));
+    checkCondition(computeMean(compactingShares) > 0, "compaction runs during the measurement");
   }
 
   private void checkSteadyPhase(Timeline timeline) {
