@@ -19,7 +19,19 @@ final class Retries {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
+  private static final long MAX_SILENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static String lastReportedMessage = "";
+
   private Retries() {}
+
+  /** Concurrent operations that wait for the same cause print it once. */
+  private static synchronized void reportFailure(String message) {
+    if (!message.equals(lastReportedMessage)) {
+      lastReportedMessage = message;
+      System.err.println("Retrying for up to a minute: " + message);
+    }
+  }
 
   /** Retries while the node answers 503. */
   static <T> T callWithRetries(Operation<T> operation) throws IOException, InterruptedException {
@@ -36,6 +48,7 @@ final class Retries {
       Operation<T> operation, Predicate<IOException> isRetryable, LongSupplier clock)
       throws IOException, InterruptedException {
     Long firstFailureNanos = null;
+    long startNanos = clock.getAsLong();
     for (long sleptNanos = 0; ; sleptNanos += BACKOFF.computeDelayNanos(sleptNanos)) {
       try {
         return operation.call();
@@ -45,6 +58,9 @@ final class Retries {
         }
         if (!isRetryable.test(failure) || clock.getAsLong() - firstFailureNanos > TIMEOUT_NANOS) {
           throw failure;
+        }
+        if (clock.getAsLong() - startNanos > MAX_SILENT_NANOS) {
+          reportFailure(FailureMessages.describeFailure(failure));
         }
       }
       TimeUnit.NANOSECONDS.sleep(BACKOFF.computeDelayNanos(sleptNanos));

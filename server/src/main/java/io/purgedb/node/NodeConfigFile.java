@@ -3,6 +3,8 @@ package io.purgedb.node;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -100,8 +102,14 @@ public final class NodeConfigFile {
   }
 
   private static ObjectNode parseYaml(Path file) throws IOException {
+    String text;
     try {
-      if (MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode root) {
+      text = Files.readString(file);
+    } catch (CharacterCodingException _) {
+      throw new ConfigException(file + " is not in UTF-8");
+    }
+    try {
+      if (MAPPER.readTree(text.getBytes(StandardCharsets.UTF_8)) instanceof ObjectNode root) {
         return root;
       }
       throw new ConfigException(file + " is not a YAML mapping");
@@ -109,7 +117,11 @@ public final class NodeConfigFile {
       // The parser's message quotes the source line, which may hold a secret.
       TokenStreamLocation location = failure.getLocation();
       String position = location == null ? "" : " near line " + location.getLineNr();
-      throw new ConfigException(file + ": invalid YAML or a duplicate key" + position);
+      boolean hasTab = String.valueOf(failure.getOriginalMessage()).contains("(TAB)");
+      throw new ConfigException(
+          file
+              + (hasTab ? ": a tab instead of spaces" : ": invalid YAML or a duplicate key")
+              + position);
     }
   }
 

@@ -8,6 +8,7 @@ import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.users.PasswordHash;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,20 @@ class NodeConfigFileTest {
     }
     NodeConfig config = readConfig(YAML.replace("{id: 0, port: 7000},", members));
     assertThat(config.tuning().worker().store().commitIntervalNanos()).isEqualTo(expectedNanos);
+  }
+
+  @Test
+  void acceptsBooleansInAnyCase() throws IOException {
+    assertThat(readConfig(YAML + "security: {allow_plaintext: TRUE}").security().allowPlaintext())
+        .isTrue();
+  }
+
+  @Test
+  void namesATabAndAnotherEncoding() throws IOException {
+    assertThatThrownBy(() -> readConfig(YAML.replace("  secret", "\tsecret")))
+        .hasMessageContaining("a tab instead of spaces near line");
+    Path file = Files.writeString(directory.resolve("node.yaml"), YAML, StandardCharsets.UTF_16);
+    assertThatThrownBy(() -> NodeConfigFile.read(file)).hasMessageContaining("not in UTF-8");
   }
 
   @Test
