@@ -71,6 +71,19 @@ defineTest('search pages through one partition and omits a purged document', asy
   assert.equal((await database.fetchJson('GET', '/_design/search/_nouveau/text?q=asthma')).total_hits, 7);
 });
 
+defineTest('search ranks, folds accents and counts, and _aggregate uses an index on elements', async ({ database, db }) => {
+  const text = { fields: ['name'], default_analyzer: 'simple_asciifolding', value_fields: { 'codes.code': 'string' } };
+  const createPatient = (_id, name, fee) => ({ _id, name, fee, codes: [{ code: 'J45' }] });
+  await db.bulk({ docs: [{ _id: '_design/names', nouveau: { text } }, createPatient('a:4', 'Müller', 1), createPatient('b:4', 'Zoë Muller', 0.1), createPatient('b:5', 'Müller', 0.2)] });
+  await db.createIndex({ index: { fields: ['codes.[].code'] } });
+
+  const page = await database.fetchJson('POST', '/_partition/b/_design/names/_nouveau/text', { q: 'muller', counts: ['codes.code'], highlight_fields: ['name'] });
+  assert.deepEqual(page.hits.map((hit) => hit.highlights.name), [['<em>Müller</em>'], ['Zoë <em>Muller</em>']]);
+  assert.deepEqual(page.counts, { 'codes.code': { J45: 2 } });
+  const report = { selector: { codes: { $elemMatch: { code: 'J45' } } }, aggregates: { fees: { $sum: 'fee' } } };
+  assert.deepEqual(await database.fetchJson('POST', '/_partition/b/_aggregate', report), { rows: [{ key: [], count: 2, fees: 0.3 }] });
+}, [1]);
+
 defineTest('PouchDB syncs with one partition, and gets a refusal for each other id', async ({ context, database, db }) => {
   const device = new PouchDB(database.name, { adapter: 'memory' });
   context.after(() => device.destroy());
