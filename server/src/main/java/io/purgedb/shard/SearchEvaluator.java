@@ -34,6 +34,9 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
   /** A search indexes this many changes of a copy within a few milliseconds. */
   private static final int MAX_PENDING_CHANGE_COUNT = 256;
 
+  /** The rows beyond the probable hits let the coordinator prove that no better one is missing. */
+  private static final int MIN_SPARE_ROW_COUNT = 16;
+
   private final IndexManager indexes;
   private final Function<ShardId, @Nullable ShardCopy> findCopy;
 
@@ -129,9 +132,9 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
       }
 
       CompletableFuture<Page> loadPage() {
-        double expectedCount =
-            (double) parameters.loadShare() * shards.cardinality() * request.limit();
-        double loadCount = Math.ceil(expectedCount + LOAD_MARGIN * Math.sqrt(expectedCount));
+        int probableCount = countProbableHits();
+        int loadCount =
+            parameters.loadsProbableHits() || request.isInKeyOrder() ? probableCount : 0;
         for (SearchResult.Hit hit : result.hits()) {
           // The only match of a rare word is not worth another round.
           if (targets.size() < Math.max(loadCount, parameters.minLoadCount())
@@ -142,7 +145,41 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
         return evaluation
             .getLoader()
             .visitDocuments(targets, null, this::visitDocument)
-            .thenApply(_ -> createPage());
+            .thenApply(
+                _ ->
+                    createPage(
+                        parameters.shardShare() == 0
+                            ? request.limit()
+                            : 2 * probableCount + MIN_SPARE_ROW_COUNT));
+      }
+
+      /** Returns the number of leading hits that may be on the merged page, but for rare chance. */
+      private int countProbableHits() {
+        if (parameters.shardShare() == 0 || !request.isInKeyOrder()) {
+          double expectedCount =
+              (double) parameters.shardShare() * shards.cardinality() * request.limit();
+          return (int) Math.ceil(expectedCount + LOAD_MARGIN * Math.sqrt(expectedCount));
+        }
+        // Key order is shard order, so the matches of the lower shards of other workers come first.
+        SortOrder.Position after = request.after();
+        int firstShard =
+            after == null
+                ? 0
+                : 1 + after.documentKey().getShardIndex(evaluation.getDatabase().getShardCount());
+        double minCount =
+            result.totalHitCount() - LOAD_MARGIN * Math.sqrt((double) result.totalHitCount());
+        double countPerShard =
+            request.partition() != null ? 0 : Math.max(0, minCount) / shards.cardinality();
+        int count = 0;
+        for (SearchResult.Hit hit : result.hits()) {
+          int shard = Math.max(firstShard, hit.shard());
+          int otherShardCount = shard - firstShard - shards.get(firstShard, shard).cardinality();
+          if (count + otherShardCount * countPerShard >= request.limit()) {
+            break;
+          }
+          count++;
+        }
+        return count;
       }
 
       /** Leaves out a document that has stopped matching since the search. */
@@ -162,8 +199,9 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
         return true;
       }
 
-      private Page createPage() {
-        List<SearchResult.Hit> hits = result.hits();
+      private Page createPage(int maxRowCount) {
+        List<SearchResult.Hit> hits =
+            result.hits().subList(0, Math.min(maxRowCount, result.hits().size()));
         hits.subList(visitedCount, hits.size()).forEach(hit -> rows.add(new Row(hit, null, null)));
         boolean hasAllMatches = result.isCountExact() && result.totalHitCount() == hits.size();
         return new Page(
@@ -173,7 +211,7 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
             result.statistics(),
             result.weights(),
             rows,
-            hits.size() == request.limit() && !hasAllMatches,
+            hits.size() == Math.min(maxRowCount, request.limit()) && !hasAllMatches,
             result.facets());
       }
     }

@@ -26,11 +26,17 @@ public final class SearchProtocol {
    *
    * @param request its query is not sent, so the receiver parses {@code text} unless {@code
    *     isLocal}
-   * @param loadShare the expected share of each shard in the hits, or 0 to load no probable hits
+   * @param shardShare the expected share of each shard in the hits, or 0 to get all rows
+   * @param loadsProbableHits whether to load the expected share of the hits
    * @param minLoadCount the number of rows of a page that are known to be needed
    */
   public record Parameters(
-      String text, SearchRequest request, boolean isLocal, float loadShare, int minLoadCount) {}
+      String text,
+      SearchRequest request,
+      boolean isLocal,
+      float shardShare,
+      boolean loadsProbableHits,
+      int minLoadCount) {}
 
   /** A match, with its id and winning revision if it has been loaded. */
   public record Row(SearchResult.Hit hit, byte @Nullable [] id, @Nullable Revision revision) {}
@@ -82,7 +88,8 @@ public final class SearchProtocol {
         });
     buffer
         .writeInt(request.countLimitPerShard())
-        .writeFloat(parameters.loadShare)
+        .writeFloat(parameters.shardShare)
+        .writeBoolean(parameters.loadsProbableHits)
         .writeInt(parameters.minLoadCount);
   }
 
@@ -109,6 +116,7 @@ public final class SearchProtocol {
             buffer.readInt()),
         false,
         buffer.readFloat(),
+        buffer.readBoolean(),
         buffer.readInt());
   }
 

@@ -121,13 +121,14 @@ public final class SearchCoordinator {
                 ? SearchRequest.NO_COUNT_LIMIT
                 : Math.ceilDiv(MIN_EXACT_COUNT * 3 / 2, shardCount));
     // The many workers of a large cluster would load far more hits than the page has.
-    float firstLoadShare = isOneReplicaSet || limit >= shardCount ? 1f / shardCount : 0;
+    boolean loadsProbableHits = isOneReplicaSet || limit >= shardCount;
     SearchProtocol.Parameters parameters =
         new SearchProtocol.Parameters(
             options.text(),
             request,
             true,
-            roundCount == 1 ? firstLoadShare : 0,
+            roundCount == 1 ? 1f / shardCount : 0,
+            loadsProbableHits,
             roundCount > 2 ? limit : neededRowCount);
     // On one replica set, all searches use the first copies, so the others index in large batches.
     // On several, that would take a message to every node instead of one to each set.

@@ -19,6 +19,7 @@ final class SearchParameters {
   private static final int DEFAULT_HIT_COUNT = 25;
   private static final int MAX_HIT_COUNT = 10_000;
   private static final int MAX_FIELD_COUNT = 32;
+  private static final int MAX_SORT_KEY_COUNT = 5;
   private static final int MAX_RANGE_COUNT = 256;
   private static final int MAX_TAG_LENGTH = 128;
   private static final String RANGES_FORMAT =
@@ -35,15 +36,15 @@ final class SearchParameters {
         text,
         PartitionScope.findPartition(request, parameters.findString("partition")),
         parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
-        readNames(parameters, "sort"),
-        readNames(parameters, "counts"),
+        readNames(parameters, "sort", MAX_SORT_KEY_COUNT),
+        readNames(parameters, "counts", MAX_FIELD_COUNT),
         parameters.getInt("top_n", 10, 1, 1000),
         readRanges(parameters.findJson("ranges")));
   }
 
   /** Returns null unless the request names a field to highlight. */
   static Highlighter.@Nullable Options findHighlighting(Parameters parameters) {
-    List<String> fields = readNames(parameters, "highlight_fields");
+    List<String> fields = readNames(parameters, "highlight_fields", MAX_FIELD_COUNT);
     return fields.isEmpty()
         ? null
         : new Highlighter.Options(
@@ -65,7 +66,7 @@ final class SearchParameters {
   }
 
   /** Takes a JSON array of strings, a JSON string, or one name without quotes. */
-  private static List<String> readNames(Parameters parameters, String name) {
+  private static List<String> readNames(Parameters parameters, String name, int maxCount) {
     String text = parameters.findString(name);
     if (text == null) {
       return List.of();
@@ -75,8 +76,8 @@ final class SearchParameters {
     }
     JsonNode value = Objects.requireNonNull(parameters.findJson(name));
     List<JsonNode> elements = value.isArray() ? value.valueStream().toList() : List.of(value);
-    if (elements.size() > MAX_FIELD_COUNT || !elements.stream().allMatch(JsonNode::isString)) {
-      throw Parameters.createError(name, "a field name, or an array of at most " + MAX_FIELD_COUNT);
+    if (elements.size() > maxCount || !elements.stream().allMatch(JsonNode::isString)) {
+      throw Parameters.createError(name, "a field name, or an array of at most " + maxCount);
     }
     return elements.stream().map(JsonNode::stringValue).toList();
   }

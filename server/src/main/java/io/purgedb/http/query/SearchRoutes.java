@@ -32,6 +32,11 @@ final class SearchRoutes {
     CompletableFuture<SearchHits> searchAfter(@Nullable Bookmark bookmark);
   }
 
+  /** Highlighting takes time on the event loop, and its tags can exceed the documents' size. */
+  private static final int MAX_HIGHLIGHTED_BATCH_COUNT = 32;
+
+  private static final int MAX_HIGHLIGHTED_BATCH_BYTES = 1 << 20;
+
   private final QueryService queries;
   private final AttachmentService attachments;
 
@@ -193,10 +198,18 @@ final class SearchRoutes {
     public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
       List<Hit> hits = result.hits();
       return fetcher
-          .fetchPrefix(hits.subList(fetchedCount, hits.size()).stream().map(Hit::id))
+          .fetchPrefix(
+              hits.subList(fetchedCount, hits.size()).stream()
+                  .limit(highlighting == null ? hits.size() : MAX_HIGHLIGHTED_BATCH_COUNT)
+                  .map(Hit::id))
           .thenCompose(
               documents -> {
-                documents.forEach(document -> renderHit(writer, document));
+                for (Document document : documents) {
+                  renderHit(writer, document);
+                  if (highlighting != null && writer.getSizeBytes() > MAX_HIGHLIGHTED_BATCH_BYTES) {
+                    break;
+                  }
+                }
                 return fetchedCount == hits.size()
                     ? finishPage(writer)
                     : CompletableFuture.completedFuture(false);

@@ -63,6 +63,11 @@ public record SearchRequest(
         || (partition == null && (!facets.isEmpty() || order.usesValues() || query.hasRange()));
   }
 
+  /** Returns whether only the document keys decide the order. */
+  public boolean isInKeyOrder() {
+    return !order.usesValues() && listScoredClauses().isEmpty();
+  }
+
   /** Returns no clause if the request needs no score. */
   public List<Query> listScoredClauses() {
     return limit > 0 && order.usesScore() ? query.listScoredClauses() : List.of();
