@@ -228,6 +228,7 @@ public final class Worker {
       ConsumerInput input = new ConsumerInput(copy.getIntegrityId(), database.properties());
       FieldSet fields = ErasureFields.listFields(database);
       if (!fields.pathHashes().isEmpty()) {
+        updated.rules.getFieldHistory().trackIfEmpty(fields);
         fieldAnalyzers.computeIfAbsent(
             database.id(), _ -> new FieldAnalyzer(database.hashKey(), fields));
       }

@@ -107,8 +107,13 @@ public final class RuleIndex {
     return ordinalsById.getOrDefault(id, -1);
   }
 
-  public JsonHasher getHasher() {
+  JsonHasher getHasher() {
     return hasher;
+  }
+
+  /** Returns the scanner of the rules, to which the caller may add fields. */
+  public TermScanner getScanner() {
+    return scanner;
   }
 
   long getPartitionHash(int ordinal) {
@@ -252,7 +257,7 @@ public final class RuleIndex {
           }
         };
     addIfIndexed.accept(Term.UNIVERSAL);
-    scanner.visitTerms(revision, addIfIndexed);
+    scanner.visitCachedTerms(revision, addIfIndexed);
     if (termKeys.isEmpty()) {
       return List.of();
     }

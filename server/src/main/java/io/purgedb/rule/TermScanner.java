@@ -9,6 +9,7 @@ import io.purgedb.selector.RevisionTrees;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,7 +26,10 @@ public final class TermScanner {
   /** The hash of a member name, and a cheaper hash of its bytes. Neither retains the name. */
   private record HashedName(long fingerprint, boolean isArrayIndex, long prefix) {}
 
+  private record Result(Content content, List<Term> terms) {}
+
   private static final int NAME_CACHE_SIZE = 1024;
+  private static final int MAX_CACHED_CONTENT_BYTES = 16 << 10;
 
   private static final List<String> RESERVED_NAMES =
       List.of("_id", "_rev", "_deleted", "_attachments");
@@ -39,6 +43,7 @@ public final class TermScanner {
   private @Nullable HashedName[] nameCache = new HashedName[1];
 
   private boolean readsReservedMember;
+  private @Nullable Result lastResult;
 
   TermScanner(JsonHasher hasher) {
     this.hasher = hasher;
@@ -51,7 +56,9 @@ public final class TermScanner {
     addFields(fields);
   }
 
-  void addFields(FieldSet fields) {
+  /** No other thread may use the scanner meanwhile. */
+  public void addFields(FieldSet fields) {
+    lastResult = null;
     pathHashes.addAll(fields.pathHashes());
     if (namePrefixes.addAll(fields.namePrefixes())) {
       nameCache = Arrays.copyOf(nameCache, NAME_CACHE_SIZE);
@@ -61,6 +68,28 @@ public final class TermScanner {
               .mapToLong(JsonHasher::decodePrefix)
               .anyMatch(namePrefixes::contains);
     }
+  }
+
+  /** As {@link #visitTerms}, for a new revision, which a copy visits several times in a row. */
+  public void visitCachedTerms(IncomingRevision revision, Consumer<Term> visitor) {
+    Content content = revision.content();
+    if (readsReservedMember || content.getSizeBytes() > MAX_CACHED_CONTENT_BYTES) {
+      visitTerms(revision, visitor);
+      return;
+    }
+    Result result = lastResult;
+    if (result == null || !result.content.equals(content)) {
+      List<Term> terms = new ArrayList<>(2);
+      visitTerms(revision, terms::add);
+      result = new Result(content, terms);
+      lastResult = result;
+    }
+    result.terms.forEach(visitor);
+  }
+
+  /** Releases the content of the last {@link #visitCachedTerms}. */
+  public void clearCache() {
+    lastResult = null;
   }
 
   /** Also visits the terms of a member that a later one with the same name replaces. */

@@ -119,7 +119,7 @@ final class ErasureAuditor {
     List<List<Obligation>> obligationsByGroup = new ArrayList<>();
     for (OrderGroup group : request.groups()) {
       List<Progress> entries = new ArrayList<>();
-      Map<OrderGroup, Boolean> isUnchangedByGroup = new IdentityHashMap<>();
+      IdentityHashMap<OrderGroup, Boolean> isUnchangedByGroup = new IdentityHashMap<>();
       for (AuditedShard shard : request.shards()) {
         ProgressKey key = new ProgressKey(group.number(), shard);
         Progress entry = previous.progress.get(key);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.index.IndexManager;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
@@ -70,12 +71,19 @@ record ErasurePlanner(WorkerParts parts) {
     if (complete.isUniversal()) {
       return completedFuture(planFullRewrite(copy, history, group));
     }
-    return parts
-        .indexes()
-        .findCandidates(
-            copy,
-            matches.restrictToPaths(
-                path -> path == Term.PARTITION_PATH || history.isComplete(path)))
+    IndexManager indexes = parts.indexes();
+    // The audit repeats this step while the index is far behind, which costs less than a rewrite.
+    CompletableFuture<Void> catchUp =
+        indexes.findStatus(copy, IndexManager.FIELD_INDEX) == null
+            ? completedFuture(null)
+            : indexes.awaitCurrent(copy, IndexManager.FIELD_INDEX);
+    return catchUp
+        .thenCompose(
+            _ ->
+                indexes.findCandidates(
+                    copy,
+                    matches.restrictToPaths(
+                        path -> path == Term.PARTITION_PATH || history.isComplete(path))))
         .thenCompose(
             ordinals ->
                 ordinals == null || !(ordinals.isEmpty() || parts.store().hasSpaceForWrites())

@@ -47,7 +47,7 @@ public final class CopyRules {
     this.copy = copy;
     this.loop = loop;
     ruleSet = new RuleSet(index);
-    fieldHistory = new FieldHistory(copy.store, index.getHasher());
+    fieldHistory = new FieldHistory(copy.store, index.getScanner());
     List<DocumentKey> ruleKeys = new ArrayList<>();
     for (int ordinal = 0; ordinal < copy.store.getOrdinalCount(); ordinal++) {
       int flags = copy.store.getFlags(ordinal);

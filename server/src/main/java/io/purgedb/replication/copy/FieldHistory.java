@@ -11,7 +11,6 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.rule.FieldSet;
 import io.purgedb.rule.IncomingRevision;
-import io.purgedb.rule.JsonHasher;
 import io.purgedb.rule.Term;
 import io.purgedb.rule.TermCondition;
 import io.purgedb.rule.TermScanner;
@@ -50,7 +49,7 @@ public final class FieldHistory {
   private static final long TARGET_KEY = 0;
 
   private final ShardStore store;
-  private final JsonHasher hasher;
+  private final TermScanner scanner;
   private final RemovedTerms removedTerms;
   private final Set<Long> completePaths = new TreeSet<>();
 
@@ -58,12 +57,12 @@ public final class FieldHistory {
   private final Map<Long, Long> startSequencesByPath = new TreeMap<>();
 
   private FieldSet trackedFields = FieldSet.EMPTY;
-  private @Nullable TermScanner scanner;
+
   private long integrityId;
 
-  FieldHistory(ShardStore store, JsonHasher hasher) {
+  FieldHistory(ShardStore store, TermScanner scanner) {
     this.store = store;
-    this.hasher = hasher;
+    this.scanner = scanner;
     removedTerms = new RemovedTerms(store);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     if (saved != null) {
@@ -79,9 +78,10 @@ public final class FieldHistory {
 
   /** Returns the terms of tracked fields that {@code previous} has and {@code next} lacks. */
   Set<Term> findRemovedTerms(Document previous, Document next) {
-    if (scanner == null
+    if (trackedFields.pathHashes().isEmpty()
         || previous.leaves().isEmpty()
         || !IncomingRevision.isSelectable(previous.id())) {
+      scanner.clearCache();
       return Set.of();
     }
     Map<Revision, Content> nextContents = HashMap.newHashMap(next.leaves().size());
@@ -92,9 +92,11 @@ public final class FieldHistory {
         scanner.visitTerms(new IncomingRevision(previous, leaf), terms::add);
       }
     }
+    terms.removeIf(term -> !trackedFields.containsPath(term.pathHash()));
     for (int index = 0; index < next.leaves().size() && !terms.isEmpty(); index++) {
-      scanner.visitTerms(new IncomingRevision(next, next.leaves().get(index)), terms::remove);
+      scanner.visitCachedTerms(new IncomingRevision(next, next.leaves().get(index)), terms::remove);
     }
+    scanner.clearCache();
     return terms;
   }
 
@@ -160,9 +162,16 @@ public final class FieldHistory {
             LongStream.of(TARGET_KEY), condition.streamTerms().mapToLong(Term::computeKey)));
   }
 
+  /** A copy without any document needs no rewrite to make {@code fields} complete. */
+  public void trackIfEmpty(FieldSet fields) {
+    if (store.getUpdateSequence() == 0) {
+      startTracking(fields).run();
+    }
+  }
+
   private void setTrackedFields(FieldSet fields) {
     trackedFields = fields;
-    scanner = fields.pathHashes().isEmpty() ? null : new TermScanner(hasher, fields);
+    scanner.addFields(fields);
     completePaths.retainAll(fields.pathHashes());
     startSequencesByPath.keySet().retainAll(fields.pathHashes());
     fields

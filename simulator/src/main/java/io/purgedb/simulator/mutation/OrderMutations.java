@@ -44,6 +44,25 @@ final class OrderMutations {
               "OrderProtocolTest#orderByIdsRefusesItsIdsUntilItIsReleased",
               new Patch("coordinator/erasure/Target", "key, orderId)", "key, null)")),
           new SourceMutation(
+              "REMOVED_VALUE_ERASES_HISTORY",
+              "FieldIndexTest#orderErasesEveryKindOfMatchWithoutALogRewrite",
+              new Patch(
+                  "replication/copy/CopyWriter",
+                  "recordId, requiresErasure || erasesHistory",
+                  "recordId, requiresErasure")),
+          new SourceMutation(
+              "REMOVED_VALUE_SELECTS_SEGMENTS",
+              "FieldIndexTest#orderErasesACorrectedMatchFromTheIndexes",
+              new Patch(
+                  "replication/copy/FieldHistory", "addEntry(term.computeKey()", "addEntry(1")),
+          new SourceMutation(
+              "CANDIDATE_HISTORY_ERASED",
+              "FieldIndexTest#orderErasesAMatchThatWasSupersededInAnotherField",
+              new Patch(
+                  "replication/copy/CopyRules",
+                  "FieldHistory.RECORD_ID, true",
+                  "FieldHistory.RECORD_ID, false")),
+          new SourceMutation(
               "SELECTOR_ERASED_BEFORE_ENFORCEMENT",
               "LateWriteTest#leavesOnlyOrderDropsAnUnsavedMatchAndErasesItsSelector",
               new Patch(

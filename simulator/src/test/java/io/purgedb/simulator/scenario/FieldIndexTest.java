@@ -121,6 +121,31 @@ class FieldIndexTest {
     assertThat(fixture.readDocument("visit").leaves()).map(Leaf::revision).containsExactly(update);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void orderErasesACorrectedMatchFromTheIndexes(long seed) {
+    startWithCompleteField(seed);
+    Revision match = pushRevision("visit", SELECTOR, false);
+    fixture.saveDocuments("other", 20, "{\"patient\":\"other\"}");
+    fixture.runForSeconds(10);
+    pushRevision("visit", "{}", false, match);
+
+    assertThat(eraseMatches(SELECTOR).purgedCount()).isZero();
+
+    assertThat(fixture.findNodesWithMarker("qzqzq")).isEmpty();
+  }
+
+  @Test
+  void movedCopyNeedsNoRewrite() {
+    startWithCompleteField(1);
+    fixture.moveCopies(0, 3);
+    saveAllKindsOfMatches();
+
+    assertThat(fixture.cluster.getCopies()).allMatch(this::hasCompleteField);
+    eraseMatches(SELECTOR);
+    assertThat(fixture.findNodesWithMarker("qzqzq")).isEmpty();
+  }
+
   @Test
   void fieldThatChangesTooOftenNeedsARewrite() {
     startWithCompleteField(1);
