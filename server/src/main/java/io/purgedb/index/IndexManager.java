@@ -300,9 +300,13 @@ public final class IndexManager {
     WorkClass workClass = resources.loop.getWorkClass();
     return lastCatchUp
         .getResult()
-        .thenComposeAsync(
-            current -> GroupSearch.searchCopies(current, request, resources),
-            task -> resources.loop.runAs(workClass, task));
+        .thenCompose(
+            // An inline executor directly on the shared future would recurse for each search.
+            current ->
+                CompletableFuture.completedFuture(current)
+                    .thenComposeAsync(
+                        _ -> GroupSearch.searchCopies(current, request, resources),
+                        task -> resources.loop.runAs(workClass, task)));
   }
 
   /**

@@ -165,6 +165,16 @@ class RankingTest {
   }
 
   @Test
+  void manySearchesShareOneCatchUpWithoutRecursion() {
+    fixture.waitUntilIdle();
+    fixture.write("id", "word ".repeat(2000));
+    List<CompletableFuture<SearchResult>> searches =
+        Stream.generate(() -> fixture.startSearch("word")).limit(20_000).toList();
+
+    assertThat(searches).allMatch(search -> fixture.await(search).totalHitCount() == 1);
+  }
+
+  @Test
   void fuzzyTermMatchesTheWordsWithinItsEditDistance() {
     List<String> words = Stream.generate(this::drawShortWord).limit(1500).toList();
     for (int number = 0; number < words.size(); number++) {

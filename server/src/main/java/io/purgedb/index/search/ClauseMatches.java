@@ -144,7 +144,7 @@ final class ClauseMatches {
   /** Verifies a phrase at once, because its prefix may stand for too many words to keep cursors. */
   private static final class PrefixPhrase implements PartReader.TermVisitor {
     private final Long2ObjectMap<List<TermPostings>> leadingPostings;
-    private final DocumentSet candidates;
+    private DocumentSet candidates;
     private final DocumentSet.Builder matches;
     private final Long2ObjectMap<PrefixOccurrences> pendingByField = new Long2ObjectOpenHashMap<>();
     private int pendingCount;
@@ -184,8 +184,10 @@ final class ClauseMatches {
         IntArrayList positions = new IntArrayList();
         DocumentSet.Builder documents = candidates.createBuilder();
         field.getValue().addDocumentsTo(documents);
-        matches.addSet(
-            documents.build().selectMembers(number -> cursor.hasPhrase(number, positions)));
+        DocumentSet found =
+            documents.build().selectMembers(number -> cursor.hasPhrase(number, positions));
+        matches.addSet(found);
+        candidates = candidates.subtract(found);
       }
       pendingByField.clear();
       pendingCount = 0;
