@@ -26,6 +26,9 @@ public final class AntiEntropy {
 
   private static final int MAX_CONCURRENT_STEPS = 4;
 
+  /** Copies that refuse service get more steps, so that the loop has work during each commit. */
+  private static final int MAX_CONCURRENT_RECOVERY_STEPS = 8;
+
   private final EventLoop loop;
   private final QuorumContext context;
   private final LocalCopies copies;
@@ -148,7 +151,7 @@ public final class AntiEntropy {
    * shard has no spare copy until they do.
    */
   private static WorkClass selectWorkClass(ShardCopy copy) {
-    if (!copy.isServing() && copy.role.getKind() == CopyRole.Kind.HOLDER) {
+    if (refusesService(copy)) {
       return WorkClass.QUERY;
     }
     boolean blocksQueries =
@@ -158,10 +161,18 @@ public final class AntiEntropy {
     return blocksQueries ? WorkClass.QUERY : WorkClass.CATCH_UP;
   }
 
+  private static boolean refusesService(ShardCopy copy) {
+    return !copy.isServing() && copy.role.getKind() == CopyRole.Kind.HOLDER;
+  }
+
+  private static int getMaxStepCount(ShardCopy copy) {
+    return refusesService(copy) ? MAX_CONCURRENT_RECOVERY_STEPS : MAX_CONCURRENT_STEPS;
+  }
+
   /** Starts steps for the copies in turn. The links of one copy take turns too. */
   private void startSteps() {
     for (int count = 0;
-        count < copyList.size() && steppingCopies.size() < MAX_CONCURRENT_STEPS;
+        count < copyList.size() && steppingCopies.size() < MAX_CONCURRENT_RECOVERY_STEPS;
         count++) {
       nextCopyIndex = (nextCopyIndex + 1) % copyList.size();
       ShardCopy copy = copyList.get(nextCopyIndex);
@@ -170,7 +181,9 @@ public final class AntiEntropy {
   }
 
   private boolean tryStartStep(ShardCopy copy) {
-    if (findLinkToStep(copy) == null || !steppingCopies.add(copy)) {
+    if (steppingCopies.size() >= getMaxStepCount(copy)
+        || findLinkToStep(copy) == null
+        || !steppingCopies.add(copy)) {
       return false;
     }
     loop.execute(selectWorkClass(copy), () -> runStep(copy));
@@ -212,7 +225,7 @@ public final class AntiEntropy {
   private void finishStep(ShardCopy copy) {
     steppingCopies.remove(copy);
     continuingCopies.remove(copy);
-    if (continuingCopies.size() < MAX_CONCURRENT_STEPS - 1
+    if (continuingCopies.size() < getMaxStepCount(copy) - 1
         && copy.isCatchingUp()
         && !hasPendingPurges()
         && tryStartStep(copy)) {
