@@ -35,6 +35,7 @@ class ArchitectureTest {
           "node",
           "metrics",
           "http",
+          "accesslog",
           "pipeline",
           "users",
           "coordinator",

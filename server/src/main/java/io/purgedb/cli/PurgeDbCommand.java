@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       UsersCommand.class,
       EraseCommand.class,
       VerifyReceiptCommand.class,
+      AccessLogCommand.class,
       StatusCommand.class,
       CheckpointsCommand.class,
       VerifyCommand.class,

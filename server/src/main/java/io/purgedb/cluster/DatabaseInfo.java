@@ -43,6 +43,7 @@ public record DatabaseInfo(
   /** The name of the security object in {@link #properties}. */
   public static final String SECURITY_PROPERTY = "_security";
 
+  public static final String ACCESS_LOG_PROPERTY = "_access_log";
   public static final String USER_DATABASE_NAME = "_users";
 
   public DatabaseState getState() {
@@ -87,6 +88,10 @@ public record DatabaseInfo(
 
   public DocumentKey computeKey(byte[] documentId) {
     return Routing.computeKey(hashKey, getShardCount(), documentId);
+  }
+
+  public boolean hasAccessLog() {
+    return properties.containsKey(ACCESS_LOG_PROPERTY);
   }
 
   public boolean isPartitioned() {

@@ -39,6 +39,7 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
   private final Row[] rowsById;
   private final Map<Integer, Integer> copyCountsByNodeId = new HashMap<>();
   private int sizeBytes;
+  private int accessLogCount;
   private long digest;
 
   private DatabaseTable(Row[] rowsByName, Row[] rowsById) {
@@ -92,6 +93,10 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
   public @Nullable DatabaseInfo findById(long id) {
     int index = searchId(id);
     return index < 0 ? null : rowsById[index].database;
+  }
+
+  public boolean hasAccessLog() {
+    return accessLogCount > 0;
   }
 
   /** Returns the databases that do not serve. Their names start with an underscore. */
@@ -175,6 +180,7 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
     DatabaseTable next = new DatabaseTable(byName, byId);
     next.copyCountsByNodeId.putAll(copyCountsByNodeId);
     next.sizeBytes = sizeBytes;
+    next.accessLogCount = accessLogCount;
     next.digest = digest;
     next.addToTotals(changedRow, sign);
     return next;
@@ -182,6 +188,7 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
 
   private void addToTotals(Row row, int sign) {
     sizeBytes += sign * row.bytes.length;
+    accessLogCount += row.database.hasAccessLog() ? sign : 0;
     digest += sign * row.digest;
     for (List<Integer> nodeIds : row.database.placement()) {
       nodeIds.forEach(nodeId -> copyCountsByNodeId.merge(nodeId, sign, Integer::sum));

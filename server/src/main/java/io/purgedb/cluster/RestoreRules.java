@@ -250,6 +250,8 @@ public final class RestoreRules {
       // Rights that were revoked since the backup stay revoked.
       properties.compute(
           DatabaseInfo.SECURITY_PROPERTY, (key, _) -> replaced.properties().get(key));
+      properties.compute(
+          DatabaseInfo.ACCESS_LOG_PROPERTY, (key, _) -> replaced.properties().get(key));
     }
     return staging.withLifecycle(
         lifecycle.withState(new DatabaseState.Published(), 0),

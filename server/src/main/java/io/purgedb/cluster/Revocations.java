@@ -114,7 +114,8 @@ public final class Revocations {
           RestoreRules.findServingByKey(
               state, RestoreRules.getStagingDatabase(state, stagingId).hashKey());
       case MetadataCommand.SetDatabaseProperty set
-          when set.name().equals(DatabaseInfo.SECURITY_PROPERTY) ->
+          when set.name().equals(DatabaseInfo.SECURITY_PROPERTY)
+              || set.name().equals(DatabaseInfo.ACCESS_LOG_PROPERTY) ->
           MetadataRules.getDatabase(state, set.databaseId());
       case MetadataCommand.SetIndexes set -> MetadataRules.getDatabase(state, set.databaseId());
       default -> null;

@@ -37,6 +37,7 @@ public final class Authorizer {
   private final AccessRules rules;
   private final AccessLeases leases;
   private final CorsPolicy cors;
+  private @Nullable AccessRecorder accessRecorder;
 
   public Authorizer(
       RouteTable routes,
@@ -49,6 +50,12 @@ public final class Authorizer {
     rules = new AccessRules(metadata);
     leases = new AccessLeases(metadata, BootClock::getNanos);
     cors = new CorsPolicy(Set.copyOf(corsOrigins));
+  }
+
+  /** Call it before the server starts. */
+  public Authorizer setAccessRecorder(AccessRecorder accessRecorder) {
+    this.accessRecorder = accessRecorder;
+    return this;
   }
 
   /** Returns the caller that the {@code Authorization} header, or else the cookie, identifies. */
@@ -69,6 +76,7 @@ public final class Authorizer {
     }
     cors.checkRequestOrigin(request);
     Route route = routes.find(request.getMethod(), request.getSegments());
+    request.route = route;
     return route.access() == Access.PUBLIC
         ? completedFuture(route)
         : authenticateRequest(request).thenCompose(caller -> admitCaller(caller, route, request));
@@ -83,6 +91,9 @@ public final class Authorizer {
   }
 
   void addHeaders(Request request, Response response) {
+    if (accessRecorder != null) {
+      accessRecorder.recordResponse(request, response.status);
+    }
     cors.addHeaders(request, response);
     String renewalHeader = request.caller.renewalHeader();
     if (renewalHeader != null) {
@@ -121,7 +132,13 @@ public final class Authorizer {
                   if (sessionExpiry != null) {
                     authenticator.getCookies().checkUnexpired(sessionExpiry);
                   }
-                  return recheckAccess(route, request).thenApply(_ -> chunk);
+                  return recheckAccess(route, request)
+                      .thenApply(
+                          _ -> {
+                            recordChunk(request);
+                            checkLogCapacity(route, request);
+                            return chunk;
+                          });
                 });
       }
 
@@ -133,6 +150,7 @@ public final class Authorizer {
       @Override
       public void close() {
         source.close();
+        recordChunk(request);
       }
     };
   }
@@ -256,7 +274,20 @@ public final class Authorizer {
 
   private Route authorizeRequest(Route route, Request request) {
     request.isAdmin = rules.checkAccess(request.caller, route, request, request.database);
+    checkLogCapacity(route, request);
     return route;
+  }
+
+  private void recordChunk(Request request) {
+    if (accessRecorder != null) {
+      accessRecorder.recordChunk(request);
+    }
+  }
+
+  private void checkLogCapacity(Route route, Request request) {
+    if (accessRecorder != null) {
+      accessRecorder.checkCapacity(route, request);
+    }
   }
 
   private static boolean isOwnUserDocument(Caller caller, List<String> segments) {

@@ -13,11 +13,15 @@ import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.runtime.scheduler.Tenant;
 import io.purgedb.users.Account;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -39,6 +43,7 @@ public final class Request {
   private final ScheduledExecutorService loop;
 
   // The connection sets these before it calls the handler.
+  @Nullable Route route;
   @Nullable DatabaseInfo database;
   @Nullable BodySource bodySource;
   @Nullable Supplier<CompletableFuture<Void>> accessCheck;
@@ -47,8 +52,11 @@ public final class Request {
   @Nullable Client client;
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
+  boolean isRefusedByLog;
 
   volatile boolean isAborted;
+
+  private @Nullable Set<ByteBuffer> accessedIds;
 
   Request(HttpRequest head, ScheduledExecutorService loop) {
     this.head = head;
@@ -108,6 +116,29 @@ public final class Request {
     return account == null
         ? new EditCaller(null, List.of(), isAdmin)
         : new EditCaller(account.name(), account.roles(), isAdmin);
+  }
+
+  /** Adds a document to the request's next entry in the access log, if its database has one. */
+  public void recordAccess(byte[] id) {
+    if (isLogged() && id.length > 0 && id[0] != '_' && !HiddenIds.isHidden(id)) {
+      synchronized (this) {
+        if (accessedIds == null) {
+          accessedIds = new LinkedHashSet<>();
+        }
+        accessedIds.add(ByteBuffer.wrap(id));
+      }
+    }
+  }
+
+  public boolean isLogged() {
+    return database != null && database.hasAccessLog();
+  }
+
+  synchronized List<byte[]> takeAccessedIds() {
+    List<byte[]> ids =
+        accessedIds == null ? List.of() : accessedIds.stream().map(ByteBuffer::array).toList();
+    accessedIds = null;
+    return ids;
   }
 
   public Parameters getParameters() {

@@ -1,6 +1,8 @@
 package io.purgedb.node;
 
 import io.netty.handler.ssl.SslContext;
+import io.purgedb.accesslog.AccessLogSearch;
+import io.purgedb.accesslog.AccessLogWriter;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RaftMetadataService;
 import io.purgedb.coordinator.admin.AdminService;
@@ -11,6 +13,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.AccessRecorder;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.DatabaseRoutes;
@@ -35,6 +38,7 @@ import io.purgedb.http.erasure.PurgeFeedRoutes;
 import io.purgedb.http.erasure.ReceiptExporter;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
+import io.purgedb.http.security.AccessLogRoutes;
 import io.purgedb.http.security.SecurityRoutes;
 import io.purgedb.http.topology.FeatureLevelRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
@@ -68,6 +72,7 @@ final class HttpApi {
       @Nullable Supplier<SslContext> tls,
       NodeConfig config,
       Path spoolPath,
+      AccessLogWriter accessLog,
       RaftMetadataService metadata,
       List<EpollEventLoop> loops,
       List<Worker> workers,
@@ -120,6 +125,11 @@ final class HttpApi {
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
     new SecurityRoutes(metadata, pipeline, authenticator).addTo(routes);
     FeatureLevelRoutes.addTo(routes, metadata.getFeatureLevels());
+    new AccessLogRoutes(
+            metadata,
+            new AccessLogSearch(
+                accessLog.getDirectory(), workers.stream().map(Worker::getParts).toList()))
+        .addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
     boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= 2 * loops.size();
@@ -135,8 +145,8 @@ final class HttpApi {
     return HttpServer.start(
         address,
         httpLoops,
-        new Authorizer(
-            routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
+        new Authorizer(routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins()))
+            .setAccessRecorder(new AccessRecorder(accessLog, metadata)),
         tls,
         HttpLimits.DEFAULT,
         admin.getRunningQueries());

@@ -1,5 +1,6 @@
 package io.purgedb.node;
 
+import io.purgedb.accesslog.AccessLogWriter;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataService;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -147,12 +149,19 @@ public final class Node implements AutoCloseable {
     List<Worker> workers =
         startWorkers(workerLoops, transport, metadata, fileSystem, directory, witnessDirectory);
 
+    AccessLogWriter accessLog =
+        new AccessLogWriter(
+            new LinuxFileSystem(),
+            directory.getPath().resolve("access-log"),
+            InstantSource.system());
+    startedParts.push(accessLog);
     HttpServer httpServer =
         HttpApi.start(
             resolveAddress(config.http()),
             tls.findHttpContext(),
             config,
             directory.getPath(),
+            accessLog,
             metadata,
             workerLoops,
             workers,

@@ -48,7 +48,7 @@ public final class AdminJson {
     MAPPER.readerFor(type);
   }
 
-  static <T> Codec<T> createCodec(Class<T> type) {
+  public static <T> Codec<T> createCodec(Class<T> type) {
     prepareType(type);
     return new Codec<>(
         (buffer, value) -> Encoding.writeBytes(buffer, MAPPER.writeValueAsBytes(value)),

@@ -15,4 +15,8 @@ public final class Client {
   public Client(InetAddress address) {
     this.address = address;
   }
+
+  public InetAddress getAddress() {
+    return address;
+  }
 }

@@ -47,7 +47,10 @@ import java.util.function.BiFunction;
 public final class BackupRoutes {
   /** Other properties, such as registered consumers, refer to the copies of the former database. */
   private static final Set<String> SETTINGS =
-      Set.of(SecurityObject.PROPERTY_NAME, CompatibilityRoutes.PURGED_INFOS_LIMIT);
+      Set.of(
+          SecurityObject.PROPERTY_NAME,
+          DatabaseInfo.ACCESS_LOG_PROPERTY,
+          CompatibilityRoutes.PURGED_INFOS_LIMIT);
 
   private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
 
@@ -177,7 +180,11 @@ public final class BackupRoutes {
     int shard = request.getParameters().getInt("shard", 0, 0, database.getShardCount() - 1);
     return backups
         .readPage(database, shard, decodeBody(StateScan.Request.CODEC, request.getBody()))
-        .thenApply(page -> createResponse(StateScan.Page.CODEC, page));
+        .thenApply(
+            page -> {
+              page.documents().forEach(document -> request.recordAccess(document.id()));
+              return createResponse(StateScan.Page.CODEC, page);
+            });
   }
 
   private CompletableFuture<Response> readChunk(Request request) {

@@ -86,7 +86,9 @@ final class BulkDocsHandler implements Handler {
       JsonWriter rows) {
     return EditBatch.run(
             DocumentScope.fromRequest(request)
-                .restrictService(pipeline.bindBulkCaller(request.getEditCaller())),
+                .restrictService(
+                    LoggedEdits.wrapService(
+                        request, pipeline.bindBulkCaller(request.getEditCaller()))),
             request.getDatabase(),
             edits)
         .thenAcceptAsync(

@@ -66,6 +66,7 @@ final class BulkGetHandler implements Handler {
             .valueStream()
             .map(element -> parseItem(scope, element, knownRevisions, mayIncludeData))
             .toList();
+    items.forEach(item -> request.recordAccess(item.id()));
     DocumentRenderer renderer = DocumentRenderer.create(request);
     boolean followsDescendants = request.getParameters().getBoolean("latest", false);
     LeafWriter output = new LeafWriter(attachments, request, renderer);

@@ -21,7 +21,8 @@ final class DocumentResponses {
   static CompletableFuture<Response> saveEdit(
       EditPipeline pipeline, Request request, Edit edit, int status) {
     return DocumentScope.fromRequest(request)
-        .restrictService(pipeline.bindCaller(request.getEditCaller()))
+        .restrictService(
+            LoggedEdits.wrapService(request, pipeline.bindCaller(request.getEditCaller())))
         .edit(request.getDatabase(), edit)
         .thenApply(result -> createSavedResponse(edit, result, status));
   }

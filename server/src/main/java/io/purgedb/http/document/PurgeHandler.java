@@ -40,7 +40,10 @@ final class PurgeHandler implements Handler {
     request.requireJsonContentType();
     checkParameters(request);
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
-    return EditBatch.run(pipeline.bindCaller(request.getEditCaller()), request.getDatabase(), edits)
+    return EditBatch.run(
+            LoggedEdits.wrapService(request, pipeline.bindCaller(request.getEditCaller())),
+            request.getDatabase(),
+            edits)
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
   }
 

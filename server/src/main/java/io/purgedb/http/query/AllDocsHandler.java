@@ -166,6 +166,7 @@ final class AllDocsHandler implements Handler {
     }
     writer.endObject();
     if (renderer.isIncluded() && winner.isDeleted()) {
+      renderer.recordAccess(document);
       writer.writeName("doc").writeNull();
     } else {
       renderer.writeMember(writer, document, winner);

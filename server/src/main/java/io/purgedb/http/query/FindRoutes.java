@@ -101,7 +101,10 @@ final class FindRoutes {
                             .awaitReaderState(reader.getStateBytes())
                             .thenCompose(_ -> readDocuments(request, reader))
                             .thenApply(
-                                documents -> renderer.renderBatch(writer, reader, documents))));
+                                documents -> {
+                                  documents.forEach(each -> request.recordAccess(each.id()));
+                                  return renderer.renderBatch(writer, reader, documents);
+                                })));
   }
 
   /** Reads until {@code reader} retains no document, because the response may then pause. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the {@code doc} member of the rows of one response. */
 final class RowDocuments {
+  private final Request request;
   private final boolean isIncluded;
   private final DocumentRenderer renderer;
 
@@ -36,6 +37,7 @@ final class RowDocuments {
       Parameters parameters,
       AttachmentService attachments,
       @Nullable Projection projection) {
+    this.request = request;
     this.projection = projection;
     DocumentRenderer.checkEncodingInfo(parameters);
     isIncluded = parameters.getBoolean("include_docs", false);
@@ -57,8 +59,13 @@ final class RowDocuments {
     return isIncluded;
   }
 
-  /** Writes nothing unless {@link #isIncluded}. */
+  void recordAccess(Document document) {
+    request.recordAccess(document.id());
+  }
+
+  /** Records the access, and writes nothing unless {@link #isIncluded}. */
   void writeMember(JsonWriter writer, Document document, Leaf leaf) {
+    recordAccess(document);
     if (leafWriter != null) {
       leafWriter.writeJson(writer.writeName("doc"), document, leaf, List.of());
     } else if (isIncluded && projection != null) {

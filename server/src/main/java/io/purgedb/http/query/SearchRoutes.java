@@ -91,7 +91,7 @@ final class SearchRoutes {
     CompletableFuture<SearchHits> page =
         search.searchAfter(Bookmark.parse(parameters.findString("bookmark")));
     return !renderer.isIncluded() && highlighting == null
-        ? page.thenApply(SearchRoutes::renderHits)
+        ? page.thenApply(result -> renderHits(request, result))
         : page.thenCompose(
             result ->
                 renderer.createResponse(
@@ -103,7 +103,8 @@ final class SearchRoutes {
                         highlighting)));
   }
 
-  private static Response renderHits(SearchHits result) {
+  private static Response renderHits(Request request, SearchHits result) {
+    result.hits().forEach(hit -> request.recordAccess(hit.id()));
     JsonWriter writer = new JsonWriter(256 + 224 * result.hits().size());
     beginResult(writer, result);
     result.hits().forEach(hit -> beginHit(writer, hit).endObject());

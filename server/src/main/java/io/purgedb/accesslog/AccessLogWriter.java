@@ -1,0 +1,165 @@
+package io.purgedb.accesslog;
+
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends entries to one file for each UTC day, and syncs them from its own thread. After a crash,
+ * the first entry says that earlier ones may be missing. Thread-safe.
+ */
+public final class AccessLogWriter implements AutoCloseable {
+  static final String FILE_SUFFIX = ".jsonl";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AccessLogWriter.class);
+  private static final long FLUSH_PERIOD_MILLIS = 100;
+  private static final int MAX_PENDING_BYTES = 16 << 20;
+
+  private final FileSystem fileSystem;
+  private final Path directory;
+  private final InstantSource clock;
+
+  /** Exists while a process may have entries in memory. */
+  private final Path openMarker;
+
+  private final Queue<byte[]> pendingLines = new ConcurrentLinkedQueue<>();
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("access-log").factory());
+
+  /** The lines of the running write, or of a failed one. */
+  private final ByteArrayOutputStream batch = new ByteArrayOutputStream();
+
+  private @Nullable Path path;
+  private long durableBytes;
+  private boolean followsCrash;
+  private boolean hasCreatedMarker;
+  private volatile boolean isActive;
+  private volatile boolean isFailing;
+
+  /** Blocks. */
+  public AccessLogWriter(FileSystem fileSystem, Path directory, InstantSource clock)
+      throws IOException {
+    this.fileSystem = fileSystem;
+    this.directory = directory;
+    this.clock = clock;
+    openMarker = directory.resolveSibling(directory.getFileName() + ".open");
+    followsCrash = fileSystem.exists(openMarker);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            this::flushLines, FLUSH_PERIOD_MILLIS, FLUSH_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Records a preceding crash. Call it as soon as some database has an access log. */
+  public synchronized void activateLog() {
+    isActive = true;
+    if (followsCrash) {
+      followsCrash = false;
+      appendLine(
+          "{\"time\":\"%s\",%s}\n"
+              .formatted(clock.instant().truncatedTo(ChronoUnit.MILLIS), AccessLogSearch.GAP_MEMBER)
+              .getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  /** {@code line} ends with a line feed. */
+  public void appendLine(byte[] line) {
+    pendingBytes.addAndGet(line.length);
+    pendingLines.add(line);
+  }
+
+  /** Returns whether requests that need an entry must be refused. */
+  public boolean isBacklogged() {
+    return isFailing || pendingBytes.get() > MAX_PENDING_BYTES;
+  }
+
+  @Override
+  public void close() throws IOException {
+    executor.close();
+    flushLines();
+    if (hasCreatedMarker && pendingBytes.get() == 0) {
+      fileSystem.delete(openMarker);
+    }
+  }
+
+  private void flushLines() {
+    while (batch.size() < 2 * MAX_PENDING_BYTES && !pendingLines.isEmpty()) {
+      batch.writeBytes(pendingLines.remove());
+    }
+    try {
+      if (isActive && !hasCreatedMarker) {
+        fileSystem.open(openMarker).close();
+        fileSystem.syncDirectory(Objects.requireNonNull(openMarker.getParent()));
+        hasCreatedMarker = true;
+      }
+      if (batch.size() > 0) {
+        writeBatch();
+      }
+      pendingBytes.addAndGet(-batch.size());
+      batch.reset();
+      isFailing = false;
+    } catch (IOException failure) {
+      if (!isFailing) {
+        LOGGER.error(
+            "Cannot write the access log; its databases refuse requests: {}", failure.toString());
+      }
+      isFailing = true;
+    }
+  }
+
+  /** A retry overwrites what the failed write left. */
+  private void writeBatch() throws IOException {
+    Path todayPath =
+        directory.resolve(LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC) + FILE_SUFFIX);
+    if (!todayPath.equals(path) || !fileSystem.exists(todayPath)) {
+      fileSystem.createDirectories(directory);
+      try (FileHandle file = fileSystem.open(todayPath)) {
+        durableBytes = endLastLine(file);
+      }
+      fileSystem.syncDirectory(directory);
+      path = todayPath;
+    }
+    try (FileHandle file = fileSystem.open(todayPath)) {
+      durableBytes = Math.min(durableBytes, file.getSize());
+      file.write(ByteBuffer.wrap(batch.toByteArray()), durableBytes);
+      file.sync();
+    }
+    durableBytes += batch.size();
+  }
+
+  /** Ends a line that a crash has torn, and returns the size of {@code file}. */
+  private static long endLastLine(FileHandle file) throws IOException {
+    long sizeBytes = file.getSize();
+    byte[] lastByte = {'\n'};
+    if (sizeBytes > 0) {
+      file.read(ByteBuffer.wrap(lastByte), sizeBytes - 1);
+    }
+    if (lastByte[0] != '\n') {
+      file.write(ByteBuffer.wrap(new byte[] {'\n'}), sizeBytes++);
+    }
+    return sizeBytes;
+  }
+}

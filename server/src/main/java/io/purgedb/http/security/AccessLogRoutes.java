@@ -1,0 +1,119 @@
+package io.purgedb.http.security;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.accesslog.AccessLogSearch;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.http.Access;
+import io.purgedb.http.AccessRecorder;
+import io.purgedb.http.Json;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.RouteTable;
+import io.purgedb.model.DatabaseException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** Serves {@code /{db}/_access_log}, described in {@code docs/reference/access-log.md}. */
+public final class AccessLogRoutes {
+  private static final Pattern BOOKMARK = Pattern.compile("([0-9a-z.-]*)(?::([0-9]{1,18}))?");
+  private static final List<String> FILTER_NAMES = List.of("id", "user", "end_user");
+
+  private final MetadataService metadata;
+  private final AccessLogSearch search;
+
+  public AccessLogRoutes(MetadataService metadata, AccessLogSearch search) {
+    this.metadata = metadata;
+    this.search = search;
+  }
+
+  public void addTo(RouteTable routes) {
+    String path = AccessRecorder.SETTING_PATTERN;
+    routes.add(
+        HttpMethod.GET,
+        path,
+        Access.SERVER_ADMIN,
+        request ->
+            CompletableFuture.completedFuture(
+                Response.serializeJson(
+                    200, Map.of("enabled", request.getDatabase().hasAccessLog()))));
+    routes.add(HttpMethod.PUT, path, Access.SERVER_ADMIN, this::putSetting);
+    routes.add(HttpMethod.POST, path + "/_search", Access.SERVER_ADMIN, this::searchLog);
+  }
+
+  private CompletableFuture<Response> putSetting(Request request) {
+    JsonNode body = Json.parse(request.getBody());
+    if (body.size() != 1 || !body.path("enabled").isBoolean()) {
+      throw DatabaseException.createBadRequest("The body must have only `enabled`, true or false.");
+    }
+    return metadata
+        .submit(
+            new MetadataCommand.SetDatabaseProperty(
+                request.getDatabase().id(),
+                DatabaseInfo.ACCESS_LOG_PROPERTY,
+                body.get("enabled").booleanValue() ? "true" : null))
+        .thenApply(_ -> Response.createOk(200));
+  }
+
+  private CompletableFuture<Response> searchLog(Request request) {
+    JsonNode body = request.parseJsonObject();
+    Matcher bookmark = BOOKMARK.matcher(body.path("bookmark").asString(""));
+    if (!bookmark.matches()
+        || !body.path("node").isInt()
+        || !metadata.getCurrent().nodes().containsKey(body.get("node").intValue())) {
+      throw DatabaseException.createBadRequest(
+          "`node` must be the id of a member, and `bookmark` a date or that of a response.");
+    }
+    List<String> texts =
+        new ArrayList<>(List.of(formatMember("database", request.getDatabase().name())));
+    body.forEachEntry(
+        (name, value) -> {
+          if (FILTER_NAMES.contains(name) && value.isString()) {
+            texts.addFirst(
+                name.equals("id")
+                    ? '"'
+                        + AccessRecorder.computeHash(
+                            request.getDatabase(),
+                            value.stringValue().getBytes(StandardCharsets.UTF_8))
+                        + '"'
+                    : formatMember(name, value.stringValue()));
+          } else if (!name.equals("node") && !name.equals("bookmark")) {
+            throw DatabaseException.createBadRequest(
+                "The filters are the strings " + FILTER_NAMES + ".");
+          }
+        });
+    AccessLogSearch.Cursor cursor =
+        new AccessLogSearch.Cursor(
+            bookmark.group(1), Long.parseLong(Objects.requireNonNullElse(bookmark.group(2), "0")));
+    return search
+        .readPage(body.get("node").intValue(), new AccessLogSearch.Query(texts, cursor))
+        .thenApply(AccessLogRoutes::renderPage);
+  }
+
+  private static Response renderPage(AccessLogSearch.Page page) {
+    JsonWriter writer = new JsonWriter().beginObject().writeName("lines").beginArray();
+    page.lines().forEach(writer::writeString);
+    writer.endArray();
+    AccessLogSearch.Cursor next = page.next();
+    if (next != null) {
+      writer.writeName("bookmark").writeString(next.file() + ":" + next.offset());
+    }
+    return Response.createJson(200, writer.endObject());
+  }
+
+  private static String formatMember(String name, String value) {
+    return '"'
+        + name
+        + "\":"
+        + new String(new JsonWriter().writeString(value).takeBytes(), StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,35 @@
+package io.purgedb.accesslog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.runtime.linux.LinuxFileSystem;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class AccessLogWriterTest {
+  @Test
+  void onlyACrashAddsAGapAfterTheTornLine(@TempDir Path parent) throws IOException {
+    Path file = Files.createDirectory(parent.resolve("log")).resolve("1970-01-01.jsonl");
+    Files.writeString(file, "{torn");
+    Files.createFile(parent.resolve("log.open"));
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      try (AccessLogWriter writer =
+          new AccessLogWriter(
+              new LinuxFileSystem(), file.getParent(), InstantSource.fixed(Instant.EPOCH))) {
+        writer.activateLog();
+        writer.appendLine("{}\n".getBytes(StandardCharsets.UTF_8));
+      }
+    }
+
+    assertThat(Files.readAllLines(file))
+        .containsExactly(
+            "{torn", "{\"time\":\"1970-01-01T00:00:00Z\",\"event\":\"gap\"}", "{}", "{}");
+  }
+}
