@@ -4,13 +4,18 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
  * The disk queue of a node. Commits, reads and {@link WorkClass#CONTROL} go to the device at once.
  * All other writes reach it in units of about {@link #WRITE_BACK_BYTES}, of which only a few are in
  * flight, so a commit waits behind a bounded number of bytes. Waiting units share the device by the
- * weights of their classes. Thread-safe; the calls block.
+ * weights of their classes. While point reads need the device, catch-up and maintenance write one
+ * unit at a time, and for half of the time. Thread-safe; the calls block.
  */
 public final class DiskScheduler {
   /** A file's dirty bytes at which its writer must wait for their write-back. */
@@ -20,6 +25,12 @@ public final class DiskScheduler {
 
   /** The fixed cost of an operation, in bytes. */
   private static final int OPERATION_COST_BYTES = 32 << 10;
+
+  /** After a point read that blocks, background writes are paced for this long. */
+  static final long PACING_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Keeps most of the bandwidth of a slow disk available. */
+  static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** The kinds of device operations. */
   public enum Operation {
@@ -52,13 +63,23 @@ public final class DiskScheduler {
   /** Start-time fair queuing: tags count bytes, divided by the weight of their class. */
   private final long[] finishTags = new long[WorkClass.values().length];
 
+  private final LongConsumer sleeper;
+  private final ReentrantLock pacingLock = new ReentrantLock(/* fair= */ true);
+  private volatile long pacingEndNanos;
+
   private long currentTag;
   private long arrivalCount;
   private int runningCount;
 
   /** {@code clock} returns monotonic nanoseconds. */
   public DiskScheduler(LongSupplier clock) {
+    this(clock, LockSupport::parkNanos);
+  }
+
+  DiskScheduler(LongSupplier clock, LongConsumer sleeper) {
     this.clock = clock;
+    this.sleeper = sleeper;
+    pacingEndNanos = clock.getAsLong();
   }
 
   public DiskStatistics getStatistics() {
@@ -79,6 +100,32 @@ public final class DiskScheduler {
         (operation == Operation.WRITE_BACK || operation == Operation.SYNC)
             && workClass != WorkClass.CONTROL;
     long arrivalNanos = clock.getAsLong();
+    boolean isBackground = workClass == WorkClass.CATCH_UP || workClass == WorkClass.MAINTENANCE;
+    if (operation == Operation.READ && workClass == WorkClass.READ) {
+      pacingEndNanos = arrivalNanos + PACING_DURATION_NANOS;
+    }
+    if (!needsPermit || !isBackground || arrivalNanos - pacingEndNanos >= 0) {
+      runCall(workClass, operation, sizeBytes, needsPermit, arrivalNanos, call);
+      return;
+    }
+    pacingLock.lock();
+    try {
+      long runNanos = runCall(workClass, operation, sizeBytes, needsPermit, arrivalNanos, call);
+      sleeper.accept(Math.min(runNanos, MAX_PAUSE_NANOS));
+    } finally {
+      pacingLock.unlock();
+    }
+  }
+
+  /** Returns the duration of {@code call}. */
+  private long runCall(
+      WorkClass workClass,
+      Operation operation,
+      long sizeBytes,
+      boolean needsPermit,
+      long arrivalNanos,
+      DeviceCall call)
+      throws IOException {
     if (needsPermit) {
       requestPermit(workClass, sizeBytes).join();
     }
@@ -90,8 +137,10 @@ public final class DiskScheduler {
         releasePermit();
       }
     }
+    long runNanos = clock.getAsLong() - startNanos;
     statistics.recordOperation(
-        workClass, operation, sizeBytes, startNanos - arrivalNanos, clock.getAsLong() - startNanos);
+        workClass, operation, sizeBytes, startNanos - arrivalNanos, runNanos);
+    return runNanos;
   }
 
   /** Records a commit whose write-back, which began at {@code startNanos}, has finished. */

@@ -26,6 +26,9 @@ public final class Eraser {
    */
   private static final int MAX_PERIODS_PER_ROUND = 3;
 
+  /** A round exceeds this rate only to end within {@link #MAX_PERIODS_PER_ROUND}. */
+  private static final int PACED_PURGES_PER_PERIOD = 128;
+
   /** A backlog of this many purge records does not wait. */
   private static final int MIN_IMMEDIATE_BACKLOG = 2048;
 
@@ -192,11 +195,7 @@ public final class Eraser {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
-    // A round spreads its writes over half of the time in which its purges arrived.
-    long pacedNanos =
-        hasBacklog || hadBacklog
-            ? 0
-            : Math.min(loop.getNanos() - lastRoundNanos, MAX_PERIODS_PER_ROUND * periodNanos) / 2;
+    long pacedNanos = hasBacklog || hadBacklog ? 0 : computePacedNanos();
     lastRoundNanos = loop.getNanos();
     roundDeadlineNanos = lastRoundNanos + pacedNanos + MAX_OVERRUN_NANOS;
     hadBacklog = hasBacklog;
@@ -206,6 +205,15 @@ public final class Eraser {
     return log.awaitSeal(log.getEndPosition())
         .thenCompose(_ -> chainEraser.runFirstPass(groups, pacedNanos))
         .thenApply(_ -> finishRound() || result);
+  }
+
+  /** Returns half of the time in which the round's purges arrived, or more after a burst. */
+  private long computePacedNanos() {
+    long maxNanos = MAX_PERIODS_PER_ROUND * periodNanos;
+    return Math.clamp(
+        roundPurgeCount * periodNanos / PACED_PURGES_PER_PERIOD,
+        Math.min(loop.getNanos() - lastRoundNanos, maxNanos) / 2,
+        maxNanos);
   }
 
   /**

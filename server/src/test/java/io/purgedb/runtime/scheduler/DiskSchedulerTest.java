@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -15,6 +16,37 @@ import org.junit.jupiter.api.Timeout;
 class DiskSchedulerTest {
   private final DiskScheduler scheduler = new DiskScheduler(() -> 0);
   private final List<WorkClass> grantedClasses = new ArrayList<>();
+
+  @Test
+  void pausesAfterBackgroundWritesOnlyWhilePointReadsNeedTheDevice() throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    List<Long> pauses = new ArrayList<>();
+    DiskScheduler paced = new DiskScheduler(nanos::get, pauses::add);
+
+    runAs(paced, WorkClass.MAINTENANCE, Operation.WRITE_BACK, () -> nanos.addAndGet(1));
+    runAs(paced, WorkClass.READ, Operation.READ, () -> nanos.addAndGet(2));
+    runAs(paced, WorkClass.WRITE, Operation.WRITE_BACK, () -> nanos.addAndGet(3));
+    runAs(paced, WorkClass.MAINTENANCE, Operation.WRITE_BACK, () -> nanos.addAndGet(4));
+    runAs(
+        paced,
+        WorkClass.CATCH_UP,
+        Operation.SYNC,
+        () -> nanos.addAndGet(DiskScheduler.PACING_DURATION_NANOS));
+    runAs(paced, WorkClass.MAINTENANCE, Operation.WRITE_BACK, () -> nanos.addAndGet(5));
+
+    assertThat(pauses).containsExactly(4L, DiskScheduler.MAX_PAUSE_NANOS);
+  }
+
+  private static void runAs(
+      DiskScheduler target, WorkClass workClass, Operation operation, DiskScheduler.DeviceCall call)
+      throws IOException {
+    WorkClass previous = workClass.makeCurrent();
+    try {
+      target.runOperation(operation, 4096, call);
+    } finally {
+      previous.makeCurrent();
+    }
+  }
 
   @Test
   void boundsWriteBacksInFlightWithoutDelayingCommits() throws IOException {
