@@ -19,6 +19,9 @@ For the first use: commits of 24 KiB on ext4, two runs, on a busy machine. CPU i
 The device refused `FALLOC_FL_WRITE_ZEROES`. Direct commits would send the first read of each document to the disk. So a growing log
 still writes each byte twice.
 
+A later attempt used `fallocate` while the mean commit exceeded 128 KiB. Even a bulk load averaged 80 KiB, so it saved a tenth of the zeros, and loads were slower in three of three noisy pairs
+(17 to 25 s against 13 to 20 s). It was reverted. A log in steady state writes almost no such zeros.
+
 For reuse:
 
 | Option | Outcome |

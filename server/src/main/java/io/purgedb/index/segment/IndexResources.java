@@ -4,7 +4,9 @@ import io.purgedb.index.analysis.TermList;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.io.BadBlocks;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.ReopeningFileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -22,7 +24,7 @@ public final class IndexResources {
   final FileSystem fileSystem;
   public final IndexConfig config;
   final CachedRegionReader cachedReader;
-  final OpenFileCache fileCache;
+  final ReopeningFileSystem fileCache;
 
   /** Scratch space for the event loop. */
   final TermList terms = new TermList();
@@ -60,7 +62,8 @@ public final class IndexResources {
     this.fileSystem = fileSystem;
     this.config = config;
     this.cachedReader = new CachedRegionReader(loop);
-    this.fileCache = new OpenFileCache(fileSystem, config.maxOpenFileCount());
+    this.fileCache =
+        new ReopeningFileSystem(fileSystem, config.maxOpenFileCount(), new BadBlocks(() -> false));
   }
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */

@@ -19,8 +19,7 @@ public interface RegionReader {
   /** Reads each region with one blocking call. */
   RegionReader BLOCKING =
       (segment, offset, target, length) ->
-          readBytes(
-              segment.path, segment.file::readBytes, ByteBuffer.wrap(target, 0, length), offset);
+          readBytes(segment.path, segment.file::read, ByteBuffer.wrap(target, 0, length), offset);
 
   /** Fills the first {@code length} bytes of {@code target}. */
   void readUnverified(Segment segment, long offset, byte[] target, int length) throws IOException;

@@ -6,8 +6,8 @@ import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.ValueCursor;
-import io.purgedb.index.segment.OpenFileCache.CachedFile;
 import io.purgedb.model.BloomFilter;
+import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -80,7 +80,7 @@ public final class Segment extends IndexPart {
   static final int FOOTER_LENGTH = 20;
 
   final Path path;
-  final CachedFile file;
+  final FileHandle file;
   final long sizeBytes;
   final boolean hasPositions;
   final ValuePages valuePages;
@@ -117,7 +117,7 @@ public final class Segment extends IndexPart {
   private final long[] separatorPrefixes;
 
   /** Parses the verified {@code metadataBytes}. */
-  Segment(Path path, CachedFile file, long sizeBytes, int version, byte[] metadataBytes) {
+  Segment(Path path, FileHandle file, long sizeBytes, int version, byte[] metadataBytes) {
     ByteBuffer metadata = ByteBuffer.wrap(metadataBytes).order(ByteOrder.LITTLE_ENDIAN);
     this.keysOffset = metadata.getLong();
     this.stemCount = metadata.getInt();
@@ -165,13 +165,13 @@ public final class Segment extends IndexPart {
   }
 
   /** Reads the metadata of an existing file of an index with {@code analyzer}. Blocks. */
-  static Segment readFrom(Path path, CachedFile file, Analyzer analyzer) throws IOException {
-    long sizeBytes = file.sizeBytes;
+  static Segment readFrom(Path path, FileHandle file, Analyzer analyzer) throws IOException {
+    long sizeBytes = file.getSize();
     long footerOffset = sizeBytes - FOOTER_LENGTH - Integer.BYTES;
     if (footerOffset < 0) {
       throw new CorruptIndexException(path, "the size " + sizeBytes + " is too small", null);
     }
-    byte[] footer = RegionReader.readRegion(path, file::readBytes, footerOffset, FOOTER_LENGTH);
+    byte[] footer = RegionReader.readRegion(path, file::read, footerOffset, FOOTER_LENGTH);
     int version = Bytes.getInt(footer, 4);
     int maxVersion = getVersion(analyzer);
     int minVersion = analyzer.isOrderedByTerm() ? MIN_VERSION : maxVersion;
@@ -181,7 +181,7 @@ public final class Segment extends IndexPart {
     }
     byte[] metadata =
         RegionReader.readRegion(
-            path, file::readBytes, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));
+            path, file::read, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));
     return new Segment(path, file, sizeBytes, version, metadata);
   }
 

@@ -3,7 +3,6 @@ package io.purgedb.index.segment;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.index.segment.IndexDirectory.Manifest;
-import io.purgedb.index.segment.OpenFileCache.CachedFile;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class SegmentFiles {
   private final Analyzer analyzer;
   private final IndexDirectory directory;
   private final AtomicBoolean isClosed = new AtomicBoolean();
-  private final Map<Path, CachedFile> openFiles = new LinkedHashMap<>();
+  private final Map<Path, FileHandle> openFiles = new LinkedHashMap<>();
   private final ReferenceSet<CompletableFuture<?>> runningTasks =
       new ReferenceLinkedOpenHashSet<>();
   private final ReferenceSet<CompletableFuture<?>> runningReads =
@@ -86,18 +86,18 @@ final class SegmentFiles {
   }
 
   private Snapshot readSnapshot() throws IOException {
-    List<CachedFile> files = new ArrayList<>();
+    List<FileHandle> files = new ArrayList<>();
     try {
       List<Path> allPaths = directory.listSegments();
       Manifest manifest = directory.readManifest();
       List<Segment> segments = new ArrayList<>();
       for (Path path : manifest == null ? List.<Path>of() : manifest.segmentPaths()) {
-        files.add(resources.fileCache.openFile(path, directory.readSizeBytes(path)));
+        files.add(resources.fileCache.openMapped(path, directory.readSizeBytes(path)));
         segments.add(Segment.readFrom(path, files.getLast(), analyzer));
       }
       return new Snapshot(manifest == null ? Map.of() : manifest.commits(), segments, allPaths);
     } catch (IOException exception) {
-      files.forEach(CachedFile::closeFile);
+      files.forEach(IOUtils::closeQuietly);
       throw new CorruptIndexException(getPath(), "cannot open: " + exception, exception);
     }
   }
@@ -138,7 +138,7 @@ final class SegmentFiles {
       }
       return new Segment(
           path,
-          resources.fileCache.openFile(path, sizeBytes),
+          resources.fileCache.openMapped(path, sizeBytes),
           sizeBytes,
           Segment.getVersion(analyzer),
           metadata);
@@ -214,13 +214,13 @@ final class SegmentFiles {
     if (isClosed()) {
       return CompletableFuture.failedFuture(new IndexClosedException());
     }
-    List<CachedFile> files =
+    List<FileHandle> files =
         paths.stream().map(openFiles::remove).filter(Objects::nonNull).toList();
     List<Path> erasedPaths = paths.stream().filter(path -> !spareFiles.isPending(path)).toList();
     return trackTask(
             resources.loop.offload(
                 () -> {
-                  files.forEach(CachedFile::closeFile);
+                  files.forEach(IOUtils::closeQuietly);
                   for (Path path : erasedPaths) {
                     directory.eraseFile(path);
                   }
@@ -242,10 +242,10 @@ final class SegmentFiles {
     return awaitAll(runningTasks)
         .thenCompose(
             ignored -> {
-              List<CachedFile> files = List.copyOf(openFiles.values());
+              List<FileHandle> files = List.copyOf(openFiles.values());
               return resources.loop.offload(
                   () -> {
-                    files.forEach(CachedFile::closeFile);
+                    files.forEach(IOUtils::closeQuietly);
                     return files;
                   });
             })
