@@ -56,6 +56,12 @@ final class SimulatedFileHandle implements FileHandle {
     checkOpen();
     disk.beginMutation();
     long lengthBytes = source.remaining();
+    for (long edgeOffset : new long[] {offset, offset + lengthBytes}) {
+      int blockOffset = (int) (edgeOffset - edgeOffset % disk.pageBytes);
+      if (blockOffset != edgeOffset && !file.isReadable(blockOffset, disk.pageBytes)) {
+        throw new IOException("injected read error in a partial write at offset " + edgeOffset);
+      }
+    }
     if (disk.capacityBytes != SimulatedFileSystem.UNLIMITED_CAPACITY_BYTES) {
       lengthBytes = Math.clamp(file.getSize() + disk.getFreeBytes(path) - offset, 0, lengthBytes);
     }

@@ -82,6 +82,8 @@ public final class SimulatedFileSystem implements FileSystem {
   private int maxOpenHandleCount = Integer.MAX_VALUE;
   private long fileId = 1;
 
+  int pageBytes = 1;
+
   public SimulatedFileSystem(RandomGenerator random) {
     this.random = random;
   }
@@ -235,6 +237,11 @@ public final class SimulatedFileSystem implements FileSystem {
     ((FileInode) requireNonNull(tree.find(path)))
         .flipBit(Math.toIntExact(offset), random.nextInt(Byte.SIZE));
     hasFlippedBit = true;
+  }
+
+  /** Makes a write fail if it covers an unreadable page of {@code pageBytes} only in part. */
+  public void setPageBytes(int pageBytes) {
+    this.pageBytes = pageBytes;
   }
 
   /** Makes each read of the byte at {@code offset} fail until that byte is written. */

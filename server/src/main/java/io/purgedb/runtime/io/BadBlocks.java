@@ -92,13 +92,12 @@ public final class BadBlocks {
   }
 
   private boolean clearIfUnreadable(FileHandle file, Path path, long offset) throws IOException {
-    long sizeBytes = file.getSize();
-    if (offset >= sizeBytes || tryReadInBlock(file, path, new byte[1], offset)) {
+    long blockOffset = offset - offset % BLOCK_BYTES;
+    int blockBytes = Math.clamp(file.getSize() - blockOffset, 0, BLOCK_BYTES);
+    if (blockBytes == 0 || tryReadInBlock(file, path, new byte[blockBytes], blockOffset)) {
       return false;
     }
-    long blockOffset = offset - offset % BLOCK_BYTES;
-    file.write(
-        ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, sizeBytes - blockOffset)), blockOffset);
+    file.write(ByteBuffer.allocate(blockBytes), blockOffset);
     return true;
   }
 

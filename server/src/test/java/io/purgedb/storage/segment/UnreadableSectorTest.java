@@ -69,6 +69,24 @@ class UnreadableSectorTest {
   }
 
   @Test
+  void eraserOverwritesABodyThatEndsInAnUnreadableBlock() {
+    connectPeers();
+    fixture.write("purged", "first-word" + PADDING + "last-word");
+    fixture.sync();
+    fixture.write("purged", "successor");
+    fixture.sync();
+    fixture.fileSystem.setPageBytes(4096);
+    injectReadError("last-word");
+
+    fixture.purge("purged");
+    fixture.runMaintenance();
+
+    assertThat(haltCauses).isEmpty();
+    assertThat(fixture.fileSystem.containsText("-word")).isFalse();
+    assertThat(fixture.load("c").leaves()).hasSize(1);
+  }
+
+  @Test
   void storeWithAnUnreadableLastBatchStartsAndRecoversFromIntactPeers() {
     long continuityId = fixture.getShard().getContinuityId();
     injectReadError("body-c");
