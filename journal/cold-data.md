@@ -41,7 +41,8 @@ By calculation, the erasers wrote about 90 MB/s after a burst, which is the devi
 - **Change 3.** While point reads need the device, background writes run as in the third row.
 - **Change 4.** The eraser spreads a burst over up to 3 s instead of 1.5 s.
 
-Neither was measured at full size.
+Neither was measured at full size. On 400,000 documents and 9 shared cores, write p99 was 103 ms before them and 1,352 ms after them, with 489 failed searches.
+That pair shows nothing: other changes lay between the builds, the machine's load average rose from about 45 to 80, and the CPU per request and the commits' disk waits did not rise.
 
 ## Device bytes
 
