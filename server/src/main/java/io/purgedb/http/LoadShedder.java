@@ -12,6 +12,13 @@ final class LoadShedder {
   /** The requests of a class that a node still runs at a time while a higher class is shed. */
   static final int RESERVED_REQUEST_COUNT = 8;
 
+  /**
+   * The queries, and the bulk requests, that a node runs at a time shortly after that. Refused
+   * clients back off together, so shedding pauses during an overload, and each pause would
+   * otherwise admit a queue of seconds.
+   */
+  static final int RECOVERY_REQUEST_COUNT = 32;
+
   /** Changes with each refusal. */
   final AtomicInteger refusalCount = new AtomicInteger();
 
@@ -37,9 +44,17 @@ final class LoadShedder {
   }
 
   private boolean isPreempted(WorkClass workClass, long nowNanos) {
-    for (int index = 0; index < workClass.getIndex(); index++) {
-      if (limits.get(index).isShedding(nowNanos)) {
-        return getLimit(workClass).getInFlightCount() >= RESERVED_REQUEST_COUNT;
+    int inFlightCount = getLimit(workClass).getInFlightCount();
+    boolean exceedsRecoveryLimit =
+        workClass.getIndex() >= WorkClass.QUERY.getIndex()
+            && inFlightCount >= RECOVERY_REQUEST_COUNT;
+    for (int index = 0;
+        index < workClass.getIndex() && inFlightCount >= RESERVED_REQUEST_COUNT;
+        index++) {
+      ConcurrencyLimit higher = limits.get(index);
+      if (higher.isShedding(nowNanos)
+          || (exceedsRecoveryLimit && higher.hasRecentRefusal(nowNanos))) {
+        return true;
       }
     }
     return false;

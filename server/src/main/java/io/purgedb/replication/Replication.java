@@ -145,7 +145,7 @@ public final class Replication implements ChangeCursors {
     ProposalLocks locks = new ProposalLocks(loop);
 
     admissionServices = new EditAdmission.Services(context, writer, locks, stamps);
-    new QuorumReplica(copies, writer, locks, stamps, editGate).registerMethods(rpc);
+    new QuorumReplica(context, copies, writer, locks, stamps, editGate).registerMethods(rpc);
     new SyncSource(loop, copies, writer, syncDelay, antiEntropy).registerMethods(rpc);
     new PrepareReplica(copies, writer, barrier).registerMethods(rpc);
     new ConfirmationReplica(context, copies, writer).registerMethods(rpc);

@@ -24,7 +24,7 @@ class LoadShedderTest {
           Stream.of(WorkClass.values()).map(_ -> new AtomicInteger()).toList(), nowNanos);
 
   @Test
-  void restrictsOnlyLowerClassesAndOnlyWhileWritesAreShed() {
+  void restrictsOnlyLowerClassesAndOnlyUntilShortlyAfterWritesAreShed() {
     for (int step = 0; step < 2000; step++) {
       nowNanos += MILLISECOND;
       countAdmittedRequests(WRITE, 1);
@@ -34,6 +34,9 @@ class LoadShedderTest {
     assertThat(countAdmittedRequests(READ, 100)).isEqualTo(100);
     assertThat(countAdmittedRequests(QUERY, 100)).isEqualTo(LoadShedder.RESERVED_REQUEST_COUNT);
     nowNanos += 1000 * MILLISECOND;
+    assertThat(countAdmittedRequests(QUERY, 100))
+        .isEqualTo(LoadShedder.RECOVERY_REQUEST_COUNT - LoadShedder.RESERVED_REQUEST_COUNT);
+    nowNanos += 4000 * MILLISECOND;
     assertThat(countAdmittedRequests(QUERY, 100)).isEqualTo(100);
   }
 

@@ -41,6 +41,12 @@ public final class ShardRouter {
 
   private static final long LATE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /**
+   * Other copies defer their indexing, so a hedge costs them a catch-up. A call to a preferred copy
+   * gets an early hedge only if its node has given no timely answer for this long.
+   */
+  private static final long PREFERRED_COPY_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   /** A query may have to wait for the first build of an index. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -62,6 +68,9 @@ public final class ShardRouter {
 
   /** By node id, for one hedge delay after each answer that took longer than that. */
   private final Map<Integer, Long> backlogEndNanos = new HashMap<>();
+
+  /** By node id; see {@link #PREFERRED_COPY_GRACE_NANOS}. */
+  private final Map<Integer, Long> graceEndNanos = new HashMap<>();
 
   /** {@code refreshDatabase} returns the current placement of a database, for each attempt. */
   public ShardRouter(
@@ -207,6 +216,7 @@ public final class ShardRouter {
         isLatencyRecorded = true;
         if (loop.getNanos() - startNanos < attempt.lateDelayNanos) {
           health.recordResponse(nodeId, 0, loop.getNanos());
+          graceEndNanos.put(nodeId, loop.getNanos() + PREFERRED_COPY_GRACE_NANOS);
         }
       }
       long nowNanos = loop.getNanos();
@@ -281,8 +291,12 @@ public final class ShardRouter {
       if (attempt.affinity != CopyAffinity.NONE) {
         return isOverdue;
       }
+      boolean isLate =
+          ageNanos >= attempt.lateDelayNanos
+              && (query.getPreferredCopy().applyAsInt(shards.nextSetBit(0)) == ShardQuery.ANY_COPY
+                  || nowNanos - graceEndNanos.getOrDefault(nodeId, nowNanos) >= 0);
       return (isOverdue && nowNanos - backlogEndNanos.getOrDefault(nodeId, nowNanos) >= 0)
-          || ((isOverdue || ageNanos >= attempt.lateDelayNanos) && health.tryAcquireHedge());
+          || ((isOverdue || isLate) && health.tryAcquireHedge());
     }
 
     /** The node loses if its call is still pending when the hedge's latency makes it late. */

@@ -48,7 +48,7 @@ public final class CopyWriter {
 
   private final Store store;
   private final RetryBudget historyErasures;
-  private final QuorumContext context;
+
   private final int localNodeId;
   private final LongSupplier clock;
   private final ChunkFetcher chunkFetcher;
@@ -61,16 +61,12 @@ public final class CopyWriter {
   public CopyWriter(Store store, QuorumContext context, StampNegotiation stampNegotiation) {
     this.stampNegotiation = stampNegotiation;
     this.store = store;
-    this.context = context;
+
     localNodeId = context.rpc().getLocalNodeId();
     clock = context.loop()::getNanos;
     historyErasures = new RetryBudget(clock.getAsLong(), NANOS_PER_HISTORY_ERASURE);
     reserve = new DiskReserve(store, localNodeId);
     chunkFetcher = new ChunkFetcher(context.rpc(), this);
-  }
-
-  public QuorumContext getContext() {
-    return context;
   }
 
   public ChunkFetcher getChunkFetcher() {

@@ -18,6 +18,11 @@ public final class ReplicaSet {
   /** How long a remote copy is avoided after it declined a request or reported catch-up. */
   private static final long AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * A node that returns first serves its queued requests, and does not yet know that it is stale.
+   */
+  private static final long AVOIDANCE_AFTER_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int RANK_PREFERRED = 0;
   private static final int RANK_AVOIDED = 1;
   private static final int RANK_UNRESPONSIVE = 2;
@@ -131,7 +136,8 @@ public final class ReplicaSet {
   }
 
   public void avoidCopy(int copyIndex, long nowNanos) {
-    avoidedUntilNanos[copyIndex] = nowNanos + AVOIDANCE_NANOS;
+    avoidedUntilNanos[copyIndex] =
+        nowNanos + Math.max(AVOIDANCE_NANOS, avoidedUntilNanos[copyIndex] - nowNanos);
   }
 
   public boolean isResponsive(int copyIndex) {
@@ -190,6 +196,9 @@ public final class ReplicaSet {
         return RANK_AVOIDED;
       }
     } else if (!isResponsive(copyIndex)) {
+      if (rpc.isDown(nodeIds[copyIndex])) {
+        avoidedUntilNanos[copyIndex] = nowNanos + AVOIDANCE_AFTER_OUTAGE_NANOS;
+      }
       return RANK_UNRESPONSIVE;
     } else if (health != null && health.isAvoided(nodeIds[copyIndex], nowNanos)) {
       return RANK_AVOIDED;

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * state.
  */
 public final class QuorumReplica {
+  private final QuorumContext context;
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final ProposalLocks locks;
@@ -47,11 +48,13 @@ public final class QuorumReplica {
   private final Map<DocumentKey, List<CompletableFuture<Document>>> pendingLoads = new HashMap<>();
 
   public QuorumReplica(
+      QuorumContext context,
       LocalCopies copies,
       CopyWriter writer,
       ProposalLocks locks,
       ContentStamps stamps,
       EditGate gate) {
+    this.context = context;
     this.copies = copies;
     this.writer = writer;
     this.locks = locks;
@@ -60,14 +63,14 @@ public final class QuorumReplica {
   }
 
   public void registerMethods(Rpc rpc) {
-    QuorumContext context = writer.getContext();
+
     rpc.register(QuorumProtocol.READ, this::serveReadRequest);
     rpc.register(
         ProposalProtocol.PROPOSE,
         (_, entries, sendInterim) -> {
           ProposalResponder responder =
               new ProposalResponder(context.loop(), entries.size(), sendInterim);
-          entries.forEach(entry -> serveProposal(context, entry, responder));
+          entries.forEach(entry -> serveProposal(entry, responder));
           return responder.finalResponse;
         });
     rpc.register(
@@ -131,8 +134,7 @@ public final class QuorumReplica {
         copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, ruleDigest, document));
   }
 
-  private void serveProposal(
-      QuorumContext context, ProposalProtocol.Entry entry, ProposalResponder responder) {
+  private void serveProposal(ProposalProtocol.Entry entry, ProposalResponder responder) {
     ProposeRequest request = entry.request();
     Consumer<DatabaseException> onError =
         error -> responder.addOutcome(new ProposalProtocol.Failed(entry.index(), error));
@@ -198,8 +200,7 @@ public final class QuorumReplica {
                   && mutation instanceof Mutation.AddCovers
                   && document.hasFullHistory()
                   && DocumentSizes.hasLongHistory(document)) {
-                return writer
-                    .getContext()
+                return context
                     .loop()
                     .offload(() -> mutation.applyTo(document))
                     .thenCompose(result -> applyProposal(copy, request, true, result));

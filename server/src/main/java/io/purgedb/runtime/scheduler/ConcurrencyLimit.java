@@ -41,9 +41,11 @@ public final class ConcurrencyLimit {
   private boolean isLastRequestFinished = true;
   private long firstExcessNanos;
   private long lastExcessNanos;
+  private long lastRefusalNanos;
 
   public ConcurrencyLimit(AtomicInteger inFlightCount, long nowNanos) {
     this.inFlightCount = inFlightCount;
+    lastRefusalNanos = nowNanos - MAX_DELAY_NANOS;
     lastExcessNanos = nowNanos;
   }
 
@@ -62,7 +64,16 @@ public final class ConcurrencyLimit {
     long probeIntervalNanos =
         Math.max(TaskScheduler.STANDING_INTERVAL_NANOS, delayNanos / INTERVALS_PER_DELAY);
     intervalNanos = Math.min(probeIntervalNanos, MAX_DELAY_NANOS / INTERVALS_PER_DELAY);
-    return !isShedding(nowNanos) || nowNanos - lastStartNanos >= probeIntervalNanos;
+    boolean isAdmitted = !isShedding(nowNanos) || nowNanos - lastStartNanos >= probeIntervalNanos;
+    if (!isAdmitted) {
+      lastRefusalNanos = nowNanos;
+    }
+    return isAdmitted;
+  }
+
+  /** Returns whether a request was refused within {@link #MAX_DELAY_NANOS}. */
+  public synchronized boolean hasRecentRefusal(long nowNanos) {
+    return nowNanos - lastRefusalNanos < MAX_DELAY_NANOS;
   }
 
   /** Returns whether requests have exceeded the limit for an interval, and still do. */

@@ -119,6 +119,20 @@ class ShardRouterTest {
   }
 
   @Test
+  void briefStallOfAPreferredCopyStartsNoHedge() {
+    routeAll(_ -> 0);
+    responder =
+        (nodeId, shards) ->
+            nodeId == 0
+                ? routerLoop
+                    .delay(Duration.ofMillis(200).toNanos())
+                    .thenCompose(_ -> answerRequest(0, shards))
+                : answerRequest(nodeId, shards);
+
+    routeAll(_ -> 0).forEach((shard, nodeId) -> assertThat(nodeId).isEqualTo(getNodeId(shard, 0)));
+  }
+
+  @Test
   void requestsDeferredShardsAgainFromTheSameNode() {
     responder =
         (nodeId, shards) -> {

@@ -48,6 +48,26 @@ class ForwardingTest {
   }
 
   @SeededTest
+  void copyGetsNoReadInTheFirstSecondAfterAnOutage(long seed) {
+    startCluster(seed);
+    nearest.getProcess().pause();
+    for (int round = 0; round < 4; round++) {
+      scenario.runForSeconds(1);
+      scenario.readLeaves(coordinator);
+    }
+    nearest.getProcess().resume();
+    scenario.runForSeconds(1);
+    targetNodeIds.clear();
+
+    assertThat(scenario.readLeaves(coordinator)).containsExactly(revision);
+
+    assertThat(targetNodeIds).isNotEmpty().doesNotContain(nearest.id);
+    scenario.runForSeconds(2);
+    scenario.readLeaves(coordinator);
+    assertThat(targetNodeIds).contains(nearest.id);
+  }
+
+  @SeededTest
   void copyThatIsCutOffFromItsPeersReturnsNoPurgedRevision(long seed) {
     startCluster(seed);
     others.forEach(other -> scenario.network.block(nearest.id, other.id));
