@@ -9,8 +9,11 @@
 **Fix.** A scan also reserves its largest record. Every quorum read on a copy checks the bound, and its refusal is final, so that the coordinator does not read
 without a reservation instead.
 
-**Remains.** The first batch of a query has one document from each answering worker, and can exceed the reservation of its coordinator. A fix needs rows without
-bodies and a second fetch in every reader, and was not built. `expectedFailureFirstBatchFitsItsReservation` shows it.
+**Fix of `_all_docs`.** Its fetch knows the order of the rows. A worker sends a document above its share only if its size times its row index is at most 2 MiB. The first row always passes,
+and documents of 100 kB still come 20 at a time.
+
+**Remains.** The first batch of `_changes`, `_find` or a search has one document from each answering worker, and can exceed the reservation of its coordinator. A fix needs rows without
+bodies and a second fetch in every reader, and was not built. `expectedFailureFirstBatchOfChangesFitsItsReservation` shows it.
 An attempt started a listing with one document, and doubled each batch. It only moved the excess: after 31 small documents, one batch received 12 MiB, against its limit of 4 MiB.
 Letting only one worker exceed its part of the batch was rejected on paper: with 128 shards, a feed of documents above 16 KiB would get one row for each round trip.
 

@@ -42,4 +42,4 @@ Copies that diverged under an earlier release have no stamps; `verify` reports t
 **Test.** `AttachmentTest.copiesConvergeOnTheSavedContentOfAReplicatedRevision`.
 
 `OpenEditBugTest.savedBodyWinsWithClockSkew`, `savedBodyWinsOverALaterAttemptThatOverlapsIt` and `savedBodyWinsIfAClockDecreasesDuringARestart`, also `…ThatLosesTheStamp`.
-`bodyThatWasReadWinsAfterBothAttemptsFailed` failed before the negotiation. `allReadsReturnOneBodyUnderRandomFaults` passed 600 seeds.
+`bodyThatWasReadWinsAfterBothAttemptsFailed` failed before the negotiation. `allReadsReturnOneBodyUnderRandomFaults` passed 600 seeds, but its default 40 also pass without the negotiation, so it guards only against regressions of the protocol as a whole.
