@@ -44,7 +44,7 @@ public final class RuleSet {
   private static final byte ABSENT = 0;
 
   /** About 2,500 values, whose terms take a millisecond to list. */
-  private static final int MAX_LOOKUP_SELECTOR_BYTES = 64 << 10;
+  public static final int MAX_LOOKUP_SELECTOR_BYTES = 64 << 10;
 
   private static final String CONFLICTS_MEMBER = "_conflicts";
 

@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataLimits;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
@@ -23,6 +24,10 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
   Map<Long, String> getIndexNames() {
     Map<Long, String> names = new LinkedHashMap<>();
     names.put(IndexManager.ID_INDEX, "ids");
+    String fieldIndexName = IndexCheckpoint.formatIndexId(IndexManager.FIELD_INDEX);
+    if (store.getPurgeLog().findCheckpoint(PurgeCheckpoint.INDEX_PREFIX + fieldIndexName) != null) {
+      names.put(IndexManager.FIELD_INDEX, fieldIndexName);
+    }
     if (database.isPartitioned()) {
       names.put(IndexDefinition.TOMBSTONES.id(), IndexDefinition.TOMBSTONES.name());
     }

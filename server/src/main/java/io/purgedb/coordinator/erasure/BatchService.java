@@ -167,7 +167,17 @@ final class BatchService {
       jobsByDatabaseId
           .keySet()
           .retainAll(databases.values().stream().map(DatabaseInfo::id).collect(Collectors.toSet()));
-      job = new BatchJob(resources, records, new ScanQueue(loop, preparer, database));
+      job =
+          new BatchJob(
+              resources,
+              records,
+              new ScanQueue(
+                  loop,
+                  preparer,
+                  database,
+                  scan ->
+                      ErasureFields.isIndexed(
+                          worker.metadata().getCurrent().getCurrentState(database), scan)));
       jobsByDatabaseId.put(database.id(), job);
     }
     if (request.scan == null) {

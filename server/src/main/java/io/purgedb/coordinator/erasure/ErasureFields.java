@@ -3,7 +3,10 @@ package io.purgedb.coordinator.erasure;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.model.RulePhase;
 import io.purgedb.rule.FieldSet;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSet;
 import java.util.List;
 
 /**
@@ -43,5 +46,22 @@ public final class ErasureFields {
                     PROPERTY_PREFIX + path,
                     AdminJson.MAPPER.writeValueAsString(fields.namePrefixes())))
         .toList();
+  }
+
+  /**
+   * Returns whether the field index of {@code database}, once it is built, has the candidates of
+   * {@code request}.
+   */
+  static boolean isIndexed(DatabaseInfo database, ScanRequest request) {
+    FieldSet fields = listFields(database);
+    if (fields.pathHashes().isEmpty()
+        || request.selector().length() > RuleSet.MAX_LOOKUP_SELECTOR_BYTES) {
+      return false;
+    }
+    Rule rule = request.createRule(RulePhase.BLOCKED);
+    return !new RuleSet(database.hashKey(), List.of(rule))
+        .getTermCondition(rule.id())
+        .restrictToPaths(fields::isIndexedPath)
+        .isUniversal();
   }
 }

@@ -17,14 +17,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one scan of a database at a time, for all orders that arrived during the previous one, and
- * keeps its result for their batch. It has no durable state. Use it on {@code loop}.
+ * Runs one scan of a database at a time, and beside it one lookup in the field index, each for all
+ * orders that arrived during the previous one. It keeps the result for their batch. It has no
+ * durable state. Use it on {@code loop}.
  */
 final class ScanQueue {
   private record Entry(ScanRequest request, CompletableFuture<DatabaseScan> result) {}
+
+  private static final class Backlog {
+    final Deque<Entry> queue = new ArrayDeque<>();
+    boolean isRunning;
+  }
 
   /** Outlasts the time between the count of a submission and the request for its batch. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -35,11 +42,17 @@ final class ScanQueue {
   private final RulePreparer preparer;
   private final DatabaseInfo database;
   private final Map<String, CompletableFuture<DatabaseScan>> scansByOrderId = new HashMap<>();
-  private final Deque<Entry> queue = new ArrayDeque<>();
+  private final Predicate<ScanRequest> isIndexed;
+  private final Backlog scans = new Backlog();
+  private final Backlog lookups = new Backlog();
   private CompletableFuture<?> pause = completedFuture(null);
-  private boolean isRunning;
 
-  ScanQueue(EventLoop loop, RulePreparer preparer, DatabaseInfo database) {
+  ScanQueue(
+      EventLoop loop,
+      RulePreparer preparer,
+      DatabaseInfo database,
+      Predicate<ScanRequest> isIndexed) {
+    this.isIndexed = isIndexed;
     this.loop = loop;
     this.preparer = preparer;
     this.database = database;
@@ -54,12 +67,13 @@ final class ScanQueue {
     return scansByOrderId.computeIfAbsent(
         request.orderId(),
         _ -> {
-          queue.add(new Entry(request, new CompletableFuture<>()));
-          if (!isRunning) {
-            isRunning = true;
-            scheduleNextScan();
+          Backlog backlog = isIndexed.test(request) ? lookups : scans;
+          backlog.queue.add(new Entry(request, new CompletableFuture<>()));
+          if (!backlog.isRunning) {
+            backlog.isRunning = true;
+            scheduleNextScan(backlog);
           }
-          return queue.getLast().result;
+          return backlog.queue.getLast().result;
         });
   }
 
@@ -94,12 +108,13 @@ final class ScanQueue {
     pause = batches;
   }
 
-  private void scheduleNextScan() {
+  private void scheduleNextScan(Backlog backlog) {
     pause.whenCompleteAsync(
-        (_, _) -> runNextScan(), task -> loop.execute(WorkClass.MAINTENANCE, task));
+        (_, _) -> runNextScan(backlog), task -> loop.execute(WorkClass.MAINTENANCE, task));
   }
 
-  private void runNextScan() {
+  private void runNextScan(Backlog backlog) {
+    Deque<Entry> queue = backlog.queue;
     List<Entry> entries = new ArrayList<>();
     long matchCount = 0;
     long characterCount = 0;
@@ -110,9 +125,9 @@ final class ScanQueue {
       matchCount += entries.getLast().request.maxMatchCount();
       characterCount += entries.getLast().request.selector().length();
     }
-    isRunning = !entries.isEmpty();
-    if (isRunning) {
-      runScan(entries).whenComplete((_, _) -> scheduleNextScan());
+    backlog.isRunning = !entries.isEmpty();
+    if (backlog.isRunning) {
+      runScan(entries).whenComplete((_, _) -> scheduleNextScan(backlog));
     }
   }
 

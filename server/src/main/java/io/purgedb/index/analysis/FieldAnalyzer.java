@@ -40,8 +40,7 @@ public final class FieldAnalyzer implements Analyzer {
    * all.
    */
   public @Nullable Query createQuery(TermCondition condition) {
-    TermCondition indexed =
-        condition.restrictToPaths(path -> path == Term.PARTITION_PATH || fields.containsPath(path));
+    TermCondition indexed = condition.restrictToPaths(fields::isIndexedPath);
     return indexed.isUniversal() ? null : convertCondition(indexed);
   }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -133,6 +134,28 @@ class FieldIndexTest {
     assertThat(eraseMatches(SELECTOR).purgedCount()).isZero();
 
     assertThat(fixture.findNodesWithMarker("qzqzq")).isEmpty();
+  }
+
+  @Test
+  void indexedOrderDoesNotWaitForTheScanOfAnother() {
+    startWithCompleteField(1);
+    fixture.saveDocument("visit", SELECTOR);
+    List<CompletableFuture<Void>> resumptions =
+        fixture.cluster.nodes.stream()
+            .map(node -> fixture.steps.holdStep(node.id, OrderSteps.Step.AFTER_SCAN))
+            .toList();
+    Receipt scanning = submitOrder(createScope("{\"unindexed\":1}"));
+
+    assertThat(eraseMatches(SELECTOR).purgedCount()).isOne();
+
+    assertThat(
+            fixture
+                .callErasures(
+                    1, service -> service.readReceipt(fixture.getDatabase(), scanning.id()))
+                .state())
+        .isEqualTo(Receipt.State.RUNNING);
+    resumptions.forEach(resumption -> resumption.complete(null));
+    awaitErasure(scanning);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.purgedb.model.Partition;
 import io.purgedb.selector.Selector;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** An order for one partition has a rule in one shard, and affects no other partition of it. */
 class PartitionOrderTest extends RestoreTestBase {
@@ -34,6 +35,18 @@ class PartitionOrderTest extends RestoreTestBase {
     assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText(PARTITION.name()));
     assertRefused("qzclinic:visit", "{}");
     assertOnlyPartitionHasRule();
+  }
+
+  @Test
+  void indexedOrderErasesOnlyItsPartition() {
+    startPartitionedCluster(1);
+    fixture.waitUntilErased(fixture.saveOrder("{\"patient\":2}"));
+
+    Receipt receipt = fixture.waitForState(savePartitionOrder(false), Receipt.State.ERASED);
+
+    assertThat(receipt.purgedCount()).isOne();
+    assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText(PARTITION.name()));
+    assertThat(FOREIGN_IDS).flatMap(this::readRevisions).hasSameSizeAs(FOREIGN_IDS);
   }
 
   @SeededTest
