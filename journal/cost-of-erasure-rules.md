@@ -78,6 +78,22 @@ Latencies are the p99, in ms.
   Only `f6d98eec` erased the orders before the workload ended, so its rewrites of logs and indexes may have overlapped the measured seconds.
   A repetition should wait for `erased`, warm up for 60 s, and compare one build with and without rules.
 
+## Removing most of it
+
+By reading, each test of a write created a JSON parser and computed SHA-256 of every member name, on three copies. That version was not profiled.
+The test now walks the bytes, and caches the hashes of names. These are single runs of the `plain` workload on three nodes with 2 workers, after all orders were `erased`.
+The share is that of the CPU samples in the rules, the [field history](field-index.md) and its analyzer. Throughput varies by more than that, and the runs with orders had a warmer JIT compiler.
+
+| Version | Shards | Standing orders | Share of CPU | Requests/s before the orders | With them |
+|---|--:|--:|--:|--:|--:|
+| No parser | 128 | 3,000 | about 6.3% | 52,872, 50,357 | 48,558, 54,216 |
+| Also one scan of a new revision on each copy | 4 | 100,000 | 5.2% | 36,521 | 43,190 |
+
+What remains is one pass over the old and one over the new body on each copy.
+
+The 3,000 orders were `saved` in 24 s, and the 100,000 in 126 s. An order for the whole database stores a record in every copy, so its cost grows with the shards.
+By calculation, 100,000 of them take 630 MB of heap on a node with 128 copies. An order for one partition stores three records.
+
 ## Orders
 
 The same runs timed the orders above, and after the workload an order by 100,000 existing ids. There was no other client load.
