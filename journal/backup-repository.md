@@ -12,6 +12,9 @@
 
 Only the choices were built, so the alternatives have no figures.
 
+**Measured** once, on 9 cores of a busy machine, with three nodes, `q=128` and 200,000 documents of 1.5 kB: a full backup took 6.6 s and 201 MB, one of 4,124 changes 3.0 s and 4 MB, `verify` 3.0 s, and a restore 11.8 s.
+That is 45 and 25 MB/s of JSON, against a target of 400. The JVM's warm-up is a large part at this size; no larger one was measured.
+
 **Costs.** A table has 74 bytes for each version, and every backup rewrites all tables. The command holds the tables of eight shards in its heap, and a table must stay under 2 GiB, or about 25M versions for each shard.
 A changed document stores its attachments again.
 
