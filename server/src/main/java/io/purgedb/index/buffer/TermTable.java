@@ -28,6 +28,8 @@ final class TermTable {
   /** A lookup in one field costs as much as scanning this many terms. */
   private static final int TERMS_PER_LOOKUP = 64;
 
+  private static final int MIN_LARGE_SLOT_COUNT = 1 << 16;
+
   private final long firstSeed;
   private final long secondSeed;
   private final long fieldSeed;
@@ -74,7 +76,7 @@ final class TermTable {
    */
   void findOrAddTerms(TermList terms, int start, int count, int[] ids) {
     while (endId + count > slots.length / 2) {
-      growTable();
+      prepareGrowth().run();
     }
     long[] termKeys = terms.keys;
     int[] hashes = groupHashes;
@@ -154,28 +156,38 @@ final class TermTable {
     keys[KEY_LENGTH * id] = first;
     keys[KEY_LENGTH * id + 1] = second;
     keys[KEY_LENGTH * id + 2] = fieldHash;
-    insertSlot(id);
+    insertSlot(slots, id);
     return id;
   }
 
-  private void insertSlot(int id) {
+  private void insertSlot(int[] table, int id) {
     long second = keys[KEY_LENGTH * id + 1];
     int hash =
         computeHash(keys[KEY_LENGTH * id], isLongWord(second) ? 0 : second, getFieldHash(id));
-    int mask = slots.length - 1;
+    int mask = table.length - 1;
     int slot = hash & mask;
-    while (slots[slot] != 0) {
+    while (table[slot] != 0) {
       slot = (slot + 1) & mask;
     }
-    slots[slot] = (hash & ~mask) | id;
+    table[slot] = (hash & ~mask) | id;
   }
 
-  private void growTable() {
-    slots = new int[2 * slots.length];
-    keys = Arrays.copyOf(keys, 2 * keys.length);
+  /** Returns whether the table will soon grow, and is so large that this would stall the loop. */
+  boolean needsLargeGrowth() {
+    return slots.length >= MIN_LARGE_SLOT_COUNT && endId > slots.length / 16 * 7;
+  }
+
+  /** Builds a table of twice the size without changing this one. The result installs it. */
+  Runnable prepareGrowth() {
+    int[] newSlots = new int[2 * slots.length];
+    long[] newKeys = Arrays.copyOf(keys, 2 * keys.length);
     for (int id = 1; id < endId; id++) {
-      insertSlot(id);
+      insertSlot(newSlots, id);
     }
+    return () -> {
+      slots = newSlots;
+      keys = newKeys;
+    };
   }
 
   /** Returns the id of a term, or 0. */

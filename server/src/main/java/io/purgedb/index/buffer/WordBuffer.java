@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * a buffer that is never searched does not pay for them.
  */
 public final class WordBuffer extends PostingBuffer {
-  /** Growing the table beyond 524,288 terms would stall the event loop. */
-  private static final int MAX_TERM_COUNT = 480_000;
+  /** Bounds the table at 16 MiB, and the time of a search that scans it. */
+  private static final int MAX_TERM_COUNT = 450_000;
 
   /** Postings are kept up to date for this many tokens after a search. */
   private static final int MAX_UNSEARCHED_TOKEN_COUNT = 250_000;
@@ -195,7 +195,16 @@ public final class WordBuffer extends PostingBuffer {
     return getTermCount();
   }
 
-  /** Returns whether the table will soon grow, and is so large that this would stall the loop. */
+  /** Returns whether {@link #prepareGrowth} should precede the next terms. */
+  public boolean needsLargeGrowth() {
+    return table.needsLargeGrowth();
+  }
+
+  /** It may run on another thread, beside searches. Run the result before the next change. */
+  public Runnable prepareGrowth() {
+    return table.prepareGrowth();
+  }
+
   public boolean isCrowded() {
     return getTermCount() > MAX_TERM_COUNT;
   }

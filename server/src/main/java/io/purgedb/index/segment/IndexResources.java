@@ -94,9 +94,11 @@ public final class IndexResources {
 
   /** Runs {@code task} now, or in a new task if the current one has used its quantum. */
   private <T> CompletableFuture<T> runInQuantum(Supplier<CompletableFuture<T>> task) {
-    return loop.shouldYield()
-        ? queueTask(loop.getWorkClass()).thenCompose(_ -> task.get())
-        : task.get();
+    return runInQuantum(loop.getWorkClass(), task);
+  }
+
+  <T> CompletableFuture<T> runInQuantum(WorkClass workClass, Supplier<CompletableFuture<T>> task) {
+    return loop.shouldYield() ? queueTask(workClass).thenCompose(_ -> task.get()) : task.get();
   }
 
   /**

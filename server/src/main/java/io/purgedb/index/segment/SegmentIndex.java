@@ -11,6 +11,7 @@ import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
@@ -140,10 +141,28 @@ public final class SegmentIndex {
 
   CompletableFuture<Void> applyBatch(IndexMember member, Batch batch) {
     CompletableFuture<Void> applied =
-        mutationLock.isIdle() && isInline(batch)
+        mutationLock.isIdle() && isInline(batch) && findGrowingBuffer() == null
             ? applyLocked(member, batch)
-            : mutationLock.submitTask(() -> applyLocked(member, batch));
+            : mutationLock.submitTask(
+                // The batches of many copies may have queued for the lock, and queries for them.
+                () ->
+                    growBuffer()
+                        .thenCompose(
+                            _ ->
+                                resources.runInQuantum(
+                                    WorkClass.BACKLOG, () -> applyLocked(member, batch))));
     return applied.thenRun(resources::enforceBufferBudget);
+  }
+
+  private @Nullable WordBuffer findGrowingBuffer() {
+    return activeBuffer instanceof WordBuffer words && words.needsLargeGrowth() ? words : null;
+  }
+
+  private CompletableFuture<Void> growBuffer() {
+    WordBuffer words = findGrowingBuffer();
+    return words == null
+        ? CompletableFuture.completedFuture(null)
+        : resources.loop.offload(words::prepareGrowth).thenAccept(Runnable::run);
   }
 
   private boolean isInline(Batch batch) {
