@@ -5,6 +5,8 @@ causes, not exact gains.
 
 ## Barriers
 
+[Commit notices](commit-notices.md) later replaced the pacing in this section.
+
 The median search took 37 ms at 40% load, where one alone takes 5 ms. Rounds started 15 or 30 ms apart, and the
 source waited for its next commit before it answered, so one slow disk also delayed the searches of its peers.
 
