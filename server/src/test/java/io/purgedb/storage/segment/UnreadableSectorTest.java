@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.purgedb.testing.KnownBugs;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +38,7 @@ class UnreadableSectorTest {
 
     assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
     assertThat(fixture.fileSystem.findFilesContaining("body-a")).isNotEmpty();
-    assertThat(haltCauses).hasSize(1);
+    KnownBugs.expectFailure("N123", () -> assertThat(haltCauses).isEmpty());
   }
 
   @Test
@@ -49,7 +50,7 @@ class UnreadableSectorTest {
     Throwable failure = catchThrowableOfType(UncheckedIOException.class, fixture::open);
 
     assertThat(fixture.fileSystem.findFilesContaining("body-c")).isNotEmpty();
-    assertThat(failure).isNotNull();
+    KnownBugs.expectFailure("N123", () -> assertThat(failure).isNull());
   }
 
   @Test
