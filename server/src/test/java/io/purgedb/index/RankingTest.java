@@ -136,13 +136,43 @@ class RankingTest {
     assertThat(fixture.storeDisk.getBlockingReadCount()).isEqualTo(readCount);
   }
 
-  @Test
-  void shortSearchDoesNotWaitForLongOnes() {
+  private void indexNumberedWords() {
     for (int number = 0; number < 1000; number++) {
-      fixture.write("id" + number, "common" + number);
+      fixture.write("id" + number, "chest pain common" + number);
     }
     fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     fixture.waitUntilIdle();
+  }
+
+  @Test
+  void onlyAShortSearchRunsOnTheEventLoop() {
+    indexNumberedWords();
+    fixture.indexDisk.setCacheMissRate(0);
+
+    assertThat(fixture.startSearch("common7")).isCompleted();
+    CompletableFuture<SearchResult> phrase = fixture.startSearch("chest-pain");
+    assertThat(phrase).isNotDone();
+    assertThat(fixture.await(phrase).totalHitCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void queuedSearchesStopAfterTheirTimeout() {
+    indexNumberedWords();
+    fixture.indexDisk.setCacheMissRate(1);
+    fixture.process.setMaxOffloadDelay(Duration.ofSeconds(1));
+    List<CompletableFuture<SearchResult>> searches =
+        Stream.generate(() -> fixture.startSearch("common7*")).limit(5000).toList();
+
+    fixture.scheduler.runFor(Duration.ofSeconds(65));
+
+    assertThat(searches).allMatch(CompletableFuture::isDone);
+    assertThat(searches.getFirst()).isCompleted();
+    assertThat(searches.getLast()).isCompletedExceptionally();
+  }
+
+  @Test
+  void shortSearchDoesNotWaitForLongOnes() {
+    indexNumberedWords();
     fixture.indexDisk.setCacheMissRate(1);
     fixture.process.setMaxOffloadDelay(Duration.ofMillis(100));
     List<CompletableFuture<SearchResult>> longSearches =

@@ -9,17 +9,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Searches some current copies of one text index together. */
 public final class GroupSearch {
+  /** A search that has waited this long for its turn is dropped, because its call has timed out. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final long deadlineNanos;
   private final ManagedIndex index;
   private final SearchRequest request;
   private final IndexResources resources;
   private final List<ManagedIndex.FedCopy> copies = new ArrayList<>();
 
   private GroupSearch(ManagedIndex index, SearchRequest request, IndexResources resources) {
+    this.deadlineNanos = resources.loop.getNanos() + MAX_WAIT_NANOS;
     this.index = index;
     this.request = request;
     this.resources = resources;
@@ -53,7 +59,7 @@ public final class GroupSearch {
 
   private CompletableFuture<Void> addResult(List<SearchResult> results) {
     removeInvalidCopies();
-    if (copies.isEmpty()) {
+    if (copies.isEmpty() || resources.loop.getNanos() - deadlineNanos > 0) {
       return CompletableFuture.completedFuture(null);
     }
     List<IndexMember> members = new ArrayList<>(copies.size());
