@@ -22,6 +22,7 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.Sequences;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -362,6 +363,28 @@ class MoveTest {
 
     scenario.startNode(scenario.third);
     scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void expectedFailureDiskLossJustBeforeTheCutOverIsNoLossOfTheTarget(long seed) {
+    createScenario(seed);
+    scenario.saveUpdate(scenario.first, null);
+    // Without the third copy, the target registers its directory but cannot cut over.
+    scenario.third.crashProcess();
+    startMove(false);
+    scenario.runForSeconds(5);
+    target.metadata.setConnected(false);
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(5);
+    target.cutPower();
+    target.eraseDisk();
+    advanceMove();
+    scenario.second.eraseDisk();
+    target.metadata.setConnected(true);
+    Stream.of(target, scenario.second).forEach(SimulatedNode::start);
+    scenario.runForSeconds(30);
+
+    KnownBugs.expectFailure("N412", () -> assertThat(scenario.tryRead(scenario.third)).isTrue());
   }
 
   @SeededTest

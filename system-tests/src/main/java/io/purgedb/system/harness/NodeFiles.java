@@ -46,7 +46,15 @@ public final class NodeFiles {
 
   /** Has the effect of a replaced disk. The markers stay. */
   public void deleteData() {
-    deleteTree(directory.resolve("data"));
+    Path data = directory.resolve("data");
+    if (Files.exists(data.resolve("lost+found"))) {
+      // The mount point of a LoopDisk cannot be deleted.
+      listTree(data).stream()
+          .filter(path -> data.equals(path.getParent()) && !path.endsWith("lost+found"))
+          .forEach(NodeFiles::deleteTree);
+    } else {
+      deleteTree(data);
+    }
   }
 
   /** Copies the data directory to a sibling of the node's directory, replacing an earlier copy. */
