@@ -86,3 +86,12 @@ The test machine runs no systemd. An unprivileged node ran the main workload und
 `SystemCallFilter`, and `strace` showed no call outside it. That run preceded the use of `sync_file_range`, which the filter
 includes, and did not reach `mincore`. A later `strace` of a TLS node under the main workload, a compaction, an order and an upload
 showed 101 distinct calls, including those two, and all are in the filter. The unit's other restrictions were not tried.
+
+## Power loss and EIO in the fault scenario
+
+SIGKILL keeps the page cache, so no scenario lost unsynced data. `faults --device-faults` puts each data directory on a loop-mounted ext4, and calls `EXT4_IOC_SHUTDOWN` without a flush of the journal.
+That discards unsynced data and fails all later I/O. For a power loss, the node is paused first, so that it observes no error, and its markers are deleted.
+It does not tear or reorder sectors, which only the simulator does.
+
+Runs on three and four nodes, with about 50 such faults, found no violation. 20 of them interrupted an order, a restore, a deletion or a move, or followed the state `erased`.
+`LoopDiskTest` checks that the fault does lose an unsynced write.
