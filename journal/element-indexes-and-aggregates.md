@@ -20,3 +20,13 @@ would count a document twice or never if an update moved its entry. Rounds with 
 and a cursor by key would list all candidates again in each round.
 
 Sums are decimal, so fees add up exactly, and rounded to 34 digits, so that `1e999999 + 0.1` takes no megabyte.
+
+## Measurements
+
+Three nodes of one worker on a busy machine, 100,000 cached documents in 180 partitions; medians of 15 requests, and of 3 for the last.
+
+| Request | Documents read | Latency |
+|---|--:|--:|
+| `$elemMatch` on system and value | 1 | 4 ms |
+| Monthly sums of one partition | 556 | 15 to 18 ms |
+| The same for the database | 100,000 | 1.1 s |
