@@ -31,5 +31,5 @@ A poll now waits behind the queued queries, and indexing that a query awaits has
 **Missed target.** Search p99 is 243 ms at 70% load on an idle machine ([the last phase of a heal](heal-and-rebuild.md)), against 50 ms. Write p99 was 88 ms in the same seconds.
 A search waits for the slowest of all workers and two disks each, so it probably sees every such stall. Their cause was not found.
 
-**Checks.** 2,500 simulator seeds and about 1,500 with `--orders` passed. `NoticeMutations` and `CHANGE_CONFIRMATION` hold the weakened variants, and each fails its script.
+**Checks.** 2,500 simulator seeds and over 1,300 with `--orders` passed. `NoticeMutations` and `CHANGE_CONFIRMATION` hold the weakened variants, and each fails its script.
 One of them was a wrong answer before: a peer confirmed a replicated revision although it kept another body for it.
