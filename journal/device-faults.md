@@ -93,5 +93,5 @@ SIGKILL keeps the page cache, so no scenario lost unsynced data. `faults --devic
 That discards unsynced data and fails all later I/O. For a power loss, the node is paused first, so that it observes no error, and its markers are deleted.
 It does not tear or reorder sectors, which only the simulator does.
 
-Runs on three and four nodes, with about 50 such faults, found no violation. 20 of them interrupted an order, a restore, a deletion or a move, or followed the state `erased`.
+Runs on three and four nodes, with 44 such faults, found no violation. 20 of them interrupted an order, a restore, a deletion or a move, or followed the state `erased`.
 `LoopDiskTest` checks that the fault does lose an unsynced write.
