@@ -19,3 +19,6 @@ That is 45 and 25 MB/s of JSON, against a target of 400. The JVM's warm-up is a 
 A changed document stores its attachments again.
 
 **Not built.** A key service in place of directories; retention of earlier keys; receipts that name repositories; a partition restored in place; packs compacted without `--full`.
+
+**A defect that a review found.** The first incremental scan returned every cold registry entry, and so ended the current version of a document that had been purged and created again.
+Later backups silently lacked it. No test had the 4,096 purges that make a key cold. `ColdKeyTest.incrementalScanOmitsTheColdEntryOfAnUnchangedDocument` now does.

@@ -14,3 +14,6 @@ Two patterns such as `c-{partition}` and `c-{partition}-read` would give the rea
 The group is named `read_only_members`, because `readers` is CouchDB's former name for members, and objects that early releases stored may have it without any effect.
 
 Server administrators are named in `node.yaml`, as in CouchDB. The role `_admin` in `_users` would have needed no restart, but sign-up services rely on its refusal.
+
+**A leak that a review found.** A JSON index is not partitioned, and `_find` tested the user's selector before the partition. A regular expression that exceeded its cost limit on a foreign document
+then gave 400, which confirmed a guess about it. The partition is now tested first. The duration of such a query still shows roughly how many entries of the shard are in its index range.

@@ -93,10 +93,13 @@ public final class ShardUpdate implements AutoCloseable {
     candidates.addAll(addedVersions);
     List<Version> versions = new ArrayList<>();
     for (Version version : candidates) {
+      // A version that was current until now may have been retained as unresolved.
+      Map<DocumentKey, Document> entries =
+          version.endBackup() == backupNumber ? registry : newPurges;
       // The cluster has applied the rules to the current versions.
       Version remainder =
           removePurgedLeaves(
-              version, newPurges.get(version.documentKey()), version.isCurrent() ? null : rules);
+              version, entries.get(version.documentKey()), version.isCurrent() ? null : rules);
       if (remainder != null) {
         versions.add(remainder);
       }

@@ -212,7 +212,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
         .thenApply(
             _ ->
                 new Page(
-                    start.moveTo(ordinals.getInt(documents.size()), 0, endColdSequence),
+                    start.moveTo(
+                        ordinals.getInt(documents.size()), start.startSequence(), endColdSequence),
                     projectStates(documents, scope)));
   }
 

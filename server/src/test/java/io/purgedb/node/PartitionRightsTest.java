@@ -150,6 +150,21 @@ final class PartitionRightsTest {
   }
 
   @Test
+  void costLimitOfASelectorRevealsNoDocumentOfAnotherPartition() throws Exception {
+    sendRequest(ADMIN, "POST", "/_index", "{\"index\":{\"fields\":[\"type\"]}}").expectStatus(200);
+    sendRequest(
+            ADMIN,
+            "PUT",
+            "/other:long",
+            "{\"type\":\"note\",\"text\":\"%s\"}".formatted("a".repeat(4_000_000)))
+        .expectStatus(201);
+    String body = "{\"selector\":{\"type\":\"note\",\"text\":{\"$regex\":\"b{200}\"}}}";
+
+    sendRequest(auditor, "POST", "/_find", body).expectStatus(400);
+    sendRequest(reader, "POST", "/_partition/own/_find", body).expectStatus(200);
+  }
+
+  @Test
   void readersQueryTheirDocuments() throws Exception {
     String selector = "{\"selector\":{\"type\":\"note\"}}";
     for (Map<String, String> user : List.of(reader, writer, auditor)) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -55,13 +56,15 @@ final class PartitionScope {
       return selector;
     }
     ObjectNode root = JsonNodeFactory.instance.objectNode();
+    // The range comes first, so that the selector's cost and errors reveal no foreign document.
     // The semicolon is the character after the colon.
-    root.putArray("$and")
-        .add(selector)
+    ArrayNode conditions = root.putArray("$and");
+    conditions
         .addObject()
         .putObject("_id")
         .put("$gt", partition.name() + ":")
         .put("$lt", partition.name() + ";");
+    conditions.add(selector);
     return root;
   }
 

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,8 @@ public final class BadBlocks {
 
   private final Set<Block> blocks = new HashSet<>();
   private final BooleanSupplier permitsMasking;
+  private final Object syncLock = new Object();
+  private @Nullable IOException syncFailure;
   private volatile boolean isMaskingEnabled;
 
   /** Only the constructor and {@link #refreshPermission} call {@code permitsMasking}. */
@@ -88,7 +91,26 @@ public final class BadBlocks {
       throw failure;
     }
     // Fails during an outage of the whole device.
-    file.sync();
+    synchronized (syncLock) {
+      try {
+        file.sync();
+      } catch (IOException cause) {
+        syncFailure = cause;
+        throw cause;
+      }
+    }
+  }
+
+  /**
+   * Throws if a sync of this class has failed, because Linux reports a write-back error only once.
+   * Blocks.
+   */
+  void checkSyncs() throws IOException {
+    synchronized (syncLock) {
+      if (syncFailure != null) {
+        throw new IOException("an earlier sync failed", syncFailure);
+      }
+    }
   }
 
   private boolean clearIfUnreadable(FileHandle file, Path path, long offset) throws IOException {

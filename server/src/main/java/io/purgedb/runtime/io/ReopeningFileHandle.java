@@ -102,6 +102,7 @@ final class ReopeningFileHandle implements FileHandle {
   public void writeDurably(ByteBuffer source, long offset) throws IOException {
     try (Lease lease = acquireLease()) {
       lease.file.writeDurably(source, offset);
+      fileSystem.badBlocks.checkSyncs();
     }
   }
 
@@ -121,6 +122,7 @@ final class ReopeningFileHandle implements FileHandle {
   public void sync() throws IOException {
     try (Lease lease = acquireLease()) {
       lease.file.sync();
+      fileSystem.badBlocks.checkSyncs();
       lease.recordSync();
     }
   }
@@ -137,6 +139,7 @@ final class ReopeningFileHandle implements FileHandle {
         }
       }
       lease.file.syncWith(otherLeases.stream().map(each -> each.file).toList());
+      fileSystem.badBlocks.checkSyncs();
       lease.recordSync();
       otherLeases.forEach(Lease::recordSync);
     } finally {

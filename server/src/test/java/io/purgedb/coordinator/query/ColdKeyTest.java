@@ -14,6 +14,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
 import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.ShardStore;
@@ -85,6 +86,26 @@ class ColdKeyTest {
       cursor = readStates(cursor, keys);
     }
     assertThat(keys).isEqualTo(Set.copyOf(purgedIds.stream().map(this::toKey).toList()));
+  }
+
+  @Test
+  void incrementalScanOmitsTheColdEntryOfAnUnchangedDocument() {
+    releaseKeys();
+    cluster.write(purgedIds.getFirst(), "{}");
+    ShardPosition since = readStates(StateScan.Cursor.START, new HashSet<>()).head();
+    cluster.write("changed", "{}");
+
+    List<Document> states = new ArrayList<>();
+    for (StateScan.Cursor cursor = StateScan.Cursor.createStart(since.issuer());
+        !cursor.isFinished(); ) {
+      StateScan.Request request = new StateScan.Request(StateScan.Scope.ALL, cursor, since);
+      StateScan.Page page =
+          cluster.await(cluster.getQueries(0).readStates(cluster.getDatabase(), 0, request));
+      states.addAll(page.documents());
+      cursor = page.cursor();
+    }
+
+    assertThat(states).singleElement().extracting(Document::key).isEqualTo(toKey("changed"));
   }
 
   @Test

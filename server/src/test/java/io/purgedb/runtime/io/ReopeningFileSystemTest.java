@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +29,21 @@ final class ReopeningFileSystemTest {
     first.close();
     second.close();
     assertThatThrownBy(() -> readFirstByte(first)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void syncReportsTheErrorThatAFailedReadReceived() throws IOException {
+    SimulatedFileSystem disk = new SimulatedFileSystem(new SplittableRandom(1));
+    Path path = Path.of("/store/file");
+    disk.createDirectories(path.getParent());
+    FileHandle file = new ReopeningFileSystem(disk, 8, new BadBlocks(() -> true)).open(path);
+    file.write(ByteBuffer.allocate(1), 0);
+    disk.injectReadError(path, 0);
+    disk.failAtOperation(1);
+
+    assertThatThrownBy(() -> readFirstByte(file)).isInstanceOf(IOException.class);
+
+    assertThatThrownBy(file::sync).hasMessage("an earlier sync failed");
   }
 
   private static int readFirstByte(FileHandle file) throws IOException {
