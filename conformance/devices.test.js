@@ -63,6 +63,30 @@ defineTest('_purge_diff names the purged revisions, their ancestors and their ed
   assert.equal((await clinic.sendRequest('POST', '/_purge_diff', { 'c1:part': [b] })).status, 400);
 });
 
+defineTest('_purge_diff does not call a document purged that the server merely lacks', async ({ database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:whole', 'ba')] });
+  await database.fetchJson('POST', '/_purge', { 'c1:whole': '*', 'c1:part': [createRevision(2, 'b')] });
+  const laterRoot = { start: 3, ids: ['f'.repeat(32)] };
+
+  const diff = await clinic.fetchJson('POST', '/_purge_diff', { 'c1:whole': [laterRoot], 'c1:part': [] });
+
+  assert.deepEqual(diff['c1:whole'], { purged: [], refused: [`3-${laterRoot.ids[0]}`], leaves: [] });
+  assert.equal(diff['c1:part'].lost, true);
+});
+
+defineTest('RxDB does not delete a document that is created again during a check', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'same' });
+  const replication = (await createRxDbDevice(context, clinic)).startReplication();
+  await replication.awaitInSync();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  await followRxDbPurges(replication, { beforePurge: () => clinic.sendRequest('PUT', '/c1:1', { note: 'same' }), onError() {} }).checkPurges().catch(() => {});
+  await replication.awaitInSync();
+
+  assert.equal((await clinic.sendRequest('GET', '/c1:1')).status, 200);
+  await replication.cancel();
+});
+
 defineTest('a receipt counts the devices without a later check, and still becomes erased', async ({ database, clinic }) => {
   const earlyCheck = await clinic.fetchJson('POST', '/_devices/tablet/check', {});
   await clinic.fetchJson('POST', '/_devices/lost/check', {});

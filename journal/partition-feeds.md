@@ -60,3 +60,10 @@ Smaller runs on 9 busy cores had 8,000 feeds and 24,000 rows/s. Each figure is o
 | Tokens of the failed copy need no query | Not measured by itself |
 
 Socket writes remain the largest cost. In the 2 s around a kill, the JIT compiler took 1.4 cores of the two remaining nodes, and their workers 2.5.
+
+## Defects that a review of the helpers found
+
+- The RxDB helper removed a purged document by an ordinary deletion. If the id had been created again meanwhile, RxDB pushed that tombstone. The helper now withholds its own tombstones.
+- After a restore, an id with covers and no leaf counted as wholly purged, so a device removed the last instance of a later document. `_purge_diff` now reports `lost`, or `refused` for a later root.
+  RxDB keeps no history, so it cannot recognize a later root.
+- The PouchDB helper fetched the server's leaves after the purge, and never repeated a failed fetch. It now fetches first.

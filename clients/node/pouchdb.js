@@ -38,14 +38,13 @@ async function purgePouchDbLeaves(database, id, options) {
   if (purged.length === 0) return;
   // After a purge, PouchDB 9 lists a remaining tombstone as a live document.
   const purgesAllLeaves = docs.every((doc) => purged.includes(doc._rev) || (doc._deleted && leaves.includes(doc._rev)));
+  // A purge also removes the ancestors, which may be leaves on the server. No sync would repeat those.
+  const missing = leaves.filter((rev) => purgesAllLeaves || docs.every((doc) => doc._rev !== rev));
+  const { results } = await postJson(options, '_bulk_get?revs=true&attachments=true', { docs: missing.map((rev) => ({ id, rev })) });
   for (const doc of docs.filter(({ _rev }) => purgesAllLeaves || purged.includes(_rev))) {
     await options.beforePurge?.(doc);
     await database.purge(id, doc._rev);
   }
-  // A purge also removes the ancestors, which may be leaves on the server. No sync would repeat those.
-  const { missing = [] } = (await database.revsDiff({ [id]: leaves }))[id] ?? {};
-  if (missing.length === 0) return;
-  const { results } = await postJson(options, '_bulk_get?revs=true&attachments=true', { docs: missing.map((rev) => ({ id, rev })) });
   await database.bulkDocs(results.flatMap((result) => result.docs.flatMap((row) => row.ok ?? [])), { new_edits: false });
 }
 

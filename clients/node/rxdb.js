@@ -20,11 +20,14 @@ const { fetchDiff, scheduleChecks } = require('./purge-checks');
  */
 function followRxDbPurges(replication, overrides) {
   const options = { url: replication.url, fetch: replication.fetch, ...overrides };
-  const follower = scheduleChecks(options, () => purgeRxDbDocuments(replication, options));
+  /** The documents whose tombstones the helper wrote, and must not push. @type {Set<string>} */
+  const removedIds = new Set();
+  const follower = scheduleChecks(options, () => purgeRxDbDocuments(replication, options, removedIds));
   const sendRequest = replication.fetch;
   replication.fetch = async (url, init) => {
     if (!url.startsWith(`${replication.url}_bulk_docs`)) return sendRequest(url, init);
-    const docs = await omitPurgedEdits(replication, JSON.parse(init.body).docs, options);
+    const edits = JSON.parse(init.body).docs.filter((doc) => !(doc._deleted && removedIds.has(doc._id)));
+    const docs = await omitPurgedEdits(replication, edits, options);
     const response = await sendRequest(url, { ...init, body: JSON.stringify({ docs }) });
     if (!response.ok) return response;
     const rows = await response.json();
@@ -43,25 +46,31 @@ async function omitPurgedEdits(replication, docs, options) {
   return docs.filter((doc) => !(purgedIds.has(doc._id) && syncedIds.has(doc._id)));
 }
 
-/** @param {any} replication @param {Options} options */
-async function purgeRxDbDocuments(replication, options) {
+/** @param {any} replication @param {Options} options @param {Set<string>} removedIds */
+async function purgeRxDbDocuments(replication, options, removedIds) {
   await replication.awaitInSync();
   const { collection, metaInstance } = replication;
   // Without a push, RxDB stores no server states. With one, a document that lacks it is new.
   const syncedIds = replication.push
     ? (await listServerStates(replication)).map((state) => state.itemId)
     : (await listRecords(collection.storageInstance)).map((doc) => doc[collection.schema.primaryPath]);
-  const purgedIds = await selectPurgedIds(options, syncedIds);
+  const candidateIds = [...await selectPurgedIds(options, syncedIds)];
+  const candidates = await collection.findByIds(candidateIds).exec();
+  // The sync may have stored a document that was created again since the first answer.
+  const purgedIds = await selectPurgedIds(options, candidateIds);
   if (purgedIds.size === 0) return;
-  const docs = [...(await collection.findByIds([...purgedIds]).exec()).values()];
+  const docs = [...candidates.values()].filter((doc) => purgedIds.has(doc.primary));
   for (const doc of docs) await options.beforePurge?.(doc.toJSON());
+  docs.forEach((doc) => removedIds.add(doc.primary));
   const { error: errors } = await collection.bulkRemove(docs);
+  errors.forEach((error) => removedIds.delete(error.documentId));
   if (errors.length > 0) throw new Error(`RxDB failed to remove ${errors.length} purged documents.`);
 
   // The cleanup removes all older tombstones, so the user's own deletions must be pushed first.
   const removalTimeMs = await waitForNextTimestamp();
   await replication.awaitInSync();
   while (!(await collection.storageInstance.cleanup(Date.now() - removalTimeMs)));
+  removedIds.clear();
   const states = (await listServerStates(replication)).filter((state) => purgedIds.has(state.itemId));
   const writes = states.map((previous) => ({
     previous,
@@ -92,7 +101,7 @@ async function waitForNextTimestamp() {
 
 /** Returns those of `ids` that have no revision left after a purge. @returns {Promise<Set<string>>} */
 async function selectPurgedIds(options, ids) {
-  return new Set(Object.entries(await fetchDiff(options, ids)).filter(([, { leaves }]) => leaves.length === 0).map(([id]) => id));
+  return new Set(Object.entries(await fetchDiff(options, ids)).filter(([, { leaves, lost }]) => leaves.length === 0 && !lost).map(([id]) => id));
 }
 
 module.exports = { followRxDbPurges };

@@ -42,7 +42,7 @@ public enum ExternalLeafStatus {
     }
     // A tree that was created after a purge of the whole id starts above its highest generation.
     return covers.getRootEpoch() != 0
-        && (document.leaves().isEmpty()
+        && ((document.leaves().isEmpty() && covers.getHighestGeneration() == 0)
             || path.getLast().generation() <= covers.getHighestGeneration());
   }
 }

@@ -139,7 +139,7 @@ final class AccessControlTest {
                 route.matches(
                     "(PUT|DELETE) /\\{db}/(\\{id}|_local)(/.*)?|(POST|PUT) /\\{db}/_design/\\{name}/_.*"
                         + "|POST /\\{db}(/_(aggregate|all_docs|bulk_docs|bulk_get|changes|design_docs|local_docs"
-                        + "|ensure_full_commit|explain|find|missing_revs|revs_diff|purge_diff|devices/.*))?"));
+                        + "|ensure_full_commit|explain|find|missing_revs|revs_diff|purge_diff|devices/[^/]+/(check|confirmation)))?"));
   }
 
   @Test

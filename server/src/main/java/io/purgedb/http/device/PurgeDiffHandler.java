@@ -140,6 +140,9 @@ final class PurgeDiffHandler implements Handler {
         writer
             .writeName("leaves")
             .writeRevisions(document.leaves().stream().map(Leaf::revision).toList());
+        if (document.leaves().isEmpty() && document.covers().getRootEpoch() == 0) {
+          writer.writeName("lost").writeBoolean(true);
+        }
         writer.endObject();
       }
     }

@@ -61,6 +61,11 @@ public final class CopyReseed {
   void readAttributes() {
     byte[] saved = copy.store.getAttribute(ATTRIBUTE);
     hasExpiryNotice = saved != null && saved[0] != 0;
+    // Formats before 5 store a notice as links that require a round outside a recovery.
+    if (!copy.isRecovering() && copy.links.stream().anyMatch(PeerLink::isSyncRequired)) {
+      copy.links.forEach(link -> link.isSyncRequired = false);
+      setExpiryNotice(true);
+    }
     byte[] savedSequence = copy.store.getAttribute(SEQUENCE_ATTRIBUTE);
     lastPurgeSequence = savedSequence == null ? 0 : ByteBuffer.wrap(savedSequence).getLong();
   }
