@@ -26,3 +26,5 @@ every candidate, and a code, a date, a hyphenated name and a Chinese word are al
 and hiragana. `--allow-unspaced-misses` exists for that release and for MongoDB.
 
 **Not checked.** A search with ten or more hits can omit a document, and nothing checks `total_hits` above the limit, or the order.
+
+**Peers.** In two short runs on 3,000 documents, CouchDB returned purged and stale revisions, and MongoDB with its text index had one wrong answer, whose text was not recorded.

@@ -34,6 +34,21 @@ Removing whitespace by whole strings and scanning multibyte text in one loop wer
 
 The profiles also showed that compressing every first record on the loops cost 11.5 µs, so compression now starts at a threshold.
 
+## Result
+
+Both targets are missed. `docs/performance.md` has the method: an idle guest of 32 vCPUs, 4 workers, 1M documents, closed loop, in the order of the rounds.
+
+| Requests/s; CPU µs per request | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| `plain`, 0.4.0 (`ed9c8653`) | 100,026; 127.6 | 99,712; 126.1 | 106,800; 119.8 |
+| `plain`, `47473032` | 115,457; 112.2 | 114,312; 110.5 | 127,071; 101.6 |
+| `clinical`, 0.4.0, with about 4,300 failed requests | 62,111; 222.6 | 64,754; 214.9 | 64,319; 215.1 |
+| `clinical`, `47473032` | 85,425; 165.6 | 88,008; 159.6 | 89,839; 157.0 |
+| MongoDB, with 8, 0.4 and 2.5% of steal time | 23,873; 636.6 | 27,559; 604.5 | 26,530; 618.3 |
+
+On the busy machine, `clinical` had fallen from 482 to 160 µs, which looked like the target. But 0.4.0 refuses phrase searches once they queue, so its figure depends on how many it refuses.
+The closed loop's read p99 rose from 13 to 17 ms; the cause was not determined.
+
 ## What remains
 
 One profile of 106 µs on `plain`:
