@@ -205,16 +205,31 @@ public final class AggregateEvaluator
                 + " s. Narrow `selector`, or create an index for it.");
       }
       targets.forEach(target -> readShards.set(target.copy().getShard().index()));
-      return evaluation.getLoader().visitDocuments(targets, scan.selector(), this::addDocument);
+      int[] visitedCount = {0};
+      return evaluation
+          .getLoader()
+          .visitDocuments(
+              targets,
+              scan.selector(),
+              document -> {
+                visitedCount[0]++;
+                addDocument(document);
+                return true;
+              })
+          // An expensive selector ends the visit when its time slice expires.
+          .thenCompose(
+              _ ->
+                  visitedCount[0] < targets.size()
+                      ? addDocuments(targets.subList(visitedCount[0], targets.size()))
+                      : CompletableFuture.completedFuture(null));
     }
 
-    private boolean addDocument(Document document) {
+    private void addDocument(Document document) {
       Leaf winner = JsonAnalyzer.findQueriedWinner(document);
       JsonNode tree = winner == null ? null : Selector.createTree(document, winner, memberNames);
       if (tree != null && scan.selector().matches(tree)) {
         aggregation.addDocument(tree);
       }
-      return true;
     }
   }
 }

@@ -8,6 +8,8 @@ import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.SimulatedClient.Reply;
 import io.purgedb.model.Content;
 import io.purgedb.runtime.Futures;
+import io.purgedb.testing.SimulatedEventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +125,23 @@ class ElementIndexAndAggregateTest {
             "{key:[2026-01,null],count:18,fees:1.8,first:2026-01-03,last:2026-01-23,none:null}",
             "{key:[2026-02,null],count:19,fees:1.9,first:2026-02-01,last:2026-02-23,none:null}",
             "{key:[2026-03,null],count:1,fees:0,first:2026-03-01,last:2026-03-01,none:null}");
+  }
+
+  @Test
+  void countsAllMatchesOfASelectorThatExceedsItsTimeSlice() {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      for (var worker : cluster.getWorkers(nodeId)) {
+        ((SimulatedEventLoop) worker.getLoop())
+            .getProcess()
+            .setOffloadInterceptor(
+                (_, submission) ->
+                    cluster.scheduler.schedule(Duration.ofMillis(210).toNanos(), submission));
+      }
+    }
+
+    JsonNode result = postQuery("_aggregate", "{'selector':{'date':{'$regex':'2026'}}}");
+
+    assertThat(result.at("/rows/0/count").asInt()).isEqualTo(120);
   }
 
   @Test
