@@ -21,8 +21,21 @@ public record FindPlan(
     List<IdRange> ranges,
     Selector selector,
     @Nullable String warning) {
+  private static final long KEY_ORDER_FLAG = 1L << 62;
+
   long getIndexId() {
     return index == null ? IndexManager.ID_INDEX : index.id();
+  }
+
+  /**
+   * Returns the index id for the bookmarks of {@code index}. That of an index on array elements is
+   * marked, because release 0.4.0 issued bookmarks with sort keys for the same definition.
+   */
+  static long getBookmarkIndexId(@Nullable IndexDefinition index) {
+    if (index == null) {
+      return IndexManager.ID_INDEX;
+    }
+    return index.id() ^ (ElementAnalyzer.hasElementPath(index.fields()) ? KEY_ORDER_FLAG : 0);
   }
 
   /** Returns whether an update can change a document's entry. */

@@ -62,7 +62,8 @@ final class FindPlanner {
     Bookmark bookmark = request.bookmark();
     if (bookmark != null) {
       // The pages of a query stay on one index, even if a better one is created meanwhile.
-      candidates.removeIf(candidate -> candidate.getIndexId() != bookmark.indexId());
+      candidates.removeIf(
+          candidate -> FindPlan.getBookmarkIndexId(candidate.index) != bookmark.indexId());
       if (candidates.isEmpty()) {
         throw Bookmark.createError("its index does not exist or does not fit this query");
       }

@@ -506,7 +506,7 @@ public final class FindReader {
     }
     if (bookmark == null
         || IdRanges.isAfterBoundary(plan.ranges().getFirst(), match.entry(), bookmark.entry())) {
-      bookmark = new Bookmark(plan.getIndexId(), match.entry());
+      bookmark = new Bookmark(FindPlan.getBookmarkIndexId(plan.index()), match.entry());
     }
     if (remainingSkipCount > 0) {
       remainingSkipCount--;

@@ -8,6 +8,7 @@ import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.SimulatedClient.Reply;
 import io.purgedb.model.Content;
 import io.purgedb.runtime.Futures;
+import io.purgedb.shard.Bookmark;
 import io.purgedb.testing.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,22 @@ class ElementIndexAndAggregateTest {
     assertThat(
             postQuery("_aggregate", "{'selector':" + selector + "}").at("/rows/0/count").asInt(0))
         .isEqualTo(count);
+  }
+
+  /** Release 0.4.0 ordered such an index by sort keys, which can have the length of a key. */
+  @ParameterizedTest
+  @ValueSource(ints = {9, 16, 40})
+  void rejectsBookmarkWithASortKey(int entryLength) {
+    createElementIndex();
+    long indexId = cluster.getDatabase().indexes().getFirst().id();
+    String bookmark = Bookmark.format(new Bookmark(indexId, new byte[entryLength]));
+
+    Reply reply =
+        client.sendPost(
+            "/patients/_find", toJson("{'selector':{'tags':'a'},'bookmark':'" + bookmark + "'}"));
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.json().get("error").stringValue()).isEqualTo("invalid_bookmark");
   }
 
   @Test
