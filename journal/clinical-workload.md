@@ -27,4 +27,6 @@ and hiragana. `--allow-unspaced-misses` exists for that release and for MongoDB.
 
 **Not checked.** A search with ten or more hits can omit a document, and nothing checks `total_hits` above the limit, or the order.
 
-**Peers.** In two short runs on 3,000 documents, CouchDB returned purged and stale revisions, and MongoDB with its text index had one wrong answer, whose text was not recorded.
+**Peers.** In two short runs on 3,000 documents, CouchDB returned purged and stale revisions, and MongoDB with its text index had one wrong answer.
+Three further runs of 25 s on MongoDB had 0, 3 and 0. Each was a hit that has the term only within a longer word, such as `sakisi` in `mesakisiso`: MongoDB selects candidates by any word of the query, and then
+tests each quoted term as a substring. The driver must quote the terms to get their conjunction. So the two systems define a match differently, and no answer was stale.
