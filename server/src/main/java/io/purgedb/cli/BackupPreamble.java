@@ -55,6 +55,7 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Ru
   private static Rule removePlainSelector(Rule rule) {
     return rule.selector() instanceof RuleSelector.Plain
         ? new Rule(rule.id(), rule.phase(), new RuleSelector.None())
+            .withDeferredTargets(rule.deferredTargets())
         : rule;
   }
 

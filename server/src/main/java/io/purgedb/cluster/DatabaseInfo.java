@@ -7,6 +7,7 @@ import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
+import io.purgedb.rule.HoldSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +46,16 @@ public record DatabaseInfo(
 
   public static final String ACCESS_LOG_PROPERTY = "_access_log";
   public static final String USER_DATABASE_NAME = "_users";
+
+  public DatabaseInfo {
+    properties = HoldProperties.wrapProperties(hashKey, properties);
+  }
+
+  public HoldSet getHolds() {
+    return properties instanceof HoldProperties holdProperties
+        ? holdProperties.getHolds()
+        : HoldSet.NONE;
+  }
 
   public DatabaseState getState() {
     return lifecycle.state();

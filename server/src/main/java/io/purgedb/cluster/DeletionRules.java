@@ -70,6 +70,7 @@ public final class DeletionRules {
     if (database == null) {
       throw DatabaseException.createDatabaseNotFound();
     }
+    LegalHoldRules.checkDeletable(database);
     return renameDatabase(state, database, new DatabaseState.Deleting());
   }
 

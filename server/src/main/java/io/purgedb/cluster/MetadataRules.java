@@ -125,9 +125,11 @@ final class MetadataRules {
       case MetadataCommand.Conditional conditional -> applyConditional(state, conditional, hashKey);
       case CreateDatabase create -> createDatabase(state, create, hashKey);
       case DeleteDatabase(String name) -> {
-        if (!state.databases().containsKey(name)) {
+        DatabaseInfo database = state.databases().get(name);
+        if (database == null) {
           throw createNoDatabaseError();
         }
+        LegalHoldRules.checkDeletable(database);
         yield removeDatabases(state, state.databases().withoutName(name));
       }
       case MetadataCommand.BeginDeletion(String name) ->
@@ -155,7 +157,9 @@ final class MetadataRules {
           throw DatabaseException.createBadRequest(INDEXES_VERSION + " is a reserved property.");
         }
         Map<String, String> properties =
-            replaceEntry(database.properties(), set.name(), set.value());
+            LegalHoldRules.changesHold(set)
+                ? LegalHoldRules.applyChange(state, set)
+                : replaceEntry(database.properties(), set.name(), set.value());
         yield updateDatabase(state, database, database.revsLimit(), database.indexes(), properties);
       }
       case SetClusterProperty set -> {

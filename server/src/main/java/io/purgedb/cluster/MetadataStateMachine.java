@@ -207,6 +207,8 @@ final class MetadataStateMachine implements ReplicatedState {
       case MetadataCommand.Conditional conditional -> dropsData(conditional.command());
       case DeleteDatabase _, MetadataCommand.FinishDeletion _, FinishRestore _, SetIndexes _ ->
           true;
+      case MetadataCommand.SetDatabaseProperty set ->
+          LegalHoldRules.changesHold(set) && set.value() == null;
       default -> false;
     };
   }

@@ -252,6 +252,7 @@ public final class RestoreRules {
           DatabaseInfo.SECURITY_PROPERTY, (key, _) -> replaced.properties().get(key));
       properties.compute(
           DatabaseInfo.ACCESS_LOG_PROPERTY, (key, _) -> replaced.properties().get(key));
+      LegalHoldRules.replaceHolds(properties, replaced.properties());
     }
     return staging.withLifecycle(
         lifecycle.withState(new DatabaseState.Published(), 0),

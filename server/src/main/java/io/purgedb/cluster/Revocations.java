@@ -117,6 +117,11 @@ public final class Revocations {
           when set.name().equals(DatabaseInfo.SECURITY_PROPERTY)
               || set.name().equals(DatabaseInfo.ACCESS_LOG_PROPERTY) ->
           MetadataRules.getDatabase(state, set.databaseId());
+      case MetadataCommand.SetDatabaseProperty set when LegalHoldRules.changesHold(set) ->
+          state
+              .findDatabase(set.databaseId())
+              .filter(database -> database.getState().isServing())
+              .orElse(null);
       case MetadataCommand.SetIndexes set -> MetadataRules.getDatabase(state, set.databaseId());
       default -> null;
     };

@@ -47,6 +47,11 @@ public final class Routing {
         : Arrays.copyOfRange(hashKey, SECRET_BYTES, RANDOM_BYTES);
   }
 
+  /** Returns {@link DocumentKey#low} of the key of {@code id}, which no shard count changes. */
+  public static long hashId(byte[] hashKey, byte[] id) {
+    return computeKey(hashKey, 1, id).low();
+  }
+
   /**
    * Returns the key of {@code id}. The keyed hash is scaled into the key range of the shard that
    * the routing hash selects, so a cover, which has no id, still names its shard.

@@ -9,7 +9,12 @@ import io.purgedb.model.RulePhase;
  * @param partitionHash the {@link JsonHasher#hashPartition} of the only documents that {@code
  *     selector} applies to, or {@link #ALL_PARTITIONS}
  */
-public record Rule(RuleId id, RulePhase phase, RuleSelector selector, long partitionHash) {
+public record Rule(
+    RuleId id,
+    RulePhase phase,
+    RuleSelector selector,
+    long partitionHash,
+    DeferredTargets deferredTargets) {
   public static final long ALL_PARTITIONS = 0;
 
   public Rule {
@@ -19,12 +24,20 @@ public record Rule(RuleId id, RulePhase phase, RuleSelector selector, long parti
     }
   }
 
+  public Rule(RuleId id, RulePhase phase, RuleSelector selector, long partitionHash) {
+    this(id, phase, selector, partitionHash, DeferredTargets.NONE);
+  }
+
   public Rule(RuleId id, RulePhase phase, RuleSelector selector) {
     this(id, phase, selector, ALL_PARTITIONS);
   }
 
   public Rule withPhase(RulePhase newPhase) {
-    return new Rule(id, newPhase, selector, partitionHash);
+    return new Rule(id, newPhase, selector, partitionHash, deferredTargets);
+  }
+
+  public Rule withDeferredTargets(DeferredTargets targets) {
+    return new Rule(id, phase, selector, partitionHash, targets);
   }
 
   /** Returns whether only the shard of one partition has the rule. */
@@ -38,6 +51,7 @@ public record Rule(RuleId id, RulePhase phase, RuleSelector selector, long parti
         id,
         phase.compareTo(other.phase) >= 0 ? phase : other.phase,
         selector.getKind().compareTo(other.selector.getKind()) >= 0 ? selector : other.selector,
-        hasPartition() ? partitionHash : other.partitionHash);
+        hasPartition() ? partitionHash : other.partitionHash,
+        deferredTargets.mergeTargets(other.deferredTargets));
   }
 }

@@ -57,11 +57,16 @@ public record RuleAdmission(RuleSet rules) {
       RulePhase phase = rules.findPhase(orderId);
       // An order by ids has no rule before its release.
       if (phase != RulePhase.RELEASED && phase != RulePhase.CANCELLED) {
-        return new Forbidden(
-            orderId, "The document is a target of the standing erasure order " + orderId + ".");
+        return createTargetRefusal(orderId);
       }
     }
-    return null;
+    RuleId deferringId = rules.findDeferringRule(document.key());
+    return deferringId == null ? null : createTargetRefusal(deferringId);
+  }
+
+  private static Forbidden createTargetRefusal(RuleId orderId) {
+    return new Forbidden(
+        orderId, "The document is a target of the standing erasure order " + orderId + ".");
   }
 
   private @Nullable Refusal findViolation(Mutation.AddLeaf write) {

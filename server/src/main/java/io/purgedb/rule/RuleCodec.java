@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
@@ -11,12 +12,14 @@ import io.purgedb.model.RuleRecords;
 
 /**
  * The binary form of a rule in messages, data files and backups: the id, one byte each for the
- * ordinals of the phase and of the selector's kind, the selector's JSON with its length, and the
- * partition hash if the kind has the flag {@link #HAS_PARTITION}.
+ * ordinals of the phase and of the selector's kind, the selector's JSON with its length, the
+ * partition hash if the kind has the flag {@link #HAS_PARTITION}, and a list of keys if it has
+ * {@link #HAS_DEFERRED_TARGETS}.
  */
 @SuppressWarnings("EnumOrdinal") // The declaration order is the merge order, and is stored.
 public final class RuleCodec {
   private static final int HAS_PARTITION = 0x80;
+  private static final int HAS_DEFERRED_TARGETS = 0x40;
 
   private RuleCodec() {}
 
@@ -24,10 +27,16 @@ public final class RuleCodec {
     RuleId.writeId(buffer, rule.id());
     buffer
         .writeByte(rule.phase().ordinal())
-        .writeByte(rule.selector().getKind().ordinal() | (rule.hasPartition() ? HAS_PARTITION : 0));
+        .writeByte(
+            rule.selector().getKind().ordinal()
+                | (rule.hasPartition() ? HAS_PARTITION : 0)
+                | (rule.deferredTargets().isEmpty() ? 0 : HAS_DEFERRED_TARGETS));
     Encoding.writeBytes(buffer, rule.selector().json());
     if (rule.hasPartition()) {
       buffer.writeLong(rule.partitionHash());
+    }
+    if (!rule.deferredTargets().isEmpty()) {
+      Encoding.writeList(buffer, rule.deferredTargets().keys(), DocumentCodec::writeKey);
     }
   }
 
@@ -40,15 +49,23 @@ public final class RuleCodec {
         id,
         phase,
         RuleSelector.createSelector(
-            RuleSelector.Kind.values()[kindByte & ~HAS_PARTITION], Encoding.readBytes(buffer)),
-        (kindByte & HAS_PARTITION) != 0 ? buffer.readLong() : Rule.ALL_PARTITIONS);
+            RuleSelector.Kind.values()[kindByte & ~(HAS_PARTITION | HAS_DEFERRED_TARGETS)],
+            Encoding.readBytes(buffer)),
+        (kindByte & HAS_PARTITION) != 0 ? buffer.readLong() : Rule.ALL_PARTITIONS,
+        (kindByte & HAS_DEFERRED_TARGETS) != 0
+            ? DeferredTargets.fromKeys(Encoding.readList(buffer, DocumentCodec::readKey).stream())
+            : DeferredTargets.NONE);
   }
 
   /** Returns the {@link RuleRecords record} of {@code rule}. */
   public static Document encodeRecord(Rule rule) {
     ByteBuf buffer = Unpooled.buffer();
     writeRule(buffer, rule);
-    int stateCode = (rule.selector().getKind().ordinal() << Byte.SIZE | rule.phase().ordinal()) + 1;
+    int stateCode =
+        (rule.deferredTargets().keys().size() << (Byte.SIZE + 2)
+                | rule.selector().getKind().ordinal() << Byte.SIZE
+                | rule.phase().ordinal())
+            + 1;
     return RuleRecords.createDocument(rule.id(), stateCode, ByteBufUtil.getBytes(buffer));
   }
 

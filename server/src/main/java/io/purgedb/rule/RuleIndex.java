@@ -1,5 +1,6 @@
 package io.purgedb.rule;
 
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Condition;
@@ -77,6 +78,7 @@ public final class RuleIndex {
     long partitionHash;
     @Nullable HashedEntry hashed;
     @Nullable WeakReference<PlainEntry> plain;
+    DeferredTargets deferredTargets = DeferredTargets.NONE;
 
     Slot(RuleId id) {
       this.id = id;
@@ -94,6 +96,9 @@ public final class RuleIndex {
    * selector has an empty array.
    */
   private final Long2ObjectMap<HashedEntry[]> entriesByTermKey = new Long2ObjectOpenHashMap<>();
+
+  /** The rules that defer a target in any rule set. */
+  private final Long2ObjectMap<List<RuleId>> deferringIdsByIdHash = new Long2ObjectOpenHashMap<>(0);
 
   private boolean hasPartitionRule;
 
@@ -174,6 +179,26 @@ public final class RuleIndex {
       slot.plain = new WeakReference<>(entry);
     }
     return entry;
+  }
+
+  /** Returns the shared instance of {@code targets}, which the rule {@code ordinal} defers. */
+  DeferredTargets internTargets(int ordinal, DeferredTargets targets) {
+    Slot slot = slots.get(ordinal);
+    if (!slot.deferredTargets.equals(targets)) {
+      slot.deferredTargets = targets;
+      List<RuleId> ruleIds = List.of(slot.id);
+      for (DocumentKey key : targets.keys()) {
+        deferringIdsByIdHash.merge(
+            key.low(),
+            ruleIds,
+            (first, second) -> Stream.concat(first.stream(), second.stream()).distinct().toList());
+      }
+    }
+    return slot.deferredTargets;
+  }
+
+  List<RuleId> findDeferringIds(long idHash) {
+    return deferringIdsByIdHash.getOrDefault(idHash, List.of());
   }
 
   private HashedEntry indexSelector(SelectorKey key) {

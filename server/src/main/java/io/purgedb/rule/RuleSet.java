@@ -3,9 +3,11 @@ package io.purgedb.rule;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Exemption;
 import io.purgedb.model.FilteredMerge;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Routing;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.RuleSelector.Kind;
@@ -15,6 +17,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,7 @@ public final class RuleSet {
 
   private final RuleIndex index;
   private final Map<RuleId, RuleIndex.PlainEntry> plainEntries = new LinkedHashMap<>(0);
+  private final Map<RuleId, DeferredTargets> deferredTargetsById = new HashMap<>(0);
 
   /** The result of {@link #encodeState} for each ordinal of {@link #index}, or {@link #ABSENT}. */
   private byte[] states = ByteArrays.EMPTY_ARRAY;
@@ -88,6 +92,9 @@ public final class RuleSet {
     } else {
       plainEntries.remove(rule.id());
     }
+    if (!merged.deferredTargets().isEmpty()) {
+      deferredTargetsById.put(rule.id(), index.internTargets(ordinal, merged.deferredTargets()));
+    }
     states = ByteArrays.grow(states, ordinal + 1);
     states[ordinal] = encodeState(merged);
     if (previous != null) {
@@ -105,7 +112,8 @@ public final class RuleSet {
 
   private void updateTotals(Rule rule, int sign) {
     Kind kind = rule.selector().getKind();
-    stateDigest += sign * rule.id().mixInto(encodeState(rule));
+    long deferredCount = rule.deferredTargets().keys().size();
+    stateDigest += sign * rule.id().mixInto(deferredCount << Byte.SIZE | encodeState(rule));
     hashedCount += kind == Kind.HASHED ? sign : 0;
     erasedCount += kind == Kind.ERASED ? sign : 0;
     if (kind != Kind.NONE) {
@@ -159,7 +167,29 @@ public final class RuleSet {
           case HASHED -> index.getHashedSelector(ordinal);
         };
     return new Rule(
-        id, Objects.requireNonNull(findPhase(id)), selector, index.getPartitionHash(ordinal));
+        id,
+        Objects.requireNonNull(findPhase(id)),
+        selector,
+        index.getPartitionHash(ordinal),
+        getDeferredTargets(id));
+  }
+
+  private DeferredTargets getDeferredTargets(RuleId id) {
+    return deferredTargetsById.getOrDefault(id, DeferredTargets.NONE);
+  }
+
+  /** Returns an ENFORCED rule that has {@code key} among its {@link DeferredTargets}, or null. */
+  @Nullable RuleId findDeferringRule(DocumentKey key) {
+    if (deferredTargetsById.isEmpty()) {
+      return null;
+    }
+    return index.findDeferringIds(key.low()).stream()
+        .filter(
+            id ->
+                findPhase(id) == RulePhase.ENFORCED
+                    && getDeferredTargets(id).containsIdHash(key.low()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns a hash of the ids of the ENFORCED and RELEASED selector rules, or 0 for none. */
@@ -272,6 +302,7 @@ public final class RuleSet {
               selector -> readsConflicts(selector) && selector.matches(document, leaf),
               leaf.exemptions(),
               failureHandler));
+      removeDeferringRules(ruleIds, document.id());
     }
     Collections.sort(ruleIds);
     return ruleIds;
@@ -319,8 +350,16 @@ public final class RuleSet {
       // An undecided order must still find, and purge, the tombstones that exist.
       ruleIds.removeIf(id -> isDecided(id) && !readsTombstoneMember(id));
     }
+    removeDeferringRules(ruleIds, revision.id());
     Collections.sort(ruleIds);
     return ruleIds;
+  }
+
+  private void removeDeferringRules(List<RuleId> ruleIds, byte[] documentId) {
+    if (!ruleIds.isEmpty() && !deferredTargetsById.isEmpty()) {
+      long idHash = Routing.hashId(index.getHasher().hashKey(), documentId);
+      ruleIds.removeIf(id -> getDeferredTargets(id).containsIdHash(idHash));
+    }
   }
 
   private static boolean isEmptyTombstone(Content content) {

@@ -1,0 +1,95 @@
+package io.purgedb.cluster;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.rule.LegalHold;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The metadata of legal holds. Each is a property of its database, which is never replaced. */
+public final class LegalHoldRules {
+  /** With a hold's name: the database property that holds {@link LegalHold#formatJson}. */
+  public static final String PROPERTY_PREFIX = "legal_hold/";
+
+  /** The database property that holds {@link io.purgedb.rule.HoldSet#getVersion}. */
+  static final String VERSION_PROPERTY = "_legal_holds_version";
+
+  // Each node parses all holds of a database after every change of its properties.
+  private static final int MAX_HOLD_COUNT = 1000;
+  private static final int MAX_TOTAL_LENGTH = 2 << 20;
+
+  private LegalHoldRules() {}
+
+  /** Returns those of a database's {@code properties} that are holds. */
+  public static SortedMap<String, String> selectHolds(Map<String, String> properties) {
+    SortedMap<String, String> holds = new TreeMap<>(properties);
+    holds.keySet().removeIf(name -> !name.startsWith(PROPERTY_PREFIX));
+    return holds;
+  }
+
+  /** Replaces the holds in {@code properties} by those in {@code source}. */
+  public static void replaceHolds(Map<String, String> properties, Map<String, String> source) {
+    properties.keySet().removeIf(name -> name.startsWith(PROPERTY_PREFIX));
+    properties.putAll(selectHolds(source));
+    properties.compute(VERSION_PROPERTY, (name, _) -> source.get(name));
+  }
+
+  static boolean changesHold(MetadataCommand.SetDatabaseProperty command) {
+    return command.name().startsWith(PROPERTY_PREFIX);
+  }
+
+  /** Throws status 403 if {@code database} serves and has a hold. */
+  static void checkDeletable(DatabaseInfo database) {
+    List<String> names =
+        selectHolds(database.properties()).keySet().stream()
+            .map(name -> name.substring(PROPERTY_PREFIX.length()))
+            .toList();
+    if (!names.isEmpty() && database.getState().isServing()) {
+      throw LegalHold.createRefusal("The database", names);
+    }
+  }
+
+  /** Returns the properties after {@code command}, for which {@link #changesHold} is true. */
+  static Map<String, String> applyChange(
+      ClusterMetadata state, MetadataCommand.SetDatabaseProperty command) {
+    DatabaseInfo database = state.getDatabase(command.databaseId());
+    checkChangeable(state, database);
+    SortedMap<String, String> properties = new TreeMap<>(database.properties());
+    properties.put(VERSION_PROPERTY, Long.toString(state.version() + 1));
+    String value = command.value();
+    if (value == null) {
+      properties.remove(command.name());
+    } else if (!properties.computeIfAbsent(command.name(), _ -> value).equals(value)) {
+      throw createNameConflict();
+    }
+    Collection<String> holds = selectHolds(properties).values();
+    if (holds.size() > MAX_HOLD_COUNT
+        || holds.stream().mapToInt(String::length).sum() > MAX_TOTAL_LENGTH) {
+      throw DatabaseException.createTooLarge(
+          "A database has at most %d legal holds, with %d bytes in all. Use a selector instead of many ids."
+              .formatted(MAX_HOLD_COUNT, MAX_TOTAL_LENGTH));
+    }
+    return Collections.unmodifiableSortedMap(properties);
+  }
+
+  public static DatabaseException createNameConflict() {
+    return DatabaseException.createConflict(
+        "Another legal hold has this name. To change a hold, place the new one under another name, and then release it.");
+  }
+
+  /** A restore copies the held documents during its freeze, and would miss those of a new hold. */
+  private static void checkChangeable(ClusterMetadata state, DatabaseInfo database) {
+    if (database.getState().isStaging()) {
+      return;
+    }
+    if (!database.getState().isServing()) {
+      throw DatabaseException.createDatabaseNotFound();
+    }
+    if (RestoreRules.findReadOnlyIds(state).contains(database.id())) {
+      throw DatabaseException.createUnavailable("A restore is replacing the database.");
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package io.purgedb.rule;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Mutation;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
+import io.purgedb.selector.Selector;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The legal holds of one database, indexed by id, partition and selector value. No hold covers a
+ * design or local document. Immutable and thread-safe.
+ */
+public final class HoldSet {
+  public static final HoldSet NONE = new HoldSet(new byte[0], 0, List.of());
+
+  /** A hold whose hashed conditions a document meets. */
+  private record Candidate(LegalHold hold, @Nullable Selector plainSelector) {
+    /** A selector that exceeds its cost limit matches, so that no failure permits a purge. */
+    boolean matchesLeaf(Document document, Leaf leaf) {
+      try {
+        return plainSelector == null || plainSelector.matches(document, leaf);
+      } catch (DatabaseException costLimit) {
+        return true;
+      }
+    }
+  }
+
+  private final long version;
+  private final JsonHasher hasher;
+  private final boolean blocksReads;
+  private final SortedMap<String, LegalHold> holdsByName = new TreeMap<>();
+  private final Long2ObjectMap<List<Candidate>> candidatesByIdHash = new Long2ObjectOpenHashMap<>();
+
+  /** The holds without ids and without a hashed selector. */
+  private final Long2ObjectMap<List<Candidate>> candidatesByPartitionHash =
+      new Long2ObjectOpenHashMap<>();
+
+  /** Has a rule for each hashed selector, whose id is an index of {@link #selectorCandidates}. */
+  private final RuleSet hashedSelectors;
+
+  private final List<Candidate> selectorCandidates = new ArrayList<>();
+
+  /** {@code version} is the metadata version that last changed {@code holds}, or 0. */
+  public HoldSet(byte[] hashKey, long version, List<LegalHold> holds) {
+    this.version = version;
+    hasher = new JsonHasher(hashKey);
+    blocksReads = holds.stream().anyMatch(LegalHold::blocksReads);
+    hashedSelectors = new RuleSet(hashKey, List.of());
+    holds.forEach(this::indexHold);
+  }
+
+  private void indexHold(LegalHold hold) {
+    holdsByName.put(hold.name(), hold);
+    HoldScope scope = hold.scope();
+    SplitSelector selector = scope.selector();
+    String plainJson = selector == null ? null : selector.plainJson();
+    String hashedJson = selector == null ? null : selector.hashedJson();
+    List<Candidate> candidate =
+        List.of(
+            new Candidate(
+                hold,
+                plainJson == null ? null : Selector.parseLazily(plainJson.getBytes(UTF_8), true)));
+    if (hashedJson != null) {
+      hashedSelectors.mergeRule(
+          new Rule(
+              new RuleId(0, selectorCandidates.size()),
+              RulePhase.ENFORCED,
+              new RuleSelector.Hashed(hashedJson.getBytes(UTF_8)),
+              scope.partitionHash()));
+      selectorCandidates.addAll(candidate);
+    } else if (scope.idHashes().isEmpty()) {
+      candidatesByPartitionHash.merge(scope.partitionHash(), candidate, HoldSet::concatenateLists);
+    } else {
+      for (long idHash : scope.decodeIdHashes()) {
+        candidatesByIdHash.merge(idHash, candidate, HoldSet::concatenateLists);
+      }
+    }
+  }
+
+  private static List<Candidate> concatenateLists(List<Candidate> first, List<Candidate> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public boolean isEmpty() {
+    return holdsByName.isEmpty();
+  }
+
+  /** Returns whether any hold {@link LegalHold#blocksReads}. */
+  public boolean blocksReads() {
+    return blocksReads;
+  }
+
+  /** Returns the holds, ordered by name. */
+  public List<LegalHold> listHolds() {
+    return List.copyOf(holdsByName.values());
+  }
+
+  public @Nullable LegalHold findHold(String name) {
+    return holdsByName.get(name);
+  }
+
+  public boolean coversDocument(Document document) {
+    return !findHoldNames(document).isEmpty();
+  }
+
+  /** Returns whether {@code mutation} would add or remove a leaf of a covered {@code document}. */
+  public boolean forbidsMutation(Document document, Mutation mutation) {
+    return coversDocument(document)
+        && (!(mutation instanceof Mutation.AddCovers purge)
+            || document.leaves().stream()
+                .anyMatch(leaf -> purge.covers().covers(document.id(), leaf)));
+  }
+
+  /** Returns the sorted names of the holds that cover {@code document}. */
+  public List<String> findHoldNames(Document document) {
+    return isEmpty() ? List.of() : collectNames(document, _ -> true);
+  }
+
+  /** As {@link #findHoldNames}, for the holds that block reads. */
+  public List<String> findBlockingHoldNames(Document document) {
+    return blocksReads ? collectNames(document, LegalHold::blocksReads) : List.of();
+  }
+
+  /** Returns {@code document}, or its absent state if a hold blocks its reads. */
+  public Document omitIfBlocked(Document document) {
+    return findBlockingHoldNames(document).isEmpty()
+        ? document
+        : Document.createAbsent(document.key());
+  }
+
+  private List<String> collectNames(Document document, Predicate<LegalHold> isIncluded) {
+    if (document.leaves().isEmpty() || !IncomingRevision.isSelectable(document.id())) {
+      return List.of();
+    }
+    List<Candidate> candidates =
+        new ArrayList<>(candidatesByIdHash.getOrDefault(document.key().low(), List.of()));
+    if (!candidatesByPartitionHash.isEmpty()) {
+      candidates.addAll(candidatesByPartitionHash.getOrDefault(Rule.ALL_PARTITIONS, List.of()));
+      candidates.addAll(
+          candidatesByPartitionHash.getOrDefault(hasher.hashPartition(document.id()), List.of()));
+    }
+    SortedSet<String> names = new TreeSet<>();
+    for (Leaf leaf : document.leaves()) {
+      List<Candidate> leafCandidates = new ArrayList<>(candidates);
+      for (RuleId ruleId : hashedSelectors.findViolatedRules(document.id(), leaf)) {
+        leafCandidates.add(selectorCandidates.get((int) ruleId.low()));
+      }
+      for (Candidate candidate : leafCandidates) {
+        if (isIncluded.test(candidate.hold) && candidate.matchesLeaf(document, leaf)) {
+          names.add(candidate.hold.name());
+        }
+      }
+    }
+    return List.copyOf(names);
+  }
+}

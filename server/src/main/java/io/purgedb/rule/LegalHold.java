@@ -1,0 +1,58 @@
+package io.purgedb.rule;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.model.DatabaseException;
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Forbids every change of the documents in {@code scope} that have a leaf.
+ *
+ * @param createdAt ISO 8601
+ * @param blocksReads whether queries omit those documents, and only administrators read them
+ * @param matchedCount the documents in {@code scope} immediately before the hold was saved
+ */
+public record LegalHold(
+    String name,
+    String reference,
+    String user,
+    String createdAt,
+    boolean blocksReads,
+    long matchedCount,
+    HoldScope scope) {
+  public static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final Pattern QUOTED_NAME = Pattern.compile("`(" + NAME_PATTERN + ")`");
+  private static final int MAX_REPORTED_NAME_COUNT = 16;
+
+  public static LegalHold parseJson(String json) {
+    return JsonMapper.shared().readValue(json, LegalHold.class);
+  }
+
+  public String formatJson() {
+    return new String(JsonMapper.shared().writeValueAsBytes(this), UTF_8);
+  }
+
+  /**
+   * Returns the status 403 for {@code subject}, such as "The document", under the holds {@code
+   * names}.
+   */
+  public static DatabaseException createRefusal(String subject, Collection<String> names) {
+    return DatabaseException.createForbidden(
+        names.stream()
+            .limit(MAX_REPORTED_NAME_COUNT)
+            .collect(
+                Collectors.joining(
+                    "`, `",
+                    subject + " is under the legal hold" + (names.size() > 1 ? "s `" : " `"),
+                    "`.")));
+  }
+
+  /** Returns the names in the {@code reason} of {@link #createRefusal}. */
+  public static List<String> parseRefusal(String reason) {
+    return QUOTED_NAME.matcher(reason).results().map(result -> result.group(1)).toList();
+  }
+}
