@@ -92,7 +92,9 @@ public interface ShardStore {
    * Loads the state that is current when the future completes, so a dependent stage may call {@link
    * #put} with it. A small cached record yields a completed future, and a large one may wait for
    * memory. An unknown key yields {@link Document#createAbsent}. A damaged record changes {@link
-   * #getIntegrityId} and fails the future with status 503, as does a dropped copy.
+   * #getIntegrityId} and fails the future with status 503, as does a dropped copy. Only a load with
+   * {@code needsFullHistory} bypasses the document cache, and so proves that the records are
+   * intact.
    */
   CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory);
 

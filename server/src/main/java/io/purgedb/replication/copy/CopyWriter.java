@@ -285,10 +285,11 @@ public final class CopyWriter {
             });
   }
 
+  /** Verifies the stored record, which stands for the upload, and so bypasses the cache. */
   private static CompletableFuture<Void> checkChunk(
       ShardCopy copy, DocumentKey key, byte[] expected) {
     return copy.store
-        .load(key, false)
+        .load(key, true)
         .thenAccept(
             chunk -> {
               byte[] stored = Chunks.findBytes(chunk);

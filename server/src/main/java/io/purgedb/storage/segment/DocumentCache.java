@@ -1,5 +1,6 @@
 package io.purgedb.storage.segment;
 
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import java.util.Arrays;
@@ -65,7 +66,10 @@ final class DocumentCache {
       entries[slot] = null;
       sizeBytes -= previous.sizeBytes;
     }
-    if (document.leaves().size() != 1 || document.covers().getExactCount() > 0) {
+    // A download or transfer of a chunk must notice a damaged record.
+    if (document.leaves().size() != 1
+        || document.covers().getExactCount() > 0
+        || Chunks.isChunkDocumentId(document.id())) {
       return;
     }
     // The record may be compressed.

@@ -50,8 +50,15 @@ class SoleCopyDamageTest {
 
   @Test
   void doesNotReportADocumentWithADamagedBodyAsMissing() {
+    evictFromDocumentCache();
     flipLastBitOf("superseded");
-    // The document cache has the intact state, but serves no read of the full history.
+    assertThat(cluster.awaitFailure(read(ID)).getStatus()).isEqualTo(503);
+    checkRefusalUntilAccepted();
+  }
+
+  @Test
+  void readOfTheFullHistoryDetectsDamageToACachedDocument() {
+    flipLastBitOf("superseded");
     assertThat(cluster.await(read(ID)).getWinner().content().body())
         .asString(UTF_8)
         .contains("superseded");
@@ -117,6 +124,19 @@ class SoleCopyDamageTest {
                 .awaitFailure(cluster.getQueries(0).readSummary(cluster.getDatabase()))
                 .getStatus())
         .isEqualTo(503);
+  }
+
+  /** Writes a document that replaces {@link #ID} in the direct-mapped cache. */
+  private void evictFromDocumentCache() {
+    int suffix = 0;
+    while (getCacheSlotBits("colliding" + suffix) != getCacheSlotBits(ID)) {
+      suffix++;
+    }
+    cluster.write("colliding" + suffix, "{}");
+  }
+
+  private short getCacheSlotBits(String id) {
+    return (short) cluster.getDatabase().computeKey(id.getBytes(UTF_8)).low();
   }
 
   private void restartNode() {

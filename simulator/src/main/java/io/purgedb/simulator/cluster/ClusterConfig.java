@@ -70,15 +70,16 @@ public record ClusterConfig(
     int minSegmentBytes = 1024 << random.nextInt(4);
     StoreConfig store =
         new StoreConfig(
-            minSegmentBytes,
-            minSegmentBytes << random.nextInt(3),
-            random.nextInt(3) * 1_000_000L,
-            toNanos(random.nextInt(100, 1000)),
-            2048L << random.nextInt(6),
-            16 << 10,
-            4096L << random.nextInt(8),
-            1 << 20,
-            minSegmentBytes == 1024 ? 2 : 1);
+                minSegmentBytes,
+                minSegmentBytes << random.nextInt(3),
+                random.nextInt(3) * 1_000_000L,
+                toNanos(random.nextInt(100, 1000)),
+                2048L << random.nextInt(6),
+                16 << 10,
+                4096L << random.nextInt(8),
+                1 << 20,
+                minSegmentBytes == 1024 ? 2 : 1)
+            .withMaxCacheBytes(2L * minSegmentBytes);
     ReplicationConfig replication =
         new ReplicationConfig(
             Duration.ofSeconds(2),

@@ -1,5 +1,6 @@
 package io.purgedb.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -238,6 +240,21 @@ class AttachmentTest extends AttachmentTestBase {
                                 new Edit.Update(ID, null, createContent(createData("scan")))))))
         .isEqualTo(409);
     assertThat(readOwner(first).leaves()).isEmpty();
+  }
+
+  @SeededTest
+  void damagedChunkDoesNotAcknowledgeARepeatedUpload(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    cluster.network.isolate(third.id);
+    Document owner = readOwner(first);
+    scheduler.await(storeChunk(first, owner, "scan"));
+    String damagedText = "<scan:7>";
+    for (Path path : second.disk.findFilesContaining(damagedText)) {
+      String content = new String(second.disk.readAllBytes(path), ISO_8859_1);
+      second.disk.flipBit(path, content.lastIndexOf(damagedText));
+    }
+
+    assertThat(getStatus(storeChunk(first, owner, "scan"))).isEqualTo(503);
   }
 
   @SeededTest

@@ -261,7 +261,7 @@ class DiskFaultTest {
 
     CompletableFuture<Boolean> feed = scenario.client.followChanges(scenario.first, 1000);
     scenario.scheduler.runUntil(() -> disk.getBlockingReadCount() > readCount);
-    store.load(key, false);
+    store.load(key, true);
     scenario.scheduler.runUntil(() -> store.getIntegrityId() != integrityId);
 
     assertThat(feed).isNotDone();
@@ -314,7 +314,7 @@ class DiskFaultTest {
     scenario.scheduler.runUntil(() -> readCount.get() > 0);
     flipBitInBody(first, revision);
     first.getProcess().setOffloadInterceptor((_, submission) -> submission.run());
-    store.load(scenario.simulation.history.getDocument(ID).key, false);
+    store.load(scenario.simulation.history.getDocument(ID).key, true);
     scenario.scheduler.runUntil(() -> store.getIntegrityId() != integrityId);
     first.getProcess().setOffloadInterceptor(readDelay);
     scenario.scheduler.runUntil(() -> readCount.get() > 30);
