@@ -98,10 +98,11 @@ defineTest('a receipt counts the devices without a later check, and still become
   await waitUntil(async () => (await readReceipt()).state === 'erased');
   assert.equal((await readReceipt()).unconfirmed_device_count, 2);
 
-  await waitUntil(async () => {
-    await clinic.fetchJson('POST', '/_devices/tablet/confirmation', await clinic.fetchJson('POST', '/_devices/tablet/check', {}));
-    return (await readReceipt()).unconfirmed_device_count === 1;
-  });
+  const lateCheck = await clinic.fetchJson('POST', '/_devices/tablet/check', {});
+  await clinic.fetchJson('POST', '/_devices/tablet/confirmation', earlyCheck);
+  assert.equal((await readReceipt()).unconfirmed_device_count, 2);
+  await clinic.fetchJson('POST', '/_devices/tablet/confirmation', lateCheck);
+  assert.equal((await readReceipt()).unconfirmed_device_count, 1);
 
   assert.deepEqual((await clinic.fetchJson('GET', '/_devices')).devices.map((device) => [device.name, device.confirmed_at === null]), [['lost', true], ['tablet', false]]);
   assert.equal((await clinic.sendRequest('POST', '/_devices/lost/confirmation', { started_at: '2999-01-01T00:00:00Z' })).status, 409);

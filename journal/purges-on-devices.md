@@ -13,8 +13,17 @@ The cost is that a device polls, and uploads all of its ids each time. A purge b
 **Wrong first version.** The helper removed every leaf whose push would get 403. Some refusals are only precautions (L9, N220), so it could destroy the only copy of valid data.
 `_purge_diff` now reports those as `refused`, and they stay. A document that a device created under a wholly purged id cannot be told from the purged one, and is removed.
 
-**Confirmation uses clocks.** A counter that each order raises would be exact, but is a hot document, and a write that must not delay an order on a full disk. A sequence of the order's
-record changes with each audit. So a receipt compares the start of a check with `saved_at`, with a margin of 2 s. If the nodes' clocks differ by more, it can count a check that preceded the order.
+**Confirmation.** A receipt must know whether a check started after its purges were saved.
+
+| Option | Verdict |
+|---|---|
+| Compare the start of the check with `saved_at`, with a margin of 2 s | Built first, and wrong: with a larger skew it counted a check that preceded the order. It also ignored every check in the 2 s after the order |
+| The sequence of the order's record | It changes with each audit, and differs between copies |
+| Each check raises a counter, which orders read | 100,000 devices would write one document 333 times a second |
+| Orders raise a counter between their purges and `saved`, and checks read it (`OrderPosition`) | Built. It costs an order in a partitioned database one more write |
+
+The counter was first rejected as a hot document. But an order needs only a value above those read before it, so concurrent orders share one, and a conflict ends without a write.
+It is a hidden document, which may use the disk reserve. A backup omits it, so a position names its database instance. No response has a position, because it counts the orders of other partitions.
 
 **Device records** were first ordinary local documents, which let a reader change `_local_docs`, and then hidden ones, which may use the disk reserve. They now have a prefix that no request can name.
 

@@ -145,11 +145,16 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
             loop)
         .thenCompose(changes -> changes.applyTo(resources.rules()))
         .thenCompose(_ -> resources.awaitUserLeases(records.database()))
-        .thenCompose(_ -> resources.mapRecords(decisions, this::recordSavedOutcome));
+        .thenCompose(_ -> records.raisePosition())
+        .thenCompose(
+            position ->
+                resources.mapRecords(
+                    decisions, decision -> recordSavedOutcome(decision, position)));
   }
 
-  private CompletableFuture<OrderRecord> recordSavedOutcome(Decision decision) {
-    OrderRecord.Saved phase = records.createSavedPhase(loop);
+  private CompletableFuture<OrderRecord> recordSavedOutcome(
+      Decision decision, Optional<OrderPosition> position) {
+    OrderRecord.Saved phase = records.createSavedPhase(loop, position);
     return records.updateRecord(
         decision.orderId(),
         order -> order.isRunning() ? order.withSavedOutcome(decision.outcome(), phase) : order);

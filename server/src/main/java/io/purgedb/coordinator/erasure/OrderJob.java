@@ -105,9 +105,11 @@ final class OrderJob
               order.submission().isLeavesOnly() ? Effect.ERASE_SELECTOR : Effect.AUDIT_FILES);
       case Result.SELECTOR_ERASED -> new Step<>(order, Effect.AUDIT_FILES);
       case Audited audited -> {
-        String savedAt = ((OrderRecord.Saved) order.phase()).savedAt();
+        OrderRecord.Saved saved = (OrderRecord.Saved) order.phase();
         yield new Step<>(
-            order.withPhase(new OrderRecord.Erased(savedAt, audited.time, audited.unerasedDisks)),
+            order.withPhase(
+                new OrderRecord.Erased(
+                    saved.savedAt(), saved.position(), audited.time, audited.unerasedDisks)),
             Effect.CLOSE_ORDER);
       }
       case Result.CLOSED -> new Step<>(order, null);
@@ -250,8 +252,10 @@ final class OrderJob
             : resources.releaseRule(records.database(), order);
     return release
         .thenCompose(_ -> resources.awaitUserLeases(records.database()))
+        .thenCompose(_ -> records.raisePosition())
         .thenApplyAsync(
-            _ -> new Purged(outcome, records.createSavedPhase(resources.loop())), resources.loop());
+            position -> new Purged(outcome, records.createSavedPhase(resources.loop(), position)),
+            resources.loop());
   }
 
   private CompletableFuture<Void> purgeTargets(

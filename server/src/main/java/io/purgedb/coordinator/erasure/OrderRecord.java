@@ -92,19 +92,25 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
    * {@code owed} and {@code unerasedDisks} are the findings of a recent audit.
    *
    * @param databaseInstance identifies the database that saved the order; null if that is unknown
+   * @param position null unless the database is partitioned
    */
   record Saved(
       String savedAt,
+      @Nullable OrderPosition position,
       @Nullable String databaseInstance,
       List<Obligation> owed,
       @Nullable List<UnerasedDisk> unerasedDisks)
       implements Phase {
     Saved withFindings(List<Obligation> newOwed, @Nullable List<UnerasedDisk> newDisks) {
-      return new Saved(savedAt, databaseInstance, newOwed, newDisks);
+      return new Saved(savedAt, position, databaseInstance, newOwed, newDisks);
     }
   }
 
-  record Erased(String savedAt, String erasedAt, @Nullable List<UnerasedDisk> unerasedDisks)
+  record Erased(
+      String savedAt,
+      @Nullable OrderPosition position,
+      String erasedAt,
+      @Nullable List<UnerasedDisk> unerasedDisks)
       implements Phase {}
 
   private static final List<Class<? extends Phase>> PHASES =

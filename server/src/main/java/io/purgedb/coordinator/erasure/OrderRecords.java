@@ -82,9 +82,18 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return queries.computeInstanceStartTime(database);
   }
 
-  OrderRecord.Saved createSavedPhase(EventLoop loop) {
+  OrderRecord.Saved createSavedPhase(EventLoop loop, Optional<OrderPosition> position) {
     return new OrderRecord.Saved(
-        OrderRecord.formatTime(loop), computeDatabaseInstance(), List.of(), List.of());
+        OrderRecord.formatTime(loop),
+        position.orElse(null),
+        computeDatabaseInstance(),
+        List.of(),
+        List.of());
+  }
+
+  /** Call it once the purges of an order are saved. */
+  CompletableFuture<Optional<OrderPosition>> raisePosition() {
+    return new OrderCounter(database, queries).raisePosition();
   }
 
   DigestKey deriveDigestKey(String orderId) {

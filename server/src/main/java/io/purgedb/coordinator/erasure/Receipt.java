@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param leavesOnly whether a selector applies only to the current leaves; null for ids
  * @param standing whether the order refuses writes, from the state saved on
  * @param standingScope which writes it refuses; null unless it is standing
+ * @param position not in the API, because it counts the orders of all partitions
  * @param targetCount the documents to purge
  * @param matchedCount the targets that had a revision
  * @param purgedCount the targets whose purge is saved
@@ -38,6 +40,7 @@ public record Receipt(
     @Nullable StandingScope standingScope,
     String createdAt,
     @Nullable String savedAt,
+    @JsonIgnore @Nullable OrderPosition position,
     @Nullable String erasedAt,
     @Nullable String releasedAt,
     @Nullable String releasedBy,
@@ -96,7 +99,8 @@ public record Receipt(
           case OrderRecord.Accepted _ -> null;
           case OrderRecord.Saved phase -> phase;
           case OrderRecord.Erased phase ->
-              new OrderRecord.Saved(phase.savedAt(), null, List.of(), phase.unerasedDisks());
+              new OrderRecord.Saved(
+                  phase.savedAt(), phase.position(), null, List.of(), phase.unerasedDisks());
         };
     String erasedAt = order.phase() instanceof OrderRecord.Erased phase ? phase.erasedAt() : null;
     State state = saved == null ? State.RUNNING : erasedAt == null ? State.SAVED : State.ERASED;
@@ -111,6 +115,7 @@ public record Receipt(
         order.isStanding() ? scope : null,
         submission.createdAt(),
         saved == null ? null : saved.savedAt(),
+        saved == null ? null : saved.position(),
         erasedAt,
         release == null ? null : release.releasedAt(),
         release == null ? null : release.user(),

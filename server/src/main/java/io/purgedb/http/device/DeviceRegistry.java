@@ -7,6 +7,9 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.EditCaller;
+import io.purgedb.coordinator.erasure.OrderCounter;
+import io.purgedb.coordinator.erasure.OrderPosition;
+import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.http.document.DocumentIds;
@@ -24,7 +27,6 @@ import io.purgedb.shard.DocumentLoader;
 import io.purgedb.shard.ShardQuery;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -44,13 +46,36 @@ public final class DeviceRegistry {
   /**
    * The body of a device's document.
    *
-   * @param startedAt the start of its latest check
+   * @param startedAt the start of its latest check, which identifies that check
+   * @param startedPosition the orders that were saved before that check; null in an earlier format
    * @param confirmedAt the start of the latest check that it completed
+   * @param confirmedPosition the {@code startedPosition} of the completed check
    */
-  record Device(String name, Instant startedAt, @Nullable Instant confirmedAt) {}
+  private record Device(
+      String name,
+      Instant startedAt,
+      @Nullable OrderPosition startedPosition,
+      @Nullable Instant confirmedAt,
+      @Nullable OrderPosition confirmedPosition) {
+    /**
+     * The start exceeds that of the previous check, even if another node's clock dated that one.
+     */
+    Device withNewCheck(Instant now, OrderPosition position) {
+      return new Device(
+          name,
+          now.isAfter(startedAt) ? now : startedAt.plusMillis(1),
+          position,
+          confirmedAt,
+          confirmedPosition);
+    }
 
-  /** Different nodes date an order and a check, so a check must start this much later to count. */
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(2);
+    Device withConfirmedCheck() {
+      return new Device(name, startedAt, startedPosition, startedAt, startedPosition);
+    }
+  }
+
+  /** The API's view of a {@link Device}. A position would reveal the orders of other partitions. */
+  record DeviceRow(String name, Instant startedAt, @Nullable Instant confirmedAt) {}
 
   private static final int MAX_PARTITION_DEVICE_COUNT = 10_000;
   private static final String ID_PREFIX = "device/";
@@ -70,23 +95,21 @@ public final class DeviceRegistry {
   }
 
   /**
-   * Counts the devices that have completed no check since {@code savedAt}, in the partitions of
-   * {@code shards} that {@code isAffected} accepts.
+   * Counts the devices that have completed no check that started after the purges of {@code
+   * receipt}, in the partitions of its shards that {@code isAffected} accepts.
    */
   public CompletableFuture<Long> countUnconfirmed(
-      DatabaseInfo database,
-      List<Integer> shards,
-      Predicate<Partition> isAffected,
-      Instant savedAt) {
-    List<String> prefixes = shards.stream().map(shard -> ID_PREFIX + shard + "/").toList();
-    Instant minStart = savedAt.plus(MAX_CLOCK_SKEW);
+      DatabaseInfo database, Receipt receipt, Predicate<Partition> isAffected) {
+    List<String> prefixes =
+        receipt.shards().stream().map(shard -> ID_PREFIX + shard + "/").toList();
+    String instance = queries.computeInstanceStartTime(database);
     AtomicLong count = new AtomicLong();
     Consumer<Document> counter =
         document -> {
-          Instant confirmedAt = parseDevice(document).confirmedAt;
+          OrderPosition confirmed = parseDevice(document).confirmedPosition;
           String id = URLDecoder.decode(HiddenIds.getName(document.id()), UTF_8);
           int partitionStart = id.indexOf('/', ID_PREFIX.length()) + 1;
-          if ((confirmedAt == null || confirmedAt.isBefore(minStart))
+          if ((confirmed == null || !confirmed.includesOrder(receipt.position(), instance))
               && prefixes.contains(id.substring(0, partitionStart))
               && isAffected.test(new Partition(id.substring(partitionStart, id.indexOf(':'))))) {
             count.incrementAndGet();
@@ -106,19 +129,25 @@ public final class DeviceRegistry {
   CompletableFuture<Instant> startCheck(DatabaseInfo database, Partition partition, String name) {
     byte[] id = createId(database, partition, name);
     Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    return documents
-        .read(database, id, false)
+    return new OrderCounter(database, queries)
+        .readPosition()
         .thenCompose(
-            document ->
-                DocumentLoader.hasLiveWinner(document)
-                    ? completedFuture(new Device(name, now, parseDevice(document).confirmedAt))
-                    : checkCapacity(database, partition)
-                        .thenApply(_ -> new Device(name, now, null)))
-        .thenCompose(device -> saveDevice(database, id, device))
-        .thenApply(_ -> now);
+            position ->
+                documents
+                    .read(database, id, false)
+                    .thenCompose(
+                        document ->
+                            DocumentLoader.hasLiveWinner(document)
+                                ? completedFuture(parseDevice(document).withNewCheck(now, position))
+                                : checkCapacity(database, partition)
+                                    .thenApply(_ -> new Device(name, now, position, null, null))))
+        .thenCompose(device -> saveDevice(database, id, device).thenApply(_ -> device.startedAt));
   }
 
-  /** Fails with status 404 for an unknown device, or 409 if no check started that late. */
+  /**
+   * Has no effect after the start of a later check. Fails with status 404 for an unknown device, or
+   * 409 if no check started that late.
+   */
   CompletableFuture<?> confirmCheck(
       DatabaseInfo database, Partition partition, String name, Instant startedAt) {
     byte[] id = createId(database, partition, name);
@@ -136,7 +165,9 @@ public final class DeviceRegistry {
                     "conflict",
                     "`started_at` is after the start of the device's latest check.");
               }
-              return saveDevice(database, id, new Device(name, device.startedAt, startedAt));
+              return startedAt.equals(device.startedAt)
+                  ? saveDevice(database, id, device.withConfirmedCheck())
+                  : completedFuture(null);
             });
   }
 
@@ -145,12 +176,16 @@ public final class DeviceRegistry {
         database, new Edit.Update(createId(database, partition, name), null, Content.TOMBSTONE));
   }
 
-  CompletableFuture<List<Device>> listDevices(DatabaseInfo database, Partition partition) {
+  CompletableFuture<List<DeviceRow>> listDevices(DatabaseInfo database, Partition partition) {
     List<Device> devices = new ArrayList<>();
     return visitDocuments(
             openRange(database, formatPrefix(database, partition), Long.MAX_VALUE),
             document -> devices.add(parseDevice(document)))
-        .thenApply(_ -> devices);
+        .thenApply(
+            _ ->
+                devices.stream()
+                    .map(device -> new DeviceRow(device.name, device.startedAt, device.confirmedAt))
+                    .toList());
   }
 
   private CompletableFuture<Void> checkCapacity(DatabaseInfo database, Partition partition) {

@@ -10,7 +10,6 @@ import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.EventLoop;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,7 +53,7 @@ public final class ReceiptExporter {
         partition ->
             expectedDigest == null || expectedDigest.equals(key.digestPartition(partition.name()));
     return devices
-        .countUnconfirmed(database, receipt.shards(), isAffected, Instant.parse(receipt.savedAt()))
+        .countUnconfirmed(database, receipt, isAffected)
         .handle((count, _) -> json.put("unconfirmed_device_count", count));
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.OrderCounter;
+import io.purgedb.coordinator.erasure.OrderPosition;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.model.Partition;
@@ -72,6 +74,36 @@ class PartitionOrderTest extends RestoreTestBase {
     assertThat(receipts).map(Receipt::id).containsExactly(orderId);
     releaseOrder(orderId);
     assertThat(saveDocument("qzclinic:new", null, MATCH)).isIn(readRevisions("qzclinic:new"));
+  }
+
+  @Test
+  void positionIncludesExactlyTheEarlierOrdersThroughARestore() {
+    startPartitionedCluster(1);
+    RestoreFixture.Backup backup = restores.takeBackup();
+    OrderPosition beforeOrders = readPosition();
+    OrderPosition first =
+        fixture.waitForState(savePartitionOrder(false), Receipt.State.ERASED).position();
+    OrderPosition afterFirst = readPosition();
+    assertThat(beforeOrders.includesOrder(first, afterFirst.databaseInstance())).isFalse();
+
+    restores.restoreBackup(backup);
+    OrderPosition afterRestore = readPosition();
+    OrderPosition second =
+        fixture.waitForState(saveIdOrder("clinic0:visit"), Receipt.State.ERASED).position();
+
+    List<OrderPosition> positions = List.of(beforeOrders, afterFirst, afterRestore, readPosition());
+    String instance = afterRestore.databaseInstance();
+    assertThat(positions)
+        .map(position -> position.includesOrder(first, instance))
+        .containsExactly(false, true, true, true);
+    assertThat(positions)
+        .map(position -> position.includesOrder(second, instance))
+        .containsExactly(false, false, false, true);
+  }
+
+  private OrderPosition readPosition() {
+    return fixture.callAnyNode(
+        node -> new OrderCounter(cluster.getDatabase(), node.getQueries()).readPosition());
   }
 
   private void startPartitionedCluster(long seed) {
