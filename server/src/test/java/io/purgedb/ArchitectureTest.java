@@ -42,6 +42,7 @@ class ArchitectureTest {
           "shard",
           "replication",
           "index",
+          "script",
           "storage",
           "cluster",
           "transport",
@@ -61,6 +62,7 @@ class ArchitectureTest {
     "io.purgedb.cluster..",
     "io.purgedb.rule..",
     "io.purgedb.model..",
+    "io.purgedb.script",
     "io.purgedb.transport",
     "io.purgedb.runtime"
   };

@@ -27,7 +27,11 @@ public record IndexDefinition(
       new IndexDefinition(-2, "", "tombstones", Type.TOMBSTONES, List.of());
 
   public boolean isValidation() {
-    return type == Type.VALIDATION;
+    return type == Type.VALIDATION || type == Type.SCRIPT_VALIDATION;
+  }
+
+  public boolean hasScript() {
+    return type == Type.VIEW || type == Type.SCRIPT_VALIDATION;
   }
 
   /** How the index derives its terms from a document. */
@@ -39,6 +43,12 @@ public record IndexDefinition(
     /** The ids of the deleted documents. */
     TOMBSTONES,
     /** Has no terms. Its only field is the selector that every write must match, as JSON. */
-    VALIDATION
+    VALIDATION,
+    /**
+     * Has no terms. Its fields are a JavaScript function that tests every write, and its modules.
+     */
+    SCRIPT_VALIDATION,
+    /** The rows that a JavaScript function emits. */
+    VIEW
   }
 }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 public final class MetadataLimits {
   private static final int MAX_COMMAND_BYTES = 64 << 10;
+  private static final int MAX_SCRIPT_COMMAND_BYTES = 320 << 10;
   private static final int MAX_STATE_BYTES = 8 << 20;
   private static final int MAX_STATE_BYTES_WITH_RESERVE = 12 << 20;
   private static final int MAX_SMALL_COMMAND_BYTES = 1 << 10;
@@ -56,8 +57,13 @@ public final class MetadataLimits {
   }
 
   static void checkCommand(MetadataCommand command) {
+    boolean hasScript =
+        command instanceof SetIndexes set
+            && set.indexes().stream().anyMatch(IndexDefinition::hasScript);
     checkLimit(
-        "The size in bytes of the metadata change", measureCommand(command), MAX_COMMAND_BYTES);
+        "The size in bytes of the metadata change",
+        measureCommand(command),
+        hasScript ? MAX_SCRIPT_COMMAND_BYTES : MAX_COMMAND_BYTES);
   }
 
   /** Throws status 413 if {@code command} may not change {@code previous} into {@code next}. */

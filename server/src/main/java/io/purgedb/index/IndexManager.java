@@ -28,6 +28,11 @@ import io.purgedb.index.segment.IndexResources;
 import io.purgedb.index.segment.LocationTable;
 import io.purgedb.index.segment.PartSet;
 import io.purgedb.index.segment.SegmentIndex;
+import io.purgedb.index.view.ViewAnalyzer;
+import io.purgedb.index.view.ViewDefinition;
+import io.purgedb.index.view.ViewPage;
+import io.purgedb.index.view.ViewRequest;
+import io.purgedb.index.view.ViewScanner;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.TermCondition;
@@ -36,6 +41,8 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.script.ScriptQueue;
+import io.purgedb.script.process.ScriptProcessPool;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -85,6 +92,8 @@ public final class IndexManager {
   private final IndexResources resources;
   private final Path directory;
   private final DirectoryEraser eraser;
+  private final ScriptQueue scripts;
+  private final ViewScanner viewScanner;
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
   private final Map<ShardStore, List<IndexDefinition>> definitionsByCopy = new HashMap<>();
@@ -104,6 +113,12 @@ public final class IndexManager {
     this.resources = new IndexResources(loop, fileSystem, config);
     this.directory = directory;
     this.eraser = new DirectoryEraser(resources);
+    this.scripts = new ScriptQueue(loop, ScriptProcessPool.INSTANCE);
+    this.viewScanner = new ViewScanner(resources, scripts, this::rebuildCopies);
+  }
+
+  public ScriptQueue getScripts() {
+    return scripts;
   }
 
   /**
@@ -212,7 +227,13 @@ public final class IndexManager {
                         ? new ElementAnalyzer(definition.fields())
                         : new JsonAnalyzer(definition.fields());
                 case TOMBSTONES -> TombstoneAnalyzer.INSTANCE;
-                case VALIDATION -> null;
+                case VIEW ->
+                    new ViewAnalyzer(
+                        ViewDefinition.parseFields(definition.fields()),
+                        copy.getShard().databaseId(),
+                        definitions.contains(IndexDefinition.TOMBSTONES),
+                        scripts);
+                case VALIDATION, SCRIPT_VALIDATION -> null;
               });
     }
     Set<String> keptIds =
@@ -362,6 +383,13 @@ public final class IndexManager {
   public CompletableFuture<int[]> scanOrdinals(ShardStore copy, long indexId, IdRange range) {
     IdScan scan = new IdScan(copy, range, Integer.MAX_VALUE);
     return runScan(copy, indexId, scan::scanOrdinals, IntArrayList::toIntArray);
+  }
+
+  public CompletableFuture<ViewPage> scanView(ShardStore copy, ViewRequest request) {
+    FedCopy fed = findCopy(copy, request.indexId());
+    return fed == null
+        ? refuseMissingIndex(copy, request.indexId())
+        : viewScanner.scanView(fed, request);
   }
 
   private <P, T> CompletableFuture<T> runScan(

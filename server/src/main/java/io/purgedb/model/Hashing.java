@@ -4,14 +4,14 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
 /** The hash functions of the data model. Their results are stored, so they must never change. */
-final class Hashing {
+public final class Hashing {
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(Hashing::createSha256);
 
   private Hashing() {}
 
   /** Returns the calling thread's SHA-256 instance; the caller must finish its digest. */
-  static MessageDigest getSha256() {
+  public static MessageDigest getSha256() {
     return SHA_256.get();
   }
 

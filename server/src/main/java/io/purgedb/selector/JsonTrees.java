@@ -117,7 +117,7 @@ public final class JsonTrees {
         || value.toString().getBytes(StandardCharsets.UTF_8).length > maxBytes;
   }
 
-  static byte[] serialize(JsonNode value) {
+  public static byte[] serialize(JsonNode value) {
     return MAPPER.writeValueAsBytes(value);
   }
 

@@ -1,5 +1,6 @@
 package io.purgedb.selector;
 
+import io.purgedb.model.Hashing;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -48,6 +49,65 @@ public final class SortKeys {
     } else {
       appendValue(output, value);
     }
+  }
+
+  /**
+   * Returns the key of {@code value}. The bytes beyond {@link #MAX_KEY_BYTES} are replaced by a
+   * hash of the value, so that different values have different keys.
+   */
+  public static byte[] computeBoundedKey(JsonNode value) {
+    ByteArrayOutputStream key = new ByteArrayOutputStream();
+    appendValue(key, value);
+    if (key.size() <= MAX_KEY_BYTES) {
+      return key.toByteArray();
+    }
+    byte[] hash = Hashing.getSha256().digest(JsonTrees.serialize(value));
+    return ByteBuffer.allocate(MAX_KEY_BYTES + hash.length)
+        .put(key.toByteArray(), 0, MAX_KEY_BYTES)
+        .put(hash)
+        .array();
+  }
+
+  /**
+   * Returns the offset after the first {@code elementCount} elements of the array whose key starts
+   * {@code key}. Returns -1 for another type, a shorter array, or an offset beyond the valid bytes.
+   */
+  public static int findElementsEnd(byte[] key, int elementCount) {
+    int offset = 1;
+    for (int count = 0; count < elementCount; count++) {
+      if (key[0] != ARRAY || key[offset] == END) {
+        return -1;
+      }
+      offset = skipValue(key, offset);
+      if (offset >= MAX_KEY_BYTES) {
+        return -1;
+      }
+    }
+    return offset;
+  }
+
+  private static int skipValue(byte[] key, int startOffset) {
+    int offset = startOffset;
+    int depth = 0;
+    do {
+      switch (key[offset++]) {
+        case ARRAY, OBJECT -> depth++;
+        case END -> depth--;
+        case STRING -> offset = skipThrough(key, offset, END);
+        case ZERO + 1 -> offset = skipThrough(key, offset + Long.BYTES, END);
+        case ZERO - 1 -> offset = skipThrough(key, offset + Long.BYTES, ~END);
+        default -> {}
+      }
+    } while (depth > 0 && offset < MAX_KEY_BYTES);
+    return offset;
+  }
+
+  private static int skipThrough(byte[] key, int startOffset, int terminator) {
+    int offset = startOffset;
+    while (offset < MAX_KEY_BYTES && key[offset] != terminator) {
+      offset++;
+    }
+    return offset + 1;
   }
 
   private static void appendValue(ByteArrayOutputStream output, JsonNode value) {

@@ -1,12 +1,16 @@
 package io.purgedb.coordinator.fanout;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -25,6 +29,12 @@ public final class FanOut {
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
   public <Q, R> CompletableFuture<List<Answer<R>>> run(ShardQuery<Q, R> query) {
     return workers.get(Math.floorMod(queryCount.getAndIncrement(), workers.size())).route(query);
+  }
+
+  /** Runs a long {@code task} off the event loops. */
+  public <T> CompletableFuture<T> offloadTask(Callable<T> task) {
+    EventLoop loop = workers.getFirst().getLoop();
+    return completedFuture(task).thenComposeAsync(loop::offload, loop);
   }
 
   /**

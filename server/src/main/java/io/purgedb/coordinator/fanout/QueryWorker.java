@@ -9,6 +9,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.script.ScriptQueue;
 import io.purgedb.shard.AggregateEvaluator;
 import io.purgedb.shard.ChangeNotifier;
 import io.purgedb.shard.ChangesEvaluator;
@@ -31,6 +32,7 @@ import io.purgedb.shard.ShardResponder;
 import io.purgedb.shard.StateScan;
 import io.purgedb.shard.SummaryEvaluator;
 import io.purgedb.shard.UnchangedKeysEvaluator;
+import io.purgedb.shard.ViewEvaluator;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.BitSet;
@@ -52,6 +54,7 @@ public final class QueryWorker {
   private final ShardResponder responder;
   private final CompactionService compactions;
   private final IndexArbiter indexArbiter;
+  private final ScriptQueue scripts;
   private final ChangeNotifier changeNotifier;
 
   public QueryWorker(
@@ -72,6 +75,7 @@ public final class QueryWorker {
             nodeId -> isInLocalZone(metadata, nodeId),
             database -> refreshDatabase(metadata, database));
     this.compactions = new CompactionService(loop, rpc, store, barrier, indexes);
+    this.scripts = indexes.getScripts();
     this.indexArbiter = new IndexArbiter(loop, rpc, metadata);
     this.responder = new ShardResponder(loop, rpc, store, replication, metadata);
     this.changeNotifier = new ChangeNotifier(loop, rpc, store, replication);
@@ -92,6 +96,7 @@ public final class QueryWorker {
         PartitionSummaryEvaluator.METHOD, new PartitionSummaryEvaluator(indexes, cursors));
     responder.register(StateScan.METHOD, new StateScan(cursors));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
+    responder.register(ViewEvaluator.METHOD, new ViewEvaluator(indexes));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));
     responder.register(UnchangedKeysEvaluator.METHOD, new UnchangedKeysEvaluator());
@@ -125,6 +130,10 @@ public final class QueryWorker {
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  public ScriptQueue getScripts() {
+    return scripts;
   }
 
   public IndexArbiter getIndexArbiter() {

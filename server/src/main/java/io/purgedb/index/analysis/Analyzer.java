@@ -1,11 +1,18 @@
 package io.purgedb.index.analysis;
 
 import io.purgedb.model.Document;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Derives the terms of a document. Immutable. */
 public interface Analyzer {
   @SuppressWarnings("MutablePublicArray") // It is empty.
   byte[] NO_VALUES = {};
+
+  /** Returns what {@link #analyze} takes in place of each of the stored {@code documents}. */
+  default CompletableFuture<List<Document>> mapDocuments(List<Document> documents) {
+    return CompletableFuture.completedFuture(documents);
+  }
 
   /** Appends the terms of {@code document}, or returns false if the index excludes it. */
   boolean analyze(Document document, TermList terms);
@@ -22,8 +29,8 @@ public interface Analyzer {
   boolean dependsOnContent();
 
   /**
-   * Returns true if each document has exactly one term, which no other has; a segment then numbers
-   * its documents in term order. Otherwise the terms are words, and a segment stores their
+   * Returns true if no term occurs twice. Each term then has a document number of its own, and a
+   * segment assigns them in term order. Otherwise the terms are words, and a segment stores their
    * positions.
    */
   boolean isOrderedByTerm();

@@ -42,6 +42,12 @@ public final class TermList {
     return keys;
   }
 
+  public void addTerm(byte[] source, int offset, int length) {
+    int start = content.size;
+    content.append(source, offset, length);
+    addExternal(start);
+  }
+
   /** Adds the term whose bytes are in {@link #content} from {@code offset} to its end. */
   void addExternal(int offset) {
     reserveKeys(1);

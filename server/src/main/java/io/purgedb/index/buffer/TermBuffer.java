@@ -1,6 +1,7 @@
 package io.purgedb.index.buffer;
 
 import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.TermRecords;
 import io.purgedb.index.postings.ValueCursor;
@@ -47,6 +48,18 @@ public final class TermBuffer extends PostingBuffer {
       sortedEnd = records.getNextRecord();
     }
     return sortedRecords;
+  }
+
+  /** Returns a bitmap of the indexes in {@link #getSortedRecords} whose documents are live. */
+  public long[] computeLiveRanks() {
+    int[] sorted = getSortedRecords();
+    long[] liveRanks = new long[Bitmaps.getWordCount(sorted.length)];
+    for (int rank = 0; rank < sorted.length; rank++) {
+      if (Bitmaps.isSet(liveBits, records.getValue(sorted[rank]))) {
+        Bitmaps.setBit(liveRanks, rank);
+      }
+    }
+    return liveRanks;
   }
 
   /** Counts the terms of the last {@link #getSortedRecords} that are below a padded term. */

@@ -24,6 +24,12 @@ public abstract class IndexPart {
   /** For each document number of a text index, the first 16 bits of its key. */
   public char[] keyPrefixes = {};
 
+  /**
+   * Links the rows of a view that belong to one ordinal: for each document number, that of the
+   * previous row plus 1, or 0. It ends after the last link.
+   */
+  public int[] previousRows = {};
+
   /** The part's identifier in its index. */
   public int slot;
 

@@ -18,6 +18,17 @@ public final class TermRecords {
     content = new ByteBuilder(capacityBytes);
   }
 
+  /**
+   * Returns the present records for another thread. It shares their bytes, and must not be changed.
+   */
+  public TermRecords createSnapshot() {
+    TermRecords snapshot = new TermRecords(0);
+    snapshot.content.bytes = content.bytes;
+    snapshot.content.size = content.size;
+    snapshot.count = count;
+    return snapshot;
+  }
+
   public void addRecord(byte[] paddedTerm, int offset, int length, int value) {
     content.appendInt(length);
     content.appendInt(value);

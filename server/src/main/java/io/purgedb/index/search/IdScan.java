@@ -151,12 +151,7 @@ public final class IdScan {
 
   private PartResult scanBuffer(TermBuffer buffer) {
     int[] records = buffer.getSortedRecords();
-    long[] liveRanks = new long[Bitmaps.getWordCount(records.length)];
-    for (int rank = 0; rank < records.length; rank++) {
-      if (Bitmaps.isSet(buffer.liveBits, buffer.records.getValue(records[rank]))) {
-        Bitmaps.setBit(liveRanks, rank);
-      }
-    }
+    long[] liveRanks = buffer.computeLiveRanks();
     int[] ranks = new int[bounds.length];
     Arrays.setAll(ranks, bound -> buffer.findRank(bounds[bound], 0, getBoundLength(bound)));
     List<Entry> entries = new ArrayList<>();

@@ -56,7 +56,12 @@ final class BatchWriter {
     TermList terms = resources.terms;
     for (; documentIndex < batch.documents().size(); documentIndex++) {
       terms.clear();
-      if (analyzer.analyze(batch.documents().get(documentIndex), terms)) {
+      boolean isIncluded = analyzer.analyze(batch.documents().get(documentIndex), terms);
+      if (analyzer.isOrderedByTerm()) {
+        replaceRows(terms, 0, terms.count);
+        continue;
+      }
+      if (isIncluded) {
         startDocument(analyzer.computeValues(batch.documents().get(documentIndex)));
         buffer.addTerms(terms, 0, terms.count);
       }
@@ -104,6 +109,15 @@ final class BatchWriter {
   private void writeSlice(AnalyzedBatch analyzed, CompletableFuture<Void> written) {
     int sliceEnd = termIndex + Math.max(16, resources.config.maxInlineBytes() / TERM_COST_BYTES);
     for (; documentIndex < analyzed.endIndexes.length; documentIndex++) {
+      if (analyzer.isOrderedByTerm()) {
+        if (termIndex >= sliceEnd) {
+          resources.loop.execute(() -> writeSlice(analyzed, written));
+          return;
+        }
+        replaceRows(analyzed.terms, termIndex, analyzed.endIndexes[documentIndex]);
+        termIndex = analyzed.endIndexes[documentIndex];
+        continue;
+      }
       byte[] values = analyzed.values[documentIndex];
       if (values != null) {
         if (number < 0) {
@@ -120,6 +134,16 @@ final class BatchWriter {
       finishDocument();
     }
     written.complete(null);
+  }
+
+  /** Replaces a document of an index in term order, in which each term has its own number. */
+  private void replaceRows(TermList terms, int startIndex, int endIndex) {
+    parts.removeOrdinal(member, batch.reindexedOrdinals().getInt(documentIndex));
+    for (int index = startIndex; index < endIndex; index++) {
+      startDocument(Analyzer.NO_VALUES);
+      buffer.addTerms(terms, index, index + 1);
+      parts.markLive(member, buffer, number);
+    }
   }
 
   private void startDocument(byte[] values) {

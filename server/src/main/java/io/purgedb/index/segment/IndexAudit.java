@@ -53,7 +53,9 @@ public final class IndexAudit {
 
   /** Compares {@code documents}, which were loaded for the ordinals from {@code ordinal} on. */
   public CompletableFuture<Void> checkDocuments(int ordinal, List<Document> documents) {
-    return loop.offload(() -> computeFingerprints(documents))
+    return analyzer
+        .mapDocuments(documents)
+        .thenCompose(mapped -> loop.offload(() -> computeFingerprints(mapped)))
         .thenAccept(
             expected -> {
               for (int index = 0; index < expected.length; index++) {
@@ -175,7 +177,10 @@ public final class IndexAudit {
       Document document = documents.get(index);
       terms.clear();
       if (analyzer.analyze(document, terms)) {
-        result[index] = (document.key().high() ^ document.key().low()) + sumOccurrenceHashes(terms);
+        int numberCount = analyzer.isOrderedByTerm() ? terms.count : 1;
+        result[index] =
+            numberCount * (document.key().high() ^ document.key().low())
+                + sumOccurrenceHashes(terms);
       }
     }
     return result;

@@ -31,7 +31,19 @@ public interface IndexConsumer {
       IntList reindexedOrdinals,
       List<Document> documents,
       long sizeBytes,
-      Position position) {}
+      Position position) {
+    @SuppressWarnings("ReferenceEquality") // Most analyzers return their argument.
+    Batch withDocuments(List<Document> mapped) {
+      return mapped == documents
+          ? this
+          : new Batch(
+              removedOrdinals,
+              reindexedOrdinals,
+              mapped,
+              mapped.stream().mapToLong(Document::getContentSizeBytes).sum(),
+              position);
+    }
+  }
 
   /** The index has applied the changes and purges up to these sequences. */
   record Position(long updateSequence, long purgeSequence) {}

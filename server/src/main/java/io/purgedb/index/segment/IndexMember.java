@@ -106,7 +106,9 @@ public final class IndexMember implements IndexConsumer {
 
   @Override
   public CompletableFuture<Void> applyBatch(Batch batch) {
-    return index.applyBatch(this, batch);
+    return analyzer
+        .mapDocuments(batch.documents())
+        .thenCompose(mapped -> index.applyBatch(this, batch.withDocuments(mapped)));
   }
 
   @Override

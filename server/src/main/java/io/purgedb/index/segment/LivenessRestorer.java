@@ -55,7 +55,7 @@ final class LivenessRestorer {
       for (int number = slice.start; number < slice.end; number++) {
         int ordinal = slice.segment.ordinals[number];
         if (member.isCurrent(ordinal, slice.section)
-            && !member.locations.containsOrdinal(ordinal)) {
+            && !PartSet.isLiveElsewhere(member, ordinal, slice.segment)) {
           parts.markLive(member, slice.segment, number);
         }
       }

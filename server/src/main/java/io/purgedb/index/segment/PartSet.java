@@ -92,7 +92,8 @@ public final class PartSet {
       char[] shards = buffer.listShards();
       for (int number = 0; number < buffer.documentCount; number++) {
         if (shards[number] == member.shard && Bitmaps.isSet(buffer.liveBits, number)) {
-          markDead(buffer.slot << NUMBER_BITS | number);
+          Bitmaps.clearBit(buffer.liveBits, number);
+          buffer.liveCount--;
         }
       }
     }
@@ -111,8 +112,12 @@ public final class PartSet {
   /** Returns the length of the document. */
   private int markDead(int location) {
     IndexPart part = Objects.requireNonNull(partsBySlot[location >>> NUMBER_BITS]);
-    Bitmaps.clearBit(part.liveBits, location & (MAX_PART_DOCUMENT_COUNT - 1));
-    part.liveCount--;
+    for (int number = location & (MAX_PART_DOCUMENT_COUNT - 1);
+        number >= 0;
+        number = number < part.previousRows.length ? part.previousRows[number] - 1 : -1) {
+      Bitmaps.clearBit(part.liveBits, number);
+      part.liveCount--;
+    }
     return getLength(part, location & (MAX_PART_DOCUMENT_COUNT - 1));
   }
 
@@ -126,7 +131,20 @@ public final class PartSet {
     setLocation(member, part, number);
   }
 
+  /** Returns whether {@code ordinal} is live in another part than {@code part}. */
+  static boolean isLiveElsewhere(IndexMember member, int ordinal, IndexPart part) {
+    int location = member.locations.getLocation(ordinal);
+    return location != 0 && location >>> NUMBER_BITS != part.slot;
+  }
+
   private static void setLocation(IndexMember member, IndexPart part, int number) {
+    int previous = member.locations.getLocation(part.ordinals[number]);
+    if (previous >>> NUMBER_BITS == part.slot) {
+      if (part.previousRows.length <= number) {
+        part.previousRows = Arrays.copyOf(part.previousRows, part.ordinals.length);
+      }
+      part.previousRows[number] = (previous & (MAX_PART_DOCUMENT_COUNT - 1)) + 1;
+    }
     member.locations.setLocation(part.ordinals[number], part.slot << NUMBER_BITS | number);
     Bitmaps.setBit(part.liveBits, number);
     part.liveCount++;
@@ -139,6 +157,8 @@ public final class PartSet {
   void transferLiveness(List<? extends IndexPart> inputs, Segment output) {
     boolean[] isInputSlot = new boolean[SLOT_COUNT];
     inputs.forEach(input -> isInputSlot[input.slot] = true);
+    // The further rows of a document find its first one there.
+    isInputSlot[output.slot] = true;
     for (Section section : output.sections) {
       IndexMember member = findMember(section);
       for (int number = section.start(); member != null && number < section.end(); number++) {

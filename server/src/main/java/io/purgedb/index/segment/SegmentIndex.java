@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -304,6 +305,17 @@ public final class SegmentIndex {
     } catch (CachedRegionReader.WouldBlockException exception) {
       return files.offloadRead(blockingRead);
     }
+  }
+
+  /**
+   * Runs {@code read} of the present segments on another thread, or first tries it on the event
+   * loop.
+   */
+  public <T> CompletableFuture<T> readParts(
+      boolean triesEventLoop, IOFunction<RegionReader, T> read) {
+    return continueRead(
+        triesEventLoop ? () -> read.apply(resources.cachedReader) : null,
+        () -> read.apply(RegionReader.BLOCKING));
   }
 
   /** Runs the read that {@code startRead} begins while no batch or flush changes the buffers. */

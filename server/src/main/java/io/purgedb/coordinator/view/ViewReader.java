@@ -1,0 +1,233 @@
+package io.purgedb.coordinator.view;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.index.view.BuiltInReducer;
+import io.purgedb.index.view.Reducer;
+import io.purgedb.index.view.ScriptReducer;
+import io.purgedb.index.view.ViewDefinition;
+import io.purgedb.index.view.ViewPage;
+import io.purgedb.index.view.ViewRange;
+import io.purgedb.index.view.ViewRequest;
+import io.purgedb.index.view.ViewRow;
+import io.purgedb.model.Partition;
+import io.purgedb.script.Script;
+import io.purgedb.script.ScriptQueue;
+import io.purgedb.shard.ShardQuery;
+import io.purgedb.shard.ViewEvaluator;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a view in pages. Each page follows a new barrier, and shows one state of each shard. A
+ * caller has at most one read pending.
+ */
+public final class ViewReader {
+  private static final int MAX_PAGE_SIZE = 8192;
+  private static final int MAX_RANGE_COUNT = 1024;
+
+  /** Larger reductions are combined off the event loop. */
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+
+  /** These bound the answers of all shards together. */
+  private static final int MAX_SCANNED_ROW_COUNT = 1 << 16;
+
+  private static final int MAX_SCANNED_BYTES = 8 << 20;
+
+  private final FanOut fanOut;
+  private final ScriptQueue scripts;
+  private final DatabaseInfo database;
+  private final long indexId;
+  private final ViewDefinition view;
+  private final ViewOptions options;
+  private final boolean isReduced;
+  private final BitSet shards;
+
+  private int nextRangeIndex;
+
+  /** The position of the last scanned row, if it is in the range at {@link #nextRangeIndex}. */
+  private byte @Nullable [] lastPosition;
+
+  private long remainingSkipCount;
+  private long remainingRowCount;
+  private long totalRowCount = -1;
+  private long offset;
+  private List<ViewRow> rows = List.of();
+
+  /** Throws status 400 if {@code options} do not fit the view. */
+  public ViewReader(
+      FanOut fanOut,
+      ScriptQueue scripts,
+      DatabaseInfo database,
+      IndexDefinition index,
+      ViewOptions options) {
+    this.fanOut = fanOut;
+    this.scripts = scripts;
+    this.database = database;
+    this.options = options;
+    indexId = index.id();
+    view = ViewDefinition.parseFields(index.fields());
+    isReduced = options.checkView(view, database.isPartitioned());
+    Partition partition = options.partition();
+    shards =
+        partition == null
+            ? ShardQuery.getAllShards(database)
+            : ShardQuery.getShardOf(database, partition);
+    remainingSkipCount = options.skipCount();
+    remainingRowCount = options.limit();
+  }
+
+  public boolean isReduced() {
+    return isReduced;
+  }
+
+  /** Returns whether no page follows the current one. */
+  public boolean isFinished() {
+    return remainingRowCount == 0 || nextRangeIndex == options.ranges().size();
+  }
+
+  /** Returns the rows of the view or its partition, as of the first page. */
+  public long getTotalRowCount() {
+    return totalRowCount;
+  }
+
+  /** Returns the number of those rows before the first range, plus the rows skipped so far. */
+  public long getOffset() {
+    return offset + options.skipCount() - remainingSkipCount;
+  }
+
+  /**
+   * Returns the rows of the current page. There may be none although the reader is not finished.
+   */
+  public List<ViewRow> getRows() {
+    return rows;
+  }
+
+  public CompletableFuture<Void> readPage() {
+    int pageSize =
+        Math.clamp(
+            Math.min(remainingSkipCount, MAX_PAGE_SIZE)
+                + Math.min(remainingRowCount, MAX_PAGE_SIZE),
+            1,
+            MAX_PAGE_SIZE);
+    List<ViewRange> ranges =
+        new ArrayList<>(
+            options
+                .ranges()
+                .subList(
+                    nextRangeIndex,
+                    Math.min(options.ranges().size(), nextRangeIndex + MAX_RANGE_COUNT)));
+    if (lastPosition != null) {
+      ranges.set(0, ranges.getFirst().resumeAfter(lastPosition, options.isDescending()));
+    }
+    return scanShards(
+        ranges,
+        pageSize,
+        RangeReader.computeShardPageSize(pageSize, isReduced ? 1 : shards.cardinality()));
+  }
+
+  /** Repeats the scan with a higher {@code shardLimit} if few shards have most rows of the page. */
+  private CompletableFuture<Void> scanShards(List<ViewRange> ranges, int pageSize, int shardLimit) {
+    int maxShardLimit = Math.min(pageSize, MAX_SCANNED_ROW_COUNT / shards.cardinality());
+    ViewRequest request =
+        new ViewRequest(
+            indexId,
+            options.partition(),
+            ranges,
+            options.isDescending(),
+            isReduced ? options.groupLevel() : ViewRequest.NO_REDUCTION,
+            Math.min(shardLimit, maxShardLimit),
+            MAX_SCANNED_BYTES / shards.cardinality());
+    return fanOut
+        .run(new ShardQuery<>(database, ViewEvaluator.METHOD, shards, _ -> request))
+        .thenCompose(
+            answers -> {
+              ViewPage page =
+                  ViewPage.mergePages(
+                      answers.stream().map(ShardQuery.Answer::result).toList(),
+                      options.isDescending());
+              return !page.isComplete()
+                      && page.rows().size() < pageSize
+                      && shardLimit < maxShardLimit
+                  ? scanShards(ranges, pageSize, maxShardLimit)
+                  : acceptPage(page, ranges.size());
+            });
+  }
+
+  private CompletableFuture<Void> acceptPage(ViewPage page, int rangeCount) {
+    if (totalRowCount < 0) {
+      totalRowCount = page.totalRowCount();
+      offset = page.offset();
+    }
+    nextRangeIndex += page.isComplete() ? rangeCount : page.rows().getLast().rangeIndex();
+    lastPosition = page.isComplete() ? null : page.rows().getLast().position();
+    return (isReduced
+            ? reduceGroups(applyLimits(splitGroups(page.rows())))
+            : completedFuture(applyLimits(page.rows())))
+        .thenAccept(selected -> rows = selected);
+  }
+
+  private <T> List<T> applyLimits(List<T> scanned) {
+    int skipCount = (int) Math.min(remainingSkipCount, scanned.size());
+    int rowCount = (int) Math.min(remainingRowCount, scanned.size() - skipCount);
+    remainingSkipCount -= skipCount;
+    remainingRowCount -= rowCount;
+    return scanned.subList(skipCount, skipCount + rowCount);
+  }
+
+  private static List<List<ViewRow>> splitGroups(List<ViewRow> partialGroups) {
+    Comparator<ViewRow> order = ViewRow.getScanOrder(false);
+    List<List<ViewRow>> groups = new ArrayList<>();
+    for (ViewRow row : partialGroups) {
+      if (groups.isEmpty() || order.compare(groups.getLast().getFirst(), row) != 0) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(row);
+    }
+    return groups;
+  }
+
+  private CompletableFuture<List<ViewRow>> reduceGroups(List<List<ViewRow>> groups) {
+    Script script = view.findReduceScript(database.id());
+    if (script != null) {
+      return scripts.offloadTask(
+          script, runner -> combineShards(groups, new ScriptReducer(runner, script)));
+    }
+    Reducer reducer = BuiltInReducer.findByName(view.reduce()).orElseThrow();
+    return groups.stream().flatMap(List::stream).mapToLong(ViewRow::getSizeBytes).sum()
+            <= MAX_INLINE_BYTES
+        ? completedFuture(combineShards(groups, reducer))
+        : fanOut.offloadTask(() -> combineShards(groups, reducer));
+  }
+
+  private static List<ViewRow> combineShards(List<List<ViewRow>> groups, Reducer reducer) {
+    Iterator<byte[]> combined =
+        reducer
+            .reduceInputs(
+                groups.stream()
+                    .filter(group -> group.size() > 1)
+                    .map(
+                        group ->
+                            new Reducer.Input(
+                                List.of(), group.stream().map(ViewRow::value).toList()))
+                    .toList())
+            .iterator();
+    List<ViewRow> reduced = new ArrayList<>(groups.size());
+    for (List<ViewRow> group : groups) {
+      ViewRow first = group.getFirst();
+      reduced.add(
+          first.withValue(
+              reducer.finishReduction(group.size() > 1 ? combined.next() : first.value())));
+    }
+    return reduced;
+  }
+}

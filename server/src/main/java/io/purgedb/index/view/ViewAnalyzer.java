@@ -1,0 +1,177 @@
+package io.purgedb.index.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.analysis.IdAnalyzer;
+import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.model.Content;
+import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import io.purgedb.script.Script;
+import io.purgedb.script.ScriptQueue;
+import io.purgedb.script.ScriptResult;
+import io.purgedb.script.ScriptRunner;
+import io.purgedb.selector.Collation;
+import io.purgedb.selector.RevisionTrees;
+import io.purgedb.storage.ShardStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Runs the map function of one copy's view. A document on which the function is aborted gets a term
+ * that fails the queries, so the index still advances, and delays no erasure.
+ */
+public final class ViewAnalyzer implements Analyzer {
+  /** After this many aborted calls, each of which may take seconds, no document is mapped. */
+  private static final int MAX_FAILURE_COUNT = 2;
+
+  private final ViewDefinition definition;
+  private final Script script;
+  private final boolean isPartitioned;
+  private final ScriptQueue scripts;
+  private final AtomicInteger failureCount = new AtomicInteger();
+
+  public ViewAnalyzer(
+      ViewDefinition definition,
+      long databaseId,
+      boolean isDatabasePartitioned,
+      ScriptQueue scripts) {
+    this.definition = definition;
+    this.script = definition.createMapScript(databaseId);
+    this.isPartitioned = isDatabasePartitioned && !definition.isGlobal();
+    this.scripts = scripts;
+  }
+
+  ViewDefinition getDefinition() {
+    return definition;
+  }
+
+  void resetFailureCount() {
+    failureCount.set(0);
+  }
+
+  /** Replaces the body of each winner by its terms, each after its length (4). */
+  @Override
+  public CompletableFuture<List<Document>> mapDocuments(List<Document> documents) {
+    return documents.isEmpty()
+        ? completedFuture(documents)
+        : scripts.offloadTask(script, runner -> mapBatch(runner, documents));
+  }
+
+  private List<Document> mapBatch(ScriptRunner runner, List<Document> documents) {
+    List<byte[]> inputs =
+        documents.stream().filter(this::includesDocument).map(ViewAnalyzer::createInput).toList();
+    ArrayDeque<ScriptResult> results = new ArrayDeque<>();
+    while (results.size() < inputs.size() && failureCount.get() < MAX_FAILURE_COUNT) {
+      results.addAll(runner.callPrefix(script, inputs.subList(results.size(), inputs.size())));
+      if (results.getLast().status() == ScriptResult.Status.ABORTED) {
+        failureCount.incrementAndGet();
+      }
+    }
+    List<Document> mapped = new ArrayList<>(documents.size());
+    for (Document document : documents) {
+      mapped.add(
+          replaceBody(
+              document,
+              includesDocument(document) ? createTerms(document.id(), results.poll()) : List.of()));
+    }
+    return mapped;
+  }
+
+  private boolean includesDocument(Document document) {
+    Leaf winner = document.getWinner();
+    return JsonAnalyzer.findQueriedWinner(document) != null
+        || (definition.includesDesignDocuments()
+            && !isPartitioned
+            && Document.isDesignId(document.id())
+            && winner != null
+            && !winner.isDeleted());
+  }
+
+  private static byte[] createInput(Document document) {
+    return Script.joinArguments(
+        List.of(RevisionTrees.serializeLeaf(document, document.leaves().getFirst())));
+  }
+
+  private List<byte[]> createTerms(byte[] id, @Nullable ScriptResult result) {
+    if (result == null) {
+      return List.of(ViewTerms.createSkippedTerm(id));
+    }
+    if (result.status() != ScriptResult.Status.RETURNED) {
+      return List.of(ViewTerms.createFailureTerm(id, new String(result.output(), UTF_8)));
+    }
+    try {
+      return ViewTerms.createRowTerms(id, isPartitioned, result.output());
+    } catch (JacksonException _) {
+      return List.of(ViewTerms.createFailureTerm(id, "A key or value is nested too deeply."));
+    }
+  }
+
+  private static Document replaceBody(Document document, List<byte[]> terms) {
+    if (terms.isEmpty()) {
+      return Document.createAbsent(document.key());
+    }
+    ByteBuffer body =
+        ByteBuffer.allocate(terms.stream().mapToInt(term -> Integer.BYTES + term.length).sum());
+    terms.forEach(term -> body.putInt(term.length).put(term));
+    Leaf winner = document.leaves().getFirst();
+    Leaf replaced =
+        new Leaf(
+            winner.revision(),
+            winner.epoch(),
+            winner.version(),
+            winner.recentHashes(),
+            winner.archive(),
+            new Content(false, body.array(), new byte[0]));
+    return new Document(document.key(), document.id(), List.of(replaced), Covers.NONE, 0, 0);
+  }
+
+  @Override
+  public boolean analyze(Document document, TermList terms) {
+    Leaf winner = document.getWinner();
+    if (winner == null) {
+      return false;
+    }
+    for (ByteBuffer body = ByteBuffer.wrap(winner.content().body()); body.hasRemaining(); ) {
+      int length = body.getInt();
+      terms.addTerm(body.array(), body.position(), length);
+      body.position(body.position() + length);
+    }
+    return true;
+  }
+
+  @Override
+  public boolean acceptsFlags(int flags) {
+    return IdAnalyzer.INSTANCE.acceptsFlags(flags) && (flags & ShardStore.IS_LOCAL) == 0;
+  }
+
+  @Override
+  public boolean dependsOnContent() {
+    return true;
+  }
+
+  @Override
+  public boolean isOrderedByTerm() {
+    return true;
+  }
+
+  @Override
+  public long getTermVersion() {
+    return Collation.getSortKeyVersion();
+  }
+
+  @Override
+  public int getSuffixLength() {
+    return 0;
+  }
+}

@@ -1,0 +1,24 @@
+package io.purgedb.index.view;
+
+import java.util.Arrays;
+
+/** The positions from {@code lower} up to, not including, {@code upper}. */
+public record ViewRange(byte[] lower, byte[] upper) {
+  public static final ViewRange ALL = createForPrefix(new byte[0]);
+
+  /**
+   * {@code prefix} is a position, or ends between two of its parts, none of which starts with 0xFF.
+   */
+  public static ViewRange createForPrefix(byte[] prefix) {
+    byte[] upper = Arrays.copyOf(prefix, prefix.length + 1);
+    upper[prefix.length] = (byte) 0xFF;
+    return new ViewRange(prefix, upper);
+  }
+
+  /** Returns the part that a scan visits after the row or group at {@code position}. */
+  public ViewRange resumeAfter(byte[] position, boolean isDescending) {
+    return isDescending
+        ? new ViewRange(lower, position)
+        : new ViewRange(createForPrefix(position).upper, upper);
+  }
+}

@@ -1,0 +1,142 @@
+package io.purgedb.index.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.index.segment.RegionReader;
+import io.purgedb.index.view.ReductionPlan.Reduction;
+import io.purgedb.script.ScriptResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the parts of one copy's view into one page, on any thread. */
+final class ViewScan {
+  private final ViewRequest request;
+  private final List<PartCursor> cursors;
+
+  /** Is null if no reduction needs more than the number of its rows. */
+  private final @Nullable ReductionPlan plan;
+
+  private final List<ViewRow> rows = new ArrayList<>();
+  private long sizeBytes;
+
+  ViewScan(
+      ViewRequest request, List<PartRows> parts, RegionReader regions, @Nullable Reducer reducer) {
+    this.request = request;
+    this.cursors = parts.stream().map(part -> new PartCursor(part, regions, request)).toList();
+    this.plan =
+        reducer == null || reducer == BuiltInReducer.COUNT ? null : new ReductionPlan(reducer);
+  }
+
+  /** Returns nothing if the index has skipped documents, although no failure remains. */
+  Optional<ViewPage> readPage() throws IOException {
+    boolean hasSkipped = false;
+    long totalRowCount = 0;
+    long offset = 0;
+    ViewRange first = request.ranges().getFirst();
+    for (PartCursor cursor : cursors) {
+      totalRowCount += cursor.countRows(ViewRange.ALL);
+      byte[] term = cursor.findFailureTerm();
+      if (term != null && term[0] == ViewTerms.FAILURE_NAMESPACE) {
+        throw ScriptResult.createError(ViewTerms.describeFailure(term, request.partition()));
+      }
+      hasSkipped |= term != null;
+      offset +=
+          cursor.countRows(
+              request.isDescending()
+                  ? new ViewRange(first.upper(), ViewRange.ALL.upper())
+                  : new ViewRange(ViewRange.ALL.lower(), first.lower()));
+    }
+    if (hasSkipped) {
+      return Optional.empty();
+    }
+    boolean isComplete = scanRanges();
+    if (plan != null) {
+      plan.computePending();
+    }
+    return Optional.of(new ViewPage(rows, isComplete, totalRowCount, offset));
+  }
+
+  private boolean scanRanges() throws IOException {
+    PriorityQueue<PartCursor> queue =
+        new PriorityQueue<>(
+            Comparator.comparing(
+                ViewScan::getNextRow, ViewRow.getScanOrder(request.isDescending())));
+    for (int index = 0; index < request.ranges().size(); index++) {
+      for (PartCursor cursor : cursors) {
+        cursor.openRange(index, request.ranges().get(index));
+        queueCursor(queue, cursor);
+      }
+      while (!queue.isEmpty()) {
+        if (rows.size() >= request.maxRowCount() || sizeBytes >= request.maxBytes()) {
+          return false;
+        }
+        if (request.groupLevel() == ViewRequest.NO_REDUCTION) {
+          PartCursor cursor = queue.remove();
+          addRow(getNextRow(cursor));
+          cursor.skipRow();
+          queueCursor(queue, cursor);
+        } else {
+          addGroup(queue);
+        }
+      }
+    }
+    return true;
+  }
+
+  private void addGroup(PriorityQueue<PartCursor> queue) throws IOException {
+    ViewRow group = ViewTerms.createGroup(getNextRow(queue.element()), request.groupLevel());
+    List<Reduction> reductions = new ArrayList<>();
+    while (!queue.isEmpty() && isInGroup(getNextRow(queue.element()), group)) {
+      PartCursor cursor = queue.remove();
+      reductions.add(cursor.reduceGroup(ViewRange.createForPrefix(group.position()), plan));
+      queueCursor(queue, cursor);
+    }
+    int rowIndex = rows.size();
+    addRow(group);
+    CompletableFuture<byte[]> reduction =
+        plan == null
+            ? completedFuture(addCounts(reductions))
+            : plan.combineReductions(reductions).value();
+    reduction.thenAccept(
+        value -> {
+          rows.set(rowIndex, group.withValue(value));
+          sizeBytes += value.length;
+        });
+  }
+
+  private static byte[] addCounts(List<Reduction> counts) {
+    long total =
+        counts.stream()
+            .mapToLong(count -> Long.parseLong(new String(count.value().resultNow(), UTF_8)))
+            .sum();
+    return Long.toString(total).getBytes(UTF_8);
+  }
+
+  private void addRow(ViewRow row) {
+    rows.add(row);
+    sizeBytes += row.getSizeBytes();
+  }
+
+  private static boolean isInGroup(ViewRow row, ViewRow group) {
+    return Arrays.mismatch(row.position(), group.position()) == group.position().length;
+  }
+
+  private static void queueCursor(PriorityQueue<PartCursor> queue, PartCursor cursor) {
+    if (cursor.peekRow() != null) {
+      queue.add(cursor);
+    }
+  }
+
+  private static ViewRow getNextRow(PartCursor cursor) {
+    return Objects.requireNonNull(cursor.peekRow());
+  }
+}

@@ -1,0 +1,138 @@
+package io.purgedb.script;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.TaskLimiter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Runs the scripts of one event loop on its offload threads. Each script has its own queue, so a
+ * slow one delays no other. Thread-safe; results complete on the loop.
+ */
+public final class ScriptQueue {
+  private record Call(byte[] input, long startNanos, CompletableFuture<ScriptResult> result) {}
+
+  private static final int MAX_RUNNING_COUNT_PER_SCRIPT = 2;
+  private static final int MAX_QUEUED_COUNT_PER_SCRIPT = 20_000;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private final EventLoop loop;
+  private final ScriptRunner runner;
+
+  /** Leaves most offload threads to the disk. */
+  private final TaskLimiter threads = new TaskLimiter(16);
+
+  private final Map<Script, TaskLimiter> limitersByScript = new HashMap<>();
+  private final Map<Script, ArrayDeque<Call>> waitingCallsByScript = new HashMap<>();
+
+  public ScriptQueue(EventLoop loop, ScriptRunner runner) {
+    this.loop = loop;
+    this.runner = runner;
+  }
+
+  public ScriptRunner getRunner() {
+    return runner;
+  }
+
+  /** Runs {@code task}, which blocks in calls of {@code script}, on another thread. */
+  public <T> CompletableFuture<T> offloadTask(Script script, Function<ScriptRunner, T> task) {
+    return submitTask(script, () -> loop.offload(() -> task.apply(runner)));
+  }
+
+  /**
+   * Starts {@code task}, which offloads calls of {@code script}, on the loop. Fails with status 503
+   * if the queue of that script is too long.
+   */
+  public <T> CompletableFuture<T> submitTask(Script script, Supplier<CompletableFuture<T>> task) {
+    return completedFuture(script)
+        .thenComposeAsync(_ -> queueTask(script, loop.getNanos(), task), loop);
+  }
+
+  /** Calls {@code script} once, in one batch with the other calls that wait for it. */
+  public CompletableFuture<ScriptResult> callScript(Script script, byte[] input) {
+    Call call = new Call(input, loop.getNanos(), new CompletableFuture<>());
+    loop.execute(() -> queueCall(script, call));
+    return call.result;
+  }
+
+  private void queueCall(Script script, Call call) {
+    ArrayDeque<Call> waiting =
+        waitingCallsByScript.computeIfAbsent(script, _ -> new ArrayDeque<>());
+    waiting.add(call);
+    queueTask(script, call.startNanos, () -> runBatch(script, waiting))
+        .whenComplete(
+            (_, refusal) -> {
+              if (refusal != null && waiting.remove(call)) {
+                call.result.completeExceptionally(refusal);
+              }
+              if (waiting.isEmpty()) {
+                waitingCallsByScript.remove(script, waiting);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> runBatch(Script script, ArrayDeque<Call> waiting) {
+    List<Call> batch = new ArrayList<>();
+    for (long sizeBytes = 0; sizeBytes < MAX_BATCH_BYTES && !waiting.isEmpty(); ) {
+      batch.add(waiting.remove());
+      sizeBytes += batch.getLast().input.length;
+    }
+    if (batch.isEmpty()) {
+      return completedFuture(null);
+    }
+    return loop.offload(() -> runner.callPrefix(script, batch.stream().map(Call::input).toList()))
+        .handle(
+            (results, failure) -> {
+              for (int index = 0; index < batch.size(); index++) {
+                if (failure != null) {
+                  batch.get(index).result.completeExceptionally(failure);
+                } else if (index < results.size()) {
+                  batch.get(index).result.complete(results.get(index));
+                } else {
+                  queueCall(script, batch.get(index));
+                }
+              }
+              return null;
+            });
+  }
+
+  private <T> CompletableFuture<T> queueTask(
+      Script script, long startNanos, Supplier<CompletableFuture<T>> task) {
+    TaskLimiter limiter =
+        limitersByScript.computeIfAbsent(
+            script, _ -> new TaskLimiter(MAX_RUNNING_COUNT_PER_SCRIPT));
+    if (limiter.getQueuedCount() >= MAX_QUEUED_COUNT_PER_SCRIPT) {
+      return refuseTask();
+    }
+    return limiter
+        .submitTask(
+            () ->
+                threads.submitTask(
+                    () ->
+                        loop.getNanos() - startNanos > MAX_QUEUE_DELAY_NANOS
+                            ? refuseTask()
+                            : task.get()))
+        .whenComplete(
+            (_, _) -> {
+              if (limiter.isIdle() && limiter.getQueuedCount() == 0) {
+                limitersByScript.remove(script, limiter);
+              }
+            });
+  }
+
+  private static <T> CompletableFuture<T> refuseTask() {
+    return CompletableFuture.failedFuture(
+        DatabaseException.createUnavailable("Too many calls wait for a JavaScript function."));
+  }
+}

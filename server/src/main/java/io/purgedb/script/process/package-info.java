@@ -1,0 +1,5 @@
+/**
+ * Runs JavaScript in child JVMs, which a function can exhaust without harm to the node. All methods
+ * block.
+ */
+package io.purgedb.script.process;

@@ -1,0 +1,164 @@
+// Creates the function that calls one script with a JSON array of arguments. That function returns
+// the output that `Script.Kind` describes, or the members of a `ScriptResult` for a failure.
+(function createCaller(kind, source, modulesJson) {
+  'use strict';
+  const MAX_ROW_COUNT = 10000;
+  const MAX_REASON_LENGTH = 4096;
+  const { parse, stringify } = JSON;
+  const { keys: listKeys, defineProperty } = Object;
+  const global = globalThis;
+  const modules = parse(modulesJson, (_, value) => Object.freeze(value));
+  const moduleFactories = new Map();
+  let createFunction = null;
+  let loadedModules = null;
+  let rows = '';
+  let rowCount = 0;
+
+  const encodeValue = (value) => stringify(value) ?? 'null';
+
+  function emit(key, value) {
+    rowCount++;
+    rows += encodeValue(key) + '\n' + encodeValue(value) + '\n';
+  }
+
+  function requireModule(directory, path) {
+    const names = path.startsWith('.') ? [...directory] : [];
+    for (const name of path.split('/')) {
+      if (name === '..') {
+        names.pop();
+      } else if (name !== '.') {
+        names.push(name);
+      }
+    }
+    const id = names.join('/');
+    if (!moduleFactories.has(id)) {
+      const text = names.reduce((parent, name) => parent?.[name], modules);
+      if (typeof text !== 'string') {
+        throw new Error(`The design document has no module \`${id}\`.`);
+      }
+      moduleFactories.set(id, new Function('module', 'exports', 'require', text));
+    }
+    loadedModules ??= new Map();
+    if (!loadedModules.has(id)) {
+      const module = { id, exports: {} };
+      loadedModules.set(id, module);
+      moduleFactories.get(id)(module, module.exports, (next) => requireModule(names.slice(0, -1), next));
+    }
+    return loadedModules.get(id).exports;
+  }
+
+  // Every copy of an index must compute the same rows.
+  function fixClockAndRandomSource() {
+    const SystemDate = Date;
+    SystemDate.now = () => 0;
+    global.Date = SystemDate.prototype.constructor = new Proxy(SystemDate, {
+      apply: () => new SystemDate(0).toString(),
+      construct: (_, values, target) => Reflect.construct(SystemDate, values.length ? values : [0], target),
+    });
+    Math.random = () => 0.5;
+  }
+
+  // The source is an expression, or statements of which the last is a function that may lack a name.
+  function compileSource() {
+    try {
+      return new Function(`return (${source}\n)`);
+    } catch (syntaxError) {
+      for (const { index } of [...source.matchAll(/\bfunction\b/g)].reverse()) {
+        try {
+          new Function(source.slice(0, index));
+          return new Function(`${source.slice(0, index)}\n;return ${source.slice(index)}`);
+        } catch {
+          // This function is not at the top level.
+        }
+      }
+      throw syntaxError;
+    }
+  }
+
+  function describeValue(value) {
+    const text = typeof value === 'string' || value instanceof Error ? String(value) : encodeValue(value);
+    return text.slice(0, MAX_REASON_LENGTH);
+  }
+
+  function describeException(thrown) {
+    const error = kind === 'VALIDATION' && ['forbidden', 'unauthorized'].find((name) => thrown?.[name] !== undefined);
+    const reason = describeValue(error ? thrown[error] : thrown);
+    return { status: 'THROWN', output: `{"error":"${error || ''}","reason":${stringify(reason)}}` };
+  }
+
+  function callMap(map, document) {
+    try {
+      map(document);
+    } catch {
+      // As in CouchDB, such a document has no rows.
+      return '';
+    }
+    return rowCount <= MAX_ROW_COUNT
+      ? rows : { status: 'ABORTED', output: `The function emitted over ${MAX_ROW_COUNT} rows.` };
+  }
+
+  function callScript(argumentsJson) {
+    let userFunction;
+    try {
+      createFunction ??= compileSource();
+      userFunction = createFunction();
+      if (typeof userFunction !== 'function') {
+        throw new TypeError('The source is no function.');
+      }
+    } catch (thrown) {
+      return { status: 'ABORTED', output: `The function does not compile: ${describeValue(thrown)}` };
+    }
+    if (argumentsJson === '') {
+      return '';
+    }
+    const values = parse(argumentsJson);
+    if (kind === 'MAP') {
+      return callMap(userFunction, values[0]);
+    }
+    try {
+      const result = userFunction.apply(modules, values);
+      if (kind === 'REDUCE') {
+        return encodeValue(result);
+      }
+      return kind === 'FILTER' && result ? 'true' : '';
+    } catch (thrown) {
+      return describeException(thrown);
+    }
+  }
+
+  for (const name of ['load', 'loadWithNewGlobal', 'Graal', 'Atomics', 'SharedArrayBuffer', 'WeakRef', 'FinalizationRegistry']) {
+    delete global[name];
+  }
+  const helpers = {
+    emit,
+    require: (path) => requireModule([], path),
+    sum: (values) => values.reduce((total, value) => total + value, 0),
+    isArray: Array.isArray,
+    toJSON: stringify,
+    // A log file would keep content after its purge.
+    log: () => {},
+  };
+  for (const name of listKeys(helpers)) {
+    defineProperty(global, name, { value: helpers[name], writable: true });
+  }
+  if (kind === 'MAP' || kind === 'REDUCE') {
+    fixClockAndRandomSource();
+  }
+
+  return (argumentsJson) => {
+    try {
+      return callScript(argumentsJson);
+    } finally {
+      rows = '';
+      rowCount = 0;
+      loadedModules = null;
+      // A variable that the function did not declare is an enumerable global, or replaces a helper.
+      const names = listKeys(global);
+      for (let index = 0; index < names.length; index++) {
+        delete global[names[index]];
+      }
+      global.sum = helpers.sum;
+      global.log = helpers.log;
+    }
+  };
+});
