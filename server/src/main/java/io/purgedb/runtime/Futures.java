@@ -1,5 +1,6 @@
 package io.purgedb.runtime;
 
+import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -7,10 +8,45 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Combinators for futures that complete on one event loop. */
 public final class Futures {
   private Futures() {}
+
+  /** Returns whether {@code future} has a value, so that its next step needs no stage. */
+  public static boolean isSuccessful(CompletableFuture<?> future) {
+    return future.isDone() && !future.isCompletedExceptionally();
+  }
+
+  /**
+   * Passes the outcome of {@code future} to {@code callback}. Any exception other than a {@link
+   * DatabaseException} from {@code future} is a defect and halts {@code loop}, where a plain stage
+   * would hide it.
+   */
+  public static <T> void attachCallback(
+      EventLoop loop, CompletableFuture<T> future, Callback<T> callback) {
+    if (isSuccessful(future)) {
+      runCallback(loop, callback, future.join(), null);
+    } else {
+      future.whenComplete((value, failure) -> runCallback(loop, callback, value, failure));
+    }
+  }
+
+  private static <T> void runCallback(
+      EventLoop loop, Callback<T> callback, T value, @Nullable Throwable failure) {
+    try {
+      if (failure == null) {
+        callback.onSuccess(value);
+      } else if (DatabaseException.unwrap(failure) instanceof DatabaseException error) {
+        callback.onFailure(error);
+      } else {
+        loop.halt(failure);
+      }
+    } catch (RuntimeException defect) {
+      loop.halt(defect);
+    }
+  }
 
   /** Completes once all of {@code futures} have, and fails if any of them failed. */
   public static CompletableFuture<Void> awaitAll(

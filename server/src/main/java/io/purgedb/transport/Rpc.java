@@ -1,9 +1,21 @@
 package io.purgedb.transport;
 
+import static io.purgedb.transport.MessageSender.FAILURE;
+import static io.purgedb.transport.MessageSender.INTERIM_RESPONSE;
+import static io.purgedb.transport.MessageSender.LARGE_REQUEST_RECEIVED;
+import static io.purgedb.transport.MessageSender.LARGE_RESPONSE_SENT;
+import static io.purgedb.transport.MessageSender.PING;
+import static io.purgedb.transport.MessageSender.PONG;
+import static io.purgedb.transport.MessageSender.REQUEST;
+import static io.purgedb.transport.MessageSender.RESPONSE;
+import static io.purgedb.transport.MessageSender.TRANSFER_ECHO;
+import static io.purgedb.transport.MessageSender.TRANSFER_PROBE;
+
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Encoding;
+import io.purgedb.runtime.Callback;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -26,13 +38,8 @@ import org.slf4j.LoggerFactory;
  * at most once. A call fails with a {@link DatabaseException}: the handler's, or one with status
  * 503 if the outcome is unknown.
  *
- * <p>The handler and the completion of a call run in the work class of its caller.
- *
- * <p>A message is a kind byte and a 64-bit call id, whose highest byte is the caller's worker
- * index. A request adds the method id, the work class, the timeout in milliseconds, the caller's
- * worker count and its body, a response its body, and a failure its status, error and reason. Two
- * notices without a body, a probe and its echo control the {@link CallTimeout} of a call with a
- * large message.
+ * <p>The handler and the completion of a call run in the work class of its caller. {@link
+ * MessageSender} has the format of the messages.
  */
 public final class Rpc implements Network.Listener {
   /** Serves one method. {@code sendInterim} sends a response ahead of the final one. */
@@ -43,34 +50,8 @@ public final class Rpc implements Network.Listener {
 
   private record Registration<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
 
-  private record PendingCall<R>(
-      int nodeId,
-      WorkClass workClass,
-      Codec<R> responseCodec,
-      CompletableFuture<R> future,
-      Consumer<R> onInterim,
-      CallTimeout timeout) {
-    Runnable decodeCompletion(ByteBuf message, boolean isFinal) {
-      R response = responseCodec.reader().apply(message);
-      return isFinal ? () -> future.complete(response) : () -> onInterim.accept(response);
-    }
-  }
-
-  /** A request that this node has received. */
-  private record IncomingCall(PeerState peer, long callId, int methodId, WorkClass workClass) {}
-
   private static final String SHED_ERROR = "node_overloaded";
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
-  private static final int REQUEST = 0;
-  private static final int RESPONSE = 1;
-  private static final int INTERIM_RESPONSE = 2;
-  private static final int FAILURE = 3;
-  private static final int PING = 4;
-  private static final int PONG = 5;
-  private static final int LARGE_REQUEST_RECEIVED = 6;
-  private static final int LARGE_RESPONSE_SENT = 7;
-  private static final int TRANSFER_PROBE = 8;
-  private static final int TRANSFER_ECHO = 9;
   private static final int WORKER_INDEX_SHIFT = 56;
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -81,14 +62,13 @@ public final class Rpc implements Network.Listener {
   private final Network network;
   private final FailureDetector detector;
   private final int localNodeId;
-  private final MessageCounters counters = new MessageCounters();
+  private final MessageSender sender;
   private final @Nullable Registration<?, ?>[] registrations = new Registration<?, ?>[256];
-  private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<OutgoingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<PeerState> peers = new Int2ObjectOpenHashMap<>();
   private Set<Integer> fencedNodeIds = Set.of();
   private long nextCallId;
   private boolean isSweepScheduled;
-  private boolean wasLastMessageLarge;
 
   public Rpc(EventLoop loop, Network network) {
     this(loop, network, 0, 1);
@@ -100,7 +80,9 @@ public final class Rpc implements Network.Listener {
     this.relay = new WorkerRelay(loop);
     this.loop = loop;
     this.network = network;
-    this.detector = new FailureDetector(nodeId -> sendEmpty(nodeId, PING, nextCallId));
+    this.sender = new MessageSender(network, workerCount);
+    this.detector =
+        new FailureDetector(nodeId -> sender.sendEmptyMessage(nodeId, PING, nextCallId));
     this.localNodeId = network.getLocalNodeId();
     // A random start keeps a response to an earlier process from matching a call of this one.
     this.nextCallId =
@@ -120,7 +102,7 @@ public final class Rpc implements Network.Listener {
   }
 
   public MessageCounters getCounters() {
-    return counters;
+    return sender.counters;
   }
 
   /** See {@link Network#countSocketWrites}. */
@@ -157,60 +139,61 @@ public final class Rpc implements Network.Listener {
     if (nodeId == localNodeId) {
       return invokeHandler(method, nodeId, request, onInterim);
     }
+    CompletableFuture<R> response = new CompletableFuture<>();
+    callPeer(nodeId, method, request, timeoutNanos, Callback.createForFuture(response), onInterim);
+    return response;
+  }
+
+  /** As {@link #call}, without a future. {@code callback} may run before this method returns. */
+  public <Q, R> void startCall(
+      int nodeId, Method<Q, R> method, Q request, long timeoutNanos, Callback<R> callback) {
+    if (nodeId == localNodeId) {
+      Futures.attachCallback(loop, call(nodeId, method, request, timeoutNanos), callback);
+    } else {
+      callPeer(nodeId, method, request, timeoutNanos, callback, _ -> {});
+    }
+  }
+
+  private <Q, R> void callPeer(
+      int nodeId,
+      Method<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      Callback<R> callback,
+      Consumer<R> onInterim) {
     long callId = nextCallId++;
     PeerState peer = getPeer(nodeId);
     WorkClass workClass = loop.getWorkClass();
     boolean isQueued =
         !peer.isFenced
-            && sendMessage(
-                nodeId,
-                method.id(),
-                workClass,
-                buffer -> {
-                  buffer.writeByte(REQUEST).writeLong(callId).writeByte(method.id());
-                  buffer
-                      .writeByte(workClass.getIndex())
-                      .writeShort(Math.clamp(timeoutNanos / 1_000_000, 1, 0xFFFF))
-                      .writeByte(workerCount);
-                  method.requestCodec().writer().accept(buffer, request);
-                });
+            && sender.sendRequest(nodeId, callId, workClass, method, request, timeoutNanos);
     long nowNanos = loop.getNanos();
     detector.recordCall(peer, nowNanos);
     scheduleSweep();
     if (!isQueued) {
-      return CompletableFuture.failedFuture(createNoResponseError(nodeId));
+      callback.onFailure(createNoResponseError(nodeId));
+      return;
     }
-    PendingCall<R> call =
-        new PendingCall<>(
+    OutgoingCall<R> call =
+        new OutgoingCall<>(
             nodeId,
             workClass,
             method.responseCodec(),
-            new CompletableFuture<>(),
+            callback,
             onInterim,
             new CallTimeout(timeoutNanos, nowNanos));
-    if (wasLastMessageLarge) {
+    if (sender.wasLastMessageLarge()) {
       startTransfer(call, callId, false);
     }
     pendingCalls.put(callId, call);
-    return call.future();
   }
 
-  private void startTransfer(PendingCall<?> call, long callId, boolean isResponse) {
-    call.timeout()
-        .startTransfer(
-            new CallTimeout.Transfer(
-                isResponse,
-                () -> network.getTransferProgress(call.nodeId()),
-                () -> sendProbeMessage(call.nodeId(), TRANSFER_PROBE, callId, isResponse)));
-  }
-
-  /** Its work class queues it behind the large messages to {@code nodeId}. */
-  private void sendProbeMessage(int nodeId, int kind, long callId, boolean isResponse) {
-    sendMessage(
-        nodeId,
-        MessageCounters.PING_ID,
-        WorkClass.CATCH_UP,
-        buffer -> buffer.writeByte(kind).writeLong(callId).writeBoolean(isResponse));
+  private void startTransfer(OutgoingCall<?> call, long callId, boolean isResponse) {
+    call.timeout.startTransfer(
+        new CallTimeout.Transfer(
+            isResponse,
+            () -> network.getTransferProgress(call.nodeId),
+            () -> sender.sendProbeMessage(call.nodeId, TRANSFER_PROBE, callId, isResponse)));
   }
 
   /**
@@ -262,19 +245,16 @@ public final class Rpc implements Network.Listener {
         int methodId = message.readUnsignedByte();
         WorkClass workClass = WorkClass.fromIndex(message.readByte());
         if (isLarge) {
-          sendEmpty(sourceNodeId, LARGE_REQUEST_RECEIVED, callId);
+          sender.sendEmptyMessage(sourceNodeId, LARGE_REQUEST_RECEIVED, callId);
         }
         if (peer.admitRequest(workClass, callId, isLarge)) {
-          serve(
-              getRegistration(methodId),
-              new IncomingCall(peer, callId, methodId, workClass),
-              message);
+          receiveRequest(getRegistration(methodId), peer, callId, workClass, message);
         }
       }
-      case PING -> sendEmpty(sourceNodeId, PONG, callId);
+      case PING -> sender.sendEmptyMessage(sourceNodeId, PONG, callId);
       case PONG -> {}
       case TRANSFER_PROBE ->
-          sendProbeMessage(sourceNodeId, TRANSFER_ECHO, callId, message.readBoolean());
+          sender.sendProbeMessage(sourceNodeId, TRANSFER_ECHO, callId, message.readBoolean());
       default -> receiveResponse(kind, callId, message);
     }
   }
@@ -284,11 +264,11 @@ public final class Rpc implements Network.Listener {
     PeerState peer = getPeer(nodeId);
     FailureDetector.recordDisconnect(peer, loop.getNanos());
     scheduleSweep();
-    failCalls(call -> call.nodeId() == nodeId);
+    failCalls(call -> call.nodeId == nodeId);
   }
 
   private void receiveResponse(int kind, long callId, ByteBuf message) {
-    PendingCall<?> call =
+    OutgoingCall<?> call =
         kind == RESPONSE || kind == FAILURE
             ? pendingCalls.remove(callId)
             : pendingCalls.get(callId);
@@ -296,22 +276,18 @@ public final class Rpc implements Network.Listener {
       return;
     }
     switch (kind) {
-      case FAILURE ->
-          failCall(
-              call,
-              new DatabaseException(
-                  message.readShort(), Encoding.readString(message), Encoding.readString(message)));
-      case LARGE_REQUEST_RECEIVED -> call.timeout().finishTransfer(false, loop.getNanos());
+      case FAILURE -> failCall(call, MessageSender.FAILURE_CODEC.reader().apply(message));
+      case LARGE_REQUEST_RECEIVED -> call.timeout.finishTransfer(false, loop.getNanos());
       case LARGE_RESPONSE_SENT -> startTransfer(call, callId, true);
-      case TRANSFER_ECHO -> call.timeout().finishTransfer(message.readBoolean(), loop.getNanos());
+      case TRANSFER_ECHO -> call.timeout.finishTransfer(message.readBoolean(), loop.getNanos());
       // Until a proposer has applied its change, reads of that document need a repair.
-      case INTERIM_RESPONSE -> loop.runAs(call.workClass(), call.decodeCompletion(message, false));
-      default -> dispatchTask(call.workClass(), call.decodeCompletion(message, true));
+      case INTERIM_RESPONSE -> loop.runAs(call.workClass, call.decodeInterimResponse(message));
+      default -> dispatchTask(call.workClass, call.decodeResponse(message));
     }
   }
 
-  private void failCall(PendingCall<?> call, DatabaseException error) {
-    dispatchTask(call.workClass(), () -> call.future().completeExceptionally(error));
+  private void failCall(OutgoingCall<?> call, DatabaseException error) {
+    dispatchTask(call.workClass, () -> call.callback.onFailure(error));
   }
 
   private void dispatchTask(WorkClass workClass, Runnable task) {
@@ -322,20 +298,20 @@ public final class Rpc implements Network.Listener {
     }
   }
 
-  private <Q, R> void serve(Registration<Q, R> local, IncomingCall call, ByteBuf message) {
-    WorkClass workClass = call.workClass();
+  private <Q, R> void receiveRequest(
+      Registration<Q, R> local, PeerState peer, long callId, WorkClass workClass, ByteBuf message) {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(message.readUnsignedShort());
     int callerWorkerCount = message.readUnsignedByte();
+    Method<Q, R> method = local.method();
     Registration<Q, R> registration =
         callerWorkerCount == workerCount
             ? local
             : new Registration<>(
-                local.method(),
-                relay.createHandler(
-                    local.method(), getCallerIndex(call.callId()), callerWorkerCount));
-    Q request = registration.method().requestCodec().reader().apply(message);
+                method, relay.createHandler(method, getCallerIndex(callId), callerWorkerCount));
+    Q request = method.requestCodec().reader().apply(message);
+    IncomingCall<Q, R> call = new IncomingCall<>(peer, callId, workClass, registration);
     if (workClass.runsOnArrival()) {
-      loop.runAs(workClass, () -> runHandler(registration, call, request));
+      loop.runAs(workClass, () -> call.runHandler(request));
       return;
     }
     // No request waits longer than its caller, which bounds the queue of a copy that lags.
@@ -343,43 +319,18 @@ public final class Rpc implements Network.Listener {
     Runnable task =
         () -> {
           if (loop.getNanos() - deadlineNanos >= 0) {
-            shedRequest(call);
+            call.shedRequest();
           } else {
-            runHandler(registration, call, request);
+            call.runHandler(request);
           }
         };
-    if (!registration.method().isSheddable().test(request)) {
+    if (!method.isSheddable().test(request)) {
       loop.execute(workClass, task);
     } else if (loop.isOverloaded(workClass)) {
-      shedRequest(call);
+      call.shedRequest();
     } else {
       loop.executeRequest(workClass, task);
     }
-  }
-
-  private void shedRequest(IncomingCall call) {
-    sendFailure(
-        call, new DatabaseException(503, SHED_ERROR, "Node " + localNodeId + " is overloaded."));
-  }
-
-  private <Q, R> void runHandler(Registration<Q, R> registration, IncomingCall call, Q request) {
-    if (call.peer().isFenced) {
-      return;
-    }
-    Codec<R> codec = registration.method().responseCodec();
-    invoke(
-            registration,
-            call.peer().nodeId,
-            request,
-            interim -> sendResponse(call, INTERIM_RESPONSE, codec, interim))
-        .whenComplete(
-            (response, failure) -> {
-              if (failure == null) {
-                sendResponse(call, RESPONSE, codec, response);
-              } else {
-                sendFailure(call, DatabaseException.unwrap(failure));
-              }
-            });
   }
 
   static int getCallerIndex(long callId) {
@@ -403,65 +354,6 @@ public final class Rpc implements Network.Listener {
     } catch (DatabaseException exception) {
       return CompletableFuture.failedFuture(exception);
     }
-  }
-
-  private <R> void sendResponse(IncomingCall call, int kind, Codec<R> codec, R response) {
-    boolean isQueued =
-        sendMessage(
-            call.peer().nodeId,
-            call.methodId(),
-            call.workClass(),
-            buffer ->
-                codec.writer().accept(buffer.writeByte(kind).writeLong(call.callId()), response));
-    if (kind == RESPONSE && !isQueued) {
-      sendFailure(
-          call,
-          DatabaseException.createUnavailable(
-              "Node "
-                  + localNodeId
-                  + " could not send its response: the queue is full, or the response is too large."));
-    } else if (kind == RESPONSE && wasLastMessageLarge) {
-      sendEmpty(call.peer().nodeId, LARGE_RESPONSE_SENT, call.callId());
-    }
-  }
-
-  private void sendFailure(IncomingCall call, Throwable failure) {
-    if (!(failure instanceof DatabaseException exception)) {
-      LOGGER.error("A handler failed", failure);
-      loop.halt(failure);
-      return;
-    }
-    sendMessage(
-        call.peer().nodeId,
-        call.methodId(),
-        call.workClass(),
-        buffer -> {
-          buffer.writeByte(FAILURE).writeLong(call.callId()).writeShort(exception.getStatus());
-          Encoding.writeString(buffer, exception.getError());
-          Encoding.writeString(buffer, exception.getReason());
-        });
-  }
-
-  private void sendEmpty(int nodeId, int kind, long callId) {
-    sendMessage(
-        nodeId,
-        MessageCounters.PING_ID,
-        WorkClass.CONTROL,
-        buffer -> buffer.writeByte(kind).writeLong(callId));
-  }
-
-  private boolean sendMessage(
-      int nodeId, int methodId, WorkClass workClass, Consumer<ByteBuf> encoder) {
-    return network.send(
-        nodeId,
-        workClass,
-        buffer -> {
-          int startIndex = buffer.writerIndex();
-          encoder.accept(buffer);
-          int sizeBytes = buffer.writerIndex() - startIndex;
-          counters.recordMessage(methodId, sizeBytes);
-          wasLastMessageLarge = sizeBytes >= Network.LARGE_MESSAGE_BYTES;
-        });
   }
 
   private Registration<?, ?> getRegistration(int methodId) {
@@ -501,18 +393,72 @@ public final class Rpc implements Network.Listener {
     if (hasSilentPeer || !pendingCalls.isEmpty()) {
       scheduleSweep();
     }
-    failCalls(call -> call.timeout().checkExpiry(nowNanos));
+    failCalls(call -> call.timeout.checkExpiry(nowNanos));
   }
 
-  private void failCalls(Predicate<PendingCall<?>> predicate) {
-    List<PendingCall<?>> failedCalls = new ArrayList<>();
+  private void failCalls(Predicate<OutgoingCall<?>> predicate) {
+    List<OutgoingCall<?>> failedCalls = new ArrayList<>();
     pendingCalls.values().removeIf(call -> predicate.test(call) && failedCalls.add(call));
-    for (PendingCall<?> call : failedCalls) {
-      failCall(call, createNoResponseError(call.nodeId()));
+    for (OutgoingCall<?> call : failedCalls) {
+      failCall(call, createNoResponseError(call.nodeId));
     }
   }
 
   private static DatabaseException createNoResponseError(int nodeId) {
     return DatabaseException.createUnavailable("Node " + nodeId + " did not respond.");
+  }
+
+  /** A request that this node has received. It sends the outcome of its handler. */
+  private final class IncomingCall<Q, R> implements Callback<R> {
+    private final PeerState peer;
+    private final long callId;
+    private final WorkClass workClass;
+    private final Registration<Q, R> registration;
+
+    IncomingCall(
+        PeerState peer, long callId, WorkClass workClass, Registration<Q, R> registration) {
+      this.peer = peer;
+      this.callId = callId;
+      this.workClass = workClass;
+      this.registration = registration;
+    }
+
+    void runHandler(Q request) {
+      if (!peer.isFenced) {
+        Futures.attachCallback(
+            loop, invoke(registration, peer.nodeId, request, this::sendInterimResponse), this);
+      }
+    }
+
+    @Override
+    public void onSuccess(R response) {
+      if (!sendMessage(RESPONSE, registration.method().responseCodec(), response)) {
+        onFailure(
+            DatabaseException.createUnavailable(
+                "Node "
+                    + localNodeId
+                    + " could not send its response: the queue is full, or the response is too large."));
+      } else if (sender.wasLastMessageLarge()) {
+        sender.sendEmptyMessage(peer.nodeId, LARGE_RESPONSE_SENT, callId);
+      }
+    }
+
+    @Override
+    public void onFailure(DatabaseException error) {
+      sendMessage(FAILURE, MessageSender.FAILURE_CODEC, error);
+    }
+
+    void shedRequest() {
+      onFailure(new DatabaseException(503, SHED_ERROR, "Node " + localNodeId + " is overloaded."));
+    }
+
+    private void sendInterimResponse(R response) {
+      sendMessage(INTERIM_RESPONSE, registration.method().responseCodec(), response);
+    }
+
+    private <T> boolean sendMessage(int kind, Codec<T> codec, T body) {
+      return sender.sendMessage(
+          peer.nodeId, kind, callId, registration.method().id(), workClass, codec, body);
+    }
   }
 }

@@ -4,7 +4,9 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.Callback;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.SingleFlight;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.HedgePolicy;
@@ -87,26 +89,9 @@ public final class QuorumContext {
     return repairsByClass.computeIfAbsent(loop.getWorkClass(), _ -> new SingleFlight<>());
   }
 
-  /**
-   * Passes the outcome of {@code future} to one of the callbacks. Any exception other than a {@link
-   * DatabaseException} from {@code future} is a defect and stops the node, where a plain stage
-   * would hide it.
-   */
+  /** See {@link Futures#attachCallback}. */
   public <T> void handleOutcome(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<DatabaseException> onFailure) {
-    future.whenComplete(
-        (value, failure) -> {
-          try {
-            if (failure == null) {
-              onSuccess.accept(value);
-            } else if (DatabaseException.unwrap(failure) instanceof DatabaseException error) {
-              onFailure.accept(error);
-            } else {
-              loop.halt(failure);
-            }
-          } catch (RuntimeException defect) {
-            loop.halt(defect);
-          }
-        });
+    Futures.attachCallback(loop, future, Callback.create(onSuccess, onFailure));
   }
 }

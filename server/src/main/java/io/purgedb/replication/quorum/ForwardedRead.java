@@ -16,6 +16,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.runtime.Callback;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.PeerHealth;
@@ -117,11 +118,9 @@ final class ForwardedRead implements PeerHealth.Watcher {
   private void readDirectly() {
     isHedged = true;
     int[] hedgeOrder = {order[1], order[2], order[0]};
-    context.handleOutcome(
-        new QuorumRead(context, replicaSet, request, hedgeOrder, startNanos)
-            .start(context.loop().getNanos()),
-        result::complete,
-        result::completeExceptionally);
+    new QuorumRead(
+            context, replicaSet, request, hedgeOrder, startNanos, Callback.createForFuture(result))
+        .start(context.loop().getNanos());
   }
 
   private static void writeRequest(ByteBuf buffer, Request request) {

@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.QuorumContext.RepairKey;
@@ -9,8 +10,11 @@ import io.purgedb.replication.quorum.ForwardedRead.Request;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
+import io.purgedb.runtime.Callback;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.SingleFlight;
 import io.purgedb.transport.PeerHealth;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +39,7 @@ final class QuorumRead implements PeerHealth.Watcher {
   private final SingleFlight<RepairKey, Document> repairs;
   private final long repairSequence;
   private final int[] order;
-  private final CompletableFuture<Document> result = new CompletableFuture<>();
+  private final Callback<Document> callback;
 
   /** The response of each rank in {@code order}, followed by the two of the second round. */
   private final @Nullable ReadResponse[] responses;
@@ -43,14 +47,22 @@ final class QuorumRead implements PeerHealth.Watcher {
   private int requestCount;
   private int pendingCount;
   private boolean isSecondRoundStarted;
-  private boolean isRepairing;
+
+  /** Whether the callback has run, or belongs to a repair. */
+  private boolean isFinished;
 
   /**
    * @param order the copy indexes in the order in which they are asked
    * @param startNanos the time from which the request timeout counts
    */
   QuorumRead(
-      QuorumContext context, ReplicaSet replicaSet, Request request, int[] order, long startNanos) {
+      QuorumContext context,
+      ReplicaSet replicaSet,
+      Request request,
+      int[] order,
+      long startNanos,
+      Callback<Document> callback) {
+    this.callback = callback;
     this.context = context;
     this.replicaSet = replicaSet;
     this.health = context.getQuorumHealth();
@@ -63,19 +75,26 @@ final class QuorumRead implements PeerHealth.Watcher {
     this.responses = new ReadResponse[order.length + 2];
   }
 
-  /** Returns a state that is durable on a quorum. */
-  static CompletableFuture<Document> start(
-      QuorumContext context, ReplicaSet replicaSet, Request request) {
+  /** Passes a state that is durable on a quorum to {@code callback}. */
+  static void start(
+      QuorumContext context, ReplicaSet replicaSet, Request request, Callback<Document> callback) {
     long nowNanos = context.loop().getNanos();
     int[] order = replicaSet.getLocalFirstOrder(context.getQuorumHealth(), nowNanos);
-    return new QuorumRead(context, replicaSet, request, order, nowNanos).start(nowNanos);
+    new QuorumRead(context, replicaSet, request, order, nowNanos, callback).start(nowNanos);
   }
 
-  CompletableFuture<Document> start(long nowNanos) {
+  static CompletableFuture<Document> start(
+      QuorumContext context, ReplicaSet replicaSet, Request request) {
+    CompletableFuture<Document> result = new CompletableFuture<>();
+    start(context, replicaSet, request, Callback.createForFuture(result));
+    return result;
+  }
+
+  void start(long nowNanos) {
     if (!replicaSet.isResponsive(order[order.length / 2]) && replicaSet.isMajorityDown()) {
       // A repair asks no unresponsive copy, so it fails quickly.
       startRepair();
-      return result;
+      return;
     }
     requestCount = Math.min(2, order.length);
     pendingCount = requestCount;
@@ -84,12 +103,11 @@ final class QuorumRead implements PeerHealth.Watcher {
       sendRequest(1, Detail.DIGEST, ReadRequest.ANY_DIGEST, nowNanos);
       health.watch(this, nowNanos);
     }
-    return result;
   }
 
   @Override
   public boolean isFinished() {
-    return isRepairing || result.isDone();
+    return isFinished;
   }
 
   @Override
@@ -127,36 +145,32 @@ final class QuorumRead implements PeerHealth.Watcher {
     ReadRequest message =
         new ReadRequest(
             request.shard(), request.key(), requestedDetail, detail == Detail.LEAVES, priorDigest);
-    context.handleOutcome(
-        context.rpc().call(nodeId, QuorumProtocol.READ, message, QuorumProtocol.TIMEOUT_NANOS),
-        response -> {
-          if (isTimed) {
-            long nowNanos = context.loop().getNanos();
-            health.recordResponse(nodeId, nowNanos - requestNanos, nowNanos);
-          }
-          if (response.isStale()) {
-            replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
-          }
-          completeIfAgreed(response);
-          responses[responseIndex] = response;
-          handleOutcome();
-        },
-        error -> {
-          if (!Refusals.isBlocked(error)) {
-            replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
-          }
-          handleOutcome();
-        });
+    context
+        .rpc()
+        .startCall(
+            nodeId,
+            QuorumProtocol.READ,
+            message,
+            QuorumProtocol.TIMEOUT_NANOS,
+            new CopyCall(responseIndex, copyIndex, isTimed, requestNanos));
   }
 
   private void completeIfAgreed(ReadResponse response) {
     if (response.vote().isSoleCopy()) {
-      result.complete(response.document());
+      completeRead(response.document());
     }
     for (ReadResponse other : responses) {
       if (other != null && other.digest() == response.digest() && other.formsQuorumWith(response)) {
-        result.complete(other.document() != null ? other.document() : response.document());
+        completeRead(other.document() != null ? other.document() : response.document());
       }
+    }
+  }
+
+  /** Only the second copy is asked for a digest, so one of two copies returned {@code document}. */
+  private void completeRead(@Nullable Document document) {
+    if (!isFinished) {
+      isFinished = true;
+      callback.onSuccess(Objects.requireNonNull(document));
     }
   }
 
@@ -211,8 +225,9 @@ final class QuorumRead implements PeerHealth.Watcher {
 
   /** A repair transfers full histories, so the reads of a hot document share one. */
   private void startRepair() {
-    isRepairing = true;
-    context.handleOutcome(
+    isFinished = true;
+    Futures.attachCallback(
+        context.loop(),
         repairs.joinOperation(
             new RepairKey(request.shard(), request.key()),
             repairSequence,
@@ -220,7 +235,42 @@ final class QuorumRead implements PeerHealth.Watcher {
                 new ReadRepair(
                         context, replicaSet, request.key(), request.id(), startNanos, repaired)
                     .start()),
-        result::complete,
-        result::completeExceptionally);
+        callback);
+  }
+
+  private final class CopyCall implements Callback<ReadResponse> {
+    private final int responseIndex;
+    private final int copyIndex;
+    private final boolean isTimed;
+    private final long requestNanos;
+
+    CopyCall(int responseIndex, int copyIndex, boolean isTimed, long requestNanos) {
+      this.responseIndex = responseIndex;
+      this.copyIndex = copyIndex;
+      this.isTimed = isTimed;
+      this.requestNanos = requestNanos;
+    }
+
+    @Override
+    public void onSuccess(ReadResponse response) {
+      if (isTimed) {
+        long nowNanos = context.loop().getNanos();
+        health.recordResponse(replicaSet.getNodeId(copyIndex), nowNanos - requestNanos, nowNanos);
+      }
+      if (response.isStale()) {
+        replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
+      }
+      completeIfAgreed(response);
+      responses[responseIndex] = response;
+      handleOutcome();
+    }
+
+    @Override
+    public void onFailure(DatabaseException error) {
+      if (!Refusals.isBlocked(error)) {
+        replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
+      }
+      handleOutcome();
+    }
   }
 }

@@ -39,7 +39,7 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   private final Consumer<Throwable> haltHandler;
   private final MemoryBudget memoryBudget;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final TaskScheduler scheduler = new TaskScheduler(System::nanoTime);
+  private final TaskScheduler scheduler = new TaskScheduler(System::nanoTime, this::runTask);
   private final Map<WorkClass, OffloadQueue> offloadQueues = new EnumMap<>(WorkClass.class);
   private volatile boolean isClosed;
 
@@ -106,13 +106,13 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void executeRequest(WorkClass workClass, Runnable task) {
-    scheduler.addRequest(workClass, () -> runTask(task));
+    scheduler.addRequest(workClass, task);
   }
 
   @Override
   public void execute(WorkClass workClass, Runnable task) {
     if (nettyLoop.inEventLoop()) {
-      scheduler.addTask(workClass, () -> runTask(task));
+      scheduler.addTask(workClass, task);
       return;
     }
     try {

@@ -1,6 +1,7 @@
 package io.purgedb.runtime.scheduler;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,7 @@ public final class TaskScheduler {
   }
 
   private final LongSupplier clock;
+  private final Executor taskRunner;
 
   /** By the index of the work class. */
   private final TaskQueue[] queues = new TaskQueue[WorkClass.values().length];
@@ -114,6 +116,12 @@ public final class TaskScheduler {
 
   /** {@code clock} returns monotonic nanoseconds. */
   public TaskScheduler(LongSupplier clock) {
+    this(clock, Runnable::run);
+  }
+
+  /** {@code taskRunner} runs each queued task on the calling thread, and may handle its failure. */
+  public TaskScheduler(LongSupplier clock, Executor taskRunner) {
+    this.taskRunner = taskRunner;
     this.clock = clock;
     nextOverloadCheckNanos = clock.getAsLong();
     for (WorkClass workClass : WorkClass.values()) {
@@ -225,7 +233,7 @@ public final class TaskScheduler {
     chargedQueue = queue;
     queue.workClass.makeCurrent();
     long startNanos = chargeStartNanos;
-    task.action().run();
+    taskRunner.execute(task.action());
     switchChargedQueue(null);
     if (!task.isRequest() && chargeStartNanos - startNanos >= QUANTUM_NANOS / 2) {
       queue.admitRequestsUpTo(queue.requestCount + REQUESTS_PER_LONG_TASK);
