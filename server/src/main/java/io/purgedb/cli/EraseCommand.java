@@ -178,6 +178,11 @@ final class EraseCommand implements Callable<Integer> {
           "Warning: order %s matched no document. Of its %s ids, %s never existed, and any others were purged earlier.%n",
           receipt.id(), receipt.targetCount(), receipt.unknownCount());
     }
+    if (receipt.retainedCount() > 0) {
+      System.err.printf(
+          "Order %s retains %s documents under the legal holds %s, and erases them once those are released.%n",
+          receipt.id(), receipt.retainedCount(), String.join(", ", receipt.legalHolds()));
+    }
     if (receipt.standing()) {
       System.err.println(
           "Writes of the ids get 403 until erase is run with --release " + receipt.id() + ".");
@@ -231,7 +236,7 @@ final class EraseCommand implements Callable<Integer> {
   /** Returns the signed receipts. */
   private List<JsonNode> waitForReceipts(ApiClient client, List<String> paths)
       throws IOException, InterruptedException {
-    Receipt.State finalState = stopsWhenSaved ? Receipt.State.SAVED : Receipt.State.ERASED;
+    Receipt.State finalState = stopsWhenSaved ? Receipt.State.SAVED : Receipt.State.HELD;
     while (true) {
       List<JsonNode> signedReceipts = new ArrayList<>();
       for (String path : paths) {

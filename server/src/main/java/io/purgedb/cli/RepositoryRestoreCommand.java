@@ -67,7 +67,7 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
       Predicate<byte[]> isSelectedId = createIdFilter(header);
       upload.checkConfirmedTime("the repository", latestHeader);
       upload.restoreDatabase(
-          header.withSecurityOf(latestHeader),
+          header.withRestrictionsOf(latestHeader),
           List.of(consumer -> readRegistry(repository, consumer)),
           consumer -> {
             FrameBuilder frames = new FrameBuilder(consumer, isSelectedId);

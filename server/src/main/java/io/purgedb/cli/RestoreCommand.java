@@ -54,7 +54,7 @@ final class RestoreCommand implements Callable<Integer> {
       checkRegistry(header, registryHeader);
       // The registry is the newer file, so its security object has the later revocations.
       upload.restoreDatabase(
-          registryHeader == null ? header : header.withSecurityOf(registryHeader),
+          registryHeader == null ? header : header.withRestrictionsOf(registryHeader),
           registry == null || path.equals(registryPath)
               ? List.of(backup)
               : List.of(registry, backup),

@@ -9,4 +9,15 @@ import io.purgedb.model.RuleId;
  * @param epoch the highest epoch of a matching leaf, which is the last one that the purge covers
  * @param generation the highest generation of the leaves that the purge covers
  */
-public record RuleTarget(RuleId ruleId, DocumentKey key, int epoch, int generation) {}
+public record RuleTarget(RuleId ruleId, DocumentKey key, int epoch, int generation) {
+  private static final int DEFERRED_EPOCH = -1;
+
+  /** Returns this target as one of the {@link DeferredTargets}, which have no cover. */
+  public RuleTarget toDeferredTarget() {
+    return new RuleTarget(ruleId, key, DEFERRED_EPOCH, 0);
+  }
+
+  public boolean isDeferred() {
+    return epoch == DEFERRED_EPOCH;
+  }
+}

@@ -167,7 +167,7 @@ public final class PeerPositions
     return rpc.call(
             nodeId,
             METHOD.method(),
-            new Request<>(database.name(), database.id(), shards, ranges.size(), ranges),
+            new Request<>(database, shards, ranges.size(), ranges),
             TimeUnit.SECONDS.toNanos(5))
         .handle(
             (response, _) ->

@@ -9,6 +9,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyRules;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
@@ -53,7 +54,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
   private static final int MAX_DOCUMENT_COUNT = 4096;
   private static final int MAX_TESTED_BYTES = 16 << 20;
   private static final int MAX_HIT_BYTES = 1 << 20;
-  private static final int HIT_OVERHEAD_BYTES = 40;
+  private static final int HIT_OVERHEAD_BYTES = 48;
 
   private static final long CACHE_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -113,7 +114,13 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
                     .thenApply(
                         candidates ->
                             new PageReader(
-                                copy, start, rules.ruleSet, candidates, maxTestedBytes, failures)))
+                                copy,
+                                start,
+                                rules.ruleSet,
+                                evaluation.getDatabase().getHolds(),
+                                candidates,
+                                maxTestedBytes,
+                                failures)))
         .thenCompose(
             reader -> pageLimiter.submitTask(() -> reader.readPage(evaluation.getLoader())));
   }
@@ -163,6 +170,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
     private final ShardStore copy;
     private final Cursor start;
     private final RuleSet rules;
+    private final HoldSet holds;
 
     /** The sorted ordinals that can match, or null for all. */
     private final @Nullable IntList candidates;
@@ -178,6 +186,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
         ShardStore copy,
         Cursor start,
         RuleSet rules,
+        HoldSet holds,
         @Nullable IntList candidates,
         long maxTestedBytes,
         Map<RuleId, DatabaseException> failures) {
@@ -185,6 +194,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
       this.copy = copy;
       this.start = start;
       this.rules = rules;
+      this.holds = holds;
       this.candidates = candidates;
       remainingBytes = maxTestedBytes;
     }
@@ -258,7 +268,10 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
       }
       epochsByRule.forEach(
           (ruleId, epoch) -> {
-            hits.add(new Hit(ordinal, createTarget(ruleId, document, epoch), document.id()));
+            long unheldVersion = holds.coversDocument(document) ? Hit.HELD : holds.getVersion();
+            hits.add(
+                new Hit(
+                    ordinal, createTarget(ruleId, document, epoch), document.id(), unheldVersion));
             hitBytes += HIT_OVERHEAD_BYTES + document.id().length;
           });
       remainingBytes -= document.getContentSizeBytes();

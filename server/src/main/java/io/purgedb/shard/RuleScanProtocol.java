@@ -49,8 +49,14 @@ public final class RuleScanProtocol {
   /** A dry run reflects only saved changes, like any query. */
   public record Request(List<Rule> rules, Cursor cursor, boolean isDryRun) {}
 
-  /** The document {@code id} violates the rule of {@code target}. */
-  public record Hit(int ordinal, RuleTarget target, byte[] id) {}
+  /**
+   * The document {@code id} violates the rule of {@code target}.
+   *
+   * @param unheldVersion a version of the legal holds that do not cover it, or {@link #HELD}
+   */
+  public record Hit(int ordinal, RuleTarget target, byte[] id, long unheldVersion) {
+    static final long HELD = -1;
+  }
 
   /**
    * The result for the ordinals from the request's cursor up to {@code cursor}.
@@ -141,6 +147,7 @@ public final class RuleScanProtocol {
     DocumentCodec.writeKey(buffer, hit.target.key());
     buffer.writeInt(hit.target.epoch()).writeInt(hit.target.generation());
     Encoding.writeBytes(buffer, hit.id);
+    buffer.writeLong(hit.unheldVersion);
   }
 
   private static Hit readHit(ByteBuf buffer) {
@@ -151,6 +158,7 @@ public final class RuleScanProtocol {
             DocumentCodec.readKey(buffer),
             buffer.readInt(),
             buffer.readInt()),
-        Encoding.readBytes(buffer));
+        Encoding.readBytes(buffer),
+        buffer.readLong());
   }
 }

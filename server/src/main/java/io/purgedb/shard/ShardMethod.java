@@ -1,6 +1,7 @@
 package io.purgedb.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Encoding;
 import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.transport.Codec;
@@ -31,9 +32,27 @@ public record ShardMethod<Q, R>(
   /** So long that a load peak does not multiply the load. */
   private static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** {@code queryShardCount} counts the shards of the query's messages to all nodes. */
+  /**
+   * {@code queryShardCount} counts the shards of the query's messages to all nodes. The answering
+   * node must know the legal holds of at least {@code holdVersion}.
+   */
   public record Request<Q>(
-      String databaseName, long databaseId, BitSet shards, int queryShardCount, Q parameters) {}
+      String databaseName,
+      long databaseId,
+      long holdVersion,
+      BitSet shards,
+      int queryShardCount,
+      Q parameters) {
+    public Request(DatabaseInfo database, BitSet shards, int queryShardCount, Q parameters) {
+      this(
+          database.name(),
+          database.id(),
+          database.getHolds().getVersion(),
+          shards,
+          queryShardCount,
+          parameters);
+    }
+  }
 
   /**
    * A node's answers, for disjoint shards. It declines the requested shards that neither member
@@ -54,6 +73,7 @@ public record ShardMethod<Q, R>(
             (buffer, request) -> {
               Encoding.writeString(buffer, request.databaseName());
               Encoding.writeVarLong(buffer, request.databaseId());
+              Encoding.writeVarLong(buffer, request.holdVersion());
               writeShards(buffer, request.shards());
               Encoding.writeVarLong(buffer, request.queryShardCount());
               parameterCodec.writer().accept(buffer, request.parameters());
@@ -61,6 +81,7 @@ public record ShardMethod<Q, R>(
             buffer ->
                 new Request<>(
                     Encoding.readString(buffer),
+                    Encoding.readVarLong(buffer),
                     Encoding.readVarLong(buffer),
                     readShards(buffer),
                     Encoding.readVarInt(buffer),

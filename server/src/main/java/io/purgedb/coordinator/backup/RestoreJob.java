@@ -210,6 +210,11 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
               }
               return StepRetries.callWithRetries(context.loop(), () -> applyFinalRegistry(state));
             })
+        .thenCompose(
+            _ ->
+                replaced == null
+                    ? completedFuture(null)
+                    : new HeldDocumentTransfer(context, replaced, staging).copyDocuments())
         .thenApply(_ -> new Event.Completed());
   }
 

@@ -65,9 +65,10 @@ public final class RestoreService {
    * Returns the new staging database.
    *
    * @param sourceId the id of the backup's database, whose files a node may still hold
+   * @param holds the backup's {@link LegalHoldRules#selectHolds}; a replaced database keeps its own
    */
   public CompletableFuture<DatabaseInfo> beginRestore(
-      MetadataCommand.BeginRestore command, long sourceId) {
+      MetadataCommand.BeginRestore command, long sourceId, Map<String, String> holds) {
     return (command.replacesDatabase()
             ? context.freezes().checkMembers()
             : RestoreRules.trackDatabase(metadata, sourceId, command.shardCount()))
@@ -77,7 +78,29 @@ public final class RestoreService {
               DatabaseInfo staging = RestoreRules.getStagingDatabase(state, command.name());
               jobs.runJob(staging);
               return staging;
-            });
+            })
+        .thenCompose(
+            staging ->
+                command.replacesDatabase() ? completedFuture(staging) : placeHolds(staging, holds));
+  }
+
+  /**
+   * They may exceed the size of one command. A repeated request continues where the last one ended.
+   */
+  private CompletableFuture<DatabaseInfo> placeHolds(
+      DatabaseInfo staging, Map<String, String> holds) {
+    CompletableFuture<?> last = completedFuture(null);
+    for (Map.Entry<String, String> hold : holds.entrySet()) {
+      if (!staging.properties().containsKey(hold.getKey())) {
+        last =
+            last.thenCompose(
+                _ ->
+                    metadata.submit(
+                        new MetadataCommand.SetDatabaseProperty(
+                            staging.id(), hold.getKey(), hold.getValue())));
+      }
+    }
+    return last.thenApply(_ -> staging);
   }
 
   /**

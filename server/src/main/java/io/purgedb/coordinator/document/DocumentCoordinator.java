@@ -85,7 +85,14 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         database.getShard(key),
         EditProtocol.isSheddable(edit),
         (worker, replicaSet) ->
-            new EditForwarding(worker.getContext(), replicaSet, routing, key, edit).start());
+            new EditForwarding(
+                    worker.getContext(),
+                    replicaSet,
+                    routing,
+                    key,
+                    edit,
+                    database.getHolds().getVersion())
+                .start());
   }
 
   private <T> CompletableFuture<T> runRequest(

@@ -26,6 +26,7 @@ final class EditForwarding implements PeerHealth.Watcher {
   private final WriteRouting routing;
   private final DocumentKey key;
   private final long requestId;
+  private final long holdVersion;
   private final long startNanos;
   private final CompletableFuture<EditResult> result = new CompletableFuture<>();
   private Edit edit;
@@ -49,12 +50,14 @@ final class EditForwarding implements PeerHealth.Watcher {
       ReplicaSet replicaSet,
       WriteRouting routing,
       DocumentKey key,
-      Edit edit) {
+      Edit edit,
+      long holdVersion) {
     this.context = context;
     this.replicaSet = replicaSet;
     this.health = context.getForwardingHealth();
     this.routing = routing;
     this.key = key;
+    this.holdVersion = holdVersion;
     this.requestId = context.loop().getRandom().nextLong();
     this.edit = edit;
     this.startNanos = context.loop().getNanos();
@@ -108,7 +111,7 @@ final class EditForwarding implements PeerHealth.Watcher {
     }
     EditProtocol.Request request =
         new EditProtocol.Request(
-            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored);
+            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored, holdVersion);
     context.handleOutcome(
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
         response -> {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,7 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
    */
   private CompletableFuture<?> applyDecisions(List<Decision> decisions) {
     Map<String, Decision> decisionsByOrderId = new LinkedHashMap<>();
+    Map<String, OrderRecord.Retention> retentionsByOrderId = new HashMap<>();
 
     return resources
         .mapRecords(decisions, records::saveDecision)
@@ -143,21 +145,52 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
                 loop.offload(
                     () -> new RuleChanges(records.database(), requests, decisionsByOrderId)),
             loop)
-        .thenCompose(changes -> changes.applyTo(resources.rules()))
+        .thenCompose(
+            changes ->
+                changes
+                    .applyDecisions(resources.rules())
+                    .thenCompose(
+                        _ ->
+                            purgeDeferredTargets(
+                                changes.listDeferringRequests(), retentionsByOrderId))
+                    .thenCompose(_ -> changes.applyReleases(resources.rules())))
         .thenCompose(_ -> resources.awaitUserLeases(records.database()))
         .thenCompose(_ -> records.raisePosition())
         .thenCompose(
             position ->
                 resources.mapRecords(
-                    decisions, decision -> recordSavedOutcome(decision, position)));
+                    decisions,
+                    decision ->
+                        recordSavedOutcome(
+                            decision,
+                            position,
+                            retentionsByOrderId.getOrDefault(
+                                decision.orderId(), OrderRecord.Retention.NONE))));
+  }
+
+  private CompletableFuture<?> purgeDeferredTargets(
+      List<OrderRequest> requests, Map<String, OrderRecord.Retention> retentionsByOrderId) {
+    CompletableFuture<Void> last = completedFuture(null);
+    for (OrderRequest request : requests) {
+      last =
+          last.thenCompose(
+                  _ ->
+                      TargetPurger.createForRequest(resources, records, request)
+                          .purgeDeferredTargets())
+              .thenAccept(retention -> retentionsByOrderId.put(request.order().getId(), retention));
+    }
+    return last;
   }
 
   private CompletableFuture<OrderRecord> recordSavedOutcome(
-      Decision decision, Optional<OrderPosition> position) {
+      Decision decision, Optional<OrderPosition> position, OrderRecord.Retention retention) {
     OrderRecord.Saved phase = records.createSavedPhase(loop, position);
     return records.updateRecord(
         decision.orderId(),
-        order -> order.isRunning() ? order.withSavedOutcome(decision.outcome(), phase) : order);
+        order ->
+            order.isRunning()
+                ? order.withSavedOutcome(decision.outcome(), phase, retention)
+                : order);
   }
 
   private CompletableFuture<List<OrderRequest>> readRequests(List<String> orderIds) {

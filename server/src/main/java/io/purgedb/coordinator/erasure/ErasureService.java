@@ -20,11 +20,13 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
@@ -212,6 +214,24 @@ public final class ErasureService {
             },
             loop)
         .thenCompose(_ -> readReceipt(database, orderId));
+  }
+
+  /** Purges the targets that saved orders retain only under the released hold {@code holdName}. */
+  CompletableFuture<Void> purgeRetainedTargets(DatabaseInfo database, String holdName) {
+    OrderRecords records = openRecords(database);
+    ReceiptFilter filter = new ReceiptFilter(null, Set.of(Receipt.State.SAVED, Receipt.State.HELD));
+    return records
+        .findOrders(null, filter, Integer.MAX_VALUE, new ArrayList<>())
+        .thenCompose(
+            orders ->
+                Futures.awaitAll(
+                    orders.stream()
+                        .filter(order -> order.getRetention().holdNames().contains(holdName))
+                        .map(
+                            order ->
+                                new RetentionJob(scheduler.resources, records, order.getId())
+                                    .purgeTargets(order))
+                        .toList()));
   }
 
   /** Makes a restored order unfinished, which a registry export does not record, and runs it. */

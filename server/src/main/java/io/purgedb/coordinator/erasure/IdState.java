@@ -1,11 +1,19 @@
 package io.purgedb.coordinator.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
+import io.purgedb.rule.HoldSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** What the database knows of an id. */
-public record IdState(String id, State state, boolean hasPurgedRevisions) {
+/** What the database knows of an id. {@code legalHolds} is null unless a hold covers it. */
+public record IdState(
+    String id,
+    State state,
+    boolean hasPurgedRevisions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> legalHolds) {
   /** Only a live or a deleted id has a revision. */
   public enum State {
     LIVE,
@@ -14,12 +22,17 @@ public record IdState(String id, State state, boolean hasPurgedRevisions) {
     UNKNOWN
   }
 
-  static IdState describeDocument(String id, Document document) {
+  static IdState describeDocument(String id, Document document, HoldSet holds) {
     boolean hasPurges = DiscardedHistory.hasPurges(document.covers());
     if (document.leaves().isEmpty()) {
-      return new IdState(id, hasPurges ? State.PURGED : State.UNKNOWN, hasPurges);
+      return new IdState(id, hasPurges ? State.PURGED : State.UNKNOWN, hasPurges, null);
     }
     boolean isDeleted = document.leaves().stream().allMatch(Leaf::isDeleted);
-    return new IdState(id, isDeleted ? State.DELETED : State.LIVE, hasPurges);
+    List<String> holdNames = holds.findHoldNames(document);
+    return new IdState(
+        id,
+        isDeleted ? State.DELETED : State.LIVE,
+        hasPurges,
+        holdNames.isEmpty() ? null : holdNames);
   }
 }

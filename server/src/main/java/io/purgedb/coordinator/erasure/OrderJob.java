@@ -3,12 +3,10 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.RestoreRules;
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.rule.RuleSelector;
-import io.purgedb.runtime.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,13 +27,17 @@ final class OrderJob
     AWAIT_COPIES,
     ERASE_SELECTOR,
     AUDIT_FILES,
+    /** Waits for the end of the {@link RetentionJob}. */
+    AWAIT_HOLDS,
     CLOSE_ORDER
   }
 
   sealed interface Event {}
 
   /** The purges are saved, and an order that is not standing is released. */
-  record Purged(OrderRecord.Outcome outcome, OrderRecord.Saved phase) implements Event {}
+  record Purged(
+      OrderRecord.Outcome outcome, OrderRecord.Saved phase, OrderRecord.Retention retention)
+      implements Event {}
 
   /** A batch or another owner may have advanced the record to {@code order}. */
   record Reloaded(OrderRecord order) implements Event {}
@@ -87,7 +89,8 @@ final class OrderJob
       // A restore may combine an erased record with the request of an earlier backup.
       case null ->
           new Step<>(order, order.isRunning() ? Effect.PURGE_DOCUMENTS : Effect.PURGE_REQUEST);
-      case Purged purged -> step(order.withSavedOutcome(purged.outcome, purged.phase), null);
+      case Purged purged ->
+          step(order.withSavedOutcome(purged.outcome, purged.phase, purged.retention), null);
       case Reloaded reloaded -> step(reloaded.order, null);
       case Result.REQUEST_PURGED, Result.COPIES_AVAILABLE ->
           new Step<>(order, selectErasureEffect(order));
@@ -104,6 +107,8 @@ final class OrderJob
               order,
               order.submission().isLeavesOnly() ? Effect.ERASE_SELECTOR : Effect.AUDIT_FILES);
       case Result.SELECTOR_ERASED -> new Step<>(order, Effect.AUDIT_FILES);
+      case Audited audited when order.retainsTargets() ->
+          new Step<>(order.withHeldAt(audited.time, audited.unerasedDisks), Effect.AWAIT_HOLDS);
       case Audited audited -> {
         OrderRecord.Saved saved = (OrderRecord.Saved) order.phase();
         yield new Step<>(
@@ -119,6 +124,9 @@ final class OrderJob
   private static Effect selectErasureEffect(OrderRecord order) {
     if (order.phase() instanceof OrderRecord.Erased) {
       return Effect.CLOSE_ORDER;
+    }
+    if (order.retainsTargets() && order.getRetention().heldAt() != null) {
+      return Effect.AWAIT_HOLDS;
     }
     return order.submission().kind() != Receipt.Kind.IDS && !order.outcome().hasNoRule()
         ? Effect.ENFORCE_RULE
@@ -138,6 +146,7 @@ final class OrderJob
                 () ->
                     records
                         .purgeRequest(order)
+                        .thenCompose(_ -> startRetention(order))
                         .thenApply(
                             _ ->
                                 mayHaveRestoredMatches(order)
@@ -160,6 +169,14 @@ final class OrderJob
               .getAudit(records)
               .awaitErasure(order)
               .thenApply(disks -> new Audited(disks, OrderRecord.formatTime(resources.loop())));
+      case AWAIT_HOLDS -> {
+        // A hold may last for years, and is no backlog.
+        scheduler.cancelReservation(orderId);
+        yield scheduler
+            .runRetention(records, orderId)
+            .thenCompose(_ -> records.readRecord(orderId))
+            .thenApply(Reloaded::new);
+      }
       case CLOSE_ORDER ->
           resources
               .recordSteps()
@@ -183,6 +200,12 @@ final class OrderJob
   public CompletableFuture<?> saveState(OrderRecord order, long fencingToken) {
     lastRecord = order;
     return resources.recordSteps().submitStep(() -> records.mergeRecord(order));
+  }
+
+  private CompletableFuture<Void> startRetention(OrderRecord order) {
+    return order.retainsTargets()
+        ? records.openRetention(orderId).thenRun(() -> scheduler.runRetention(records, orderId))
+        : completedFuture(null);
   }
 
   /** A restore cannot test a selector that is already erased. */
@@ -216,7 +239,9 @@ final class OrderJob
             .thenCompose(
                 _ ->
                     finishPurges(
-                        order, order.outcome().withError(OrderFailures.INCOMPLETE_FILE, false)))
+                        order,
+                        order.outcome().withError(OrderFailures.INCOMPLETE_FILE, false),
+                        OrderRecord.Retention.NONE))
         : completedFuture(new Reloaded(order));
   }
 
@@ -232,12 +257,14 @@ final class OrderJob
             ? order.outcome().purgedCount() - request.order().outcome().purgedCount()
             : 0;
     int startIndex = Math.clamp(purgedCount, 0, request.targets().size());
+    // A former owner may have deferred a target below startIndex.
     return limiter
-        .submitStep(() -> purgeTargets(request, feedIdsByKey, startIndex))
+        .submitStep(() -> purgeTargets(request, feedIdsByKey, startIndex, startIndex > 0))
         .thenCompose(
-            _ ->
+            retention ->
                 request.selector() == null
-                    ? finishPurges(order, request.computeOutcome(records.deriveDigestKey(orderId)))
+                    ? finishPurges(
+                        order, request.computeOutcome(records.deriveDigestKey(orderId)), retention)
                     : scheduler
                         .batches
                         .awaitBatch(records.database(), orderId)
@@ -245,7 +272,8 @@ final class OrderJob
                         .thenApply(Reloaded::new));
   }
 
-  private CompletableFuture<Event> finishPurges(OrderRecord order, OrderRecord.Outcome outcome) {
+  private CompletableFuture<Event> finishPurges(
+      OrderRecord order, OrderRecord.Outcome outcome, OrderRecord.Retention retention) {
     CompletableFuture<?> release =
         order.submission().isStanding()
             ? completedFuture(null)
@@ -254,37 +282,37 @@ final class OrderJob
         .thenCompose(_ -> resources.awaitUserLeases(records.database()))
         .thenCompose(_ -> records.raisePosition())
         .thenApplyAsync(
-            position -> new Purged(outcome, records.createSavedPhase(resources.loop(), position)),
+            position ->
+                new Purged(
+                    outcome, records.createSavedPhase(resources.loop(), position), retention),
             resources.loop());
   }
 
-  private CompletableFuture<Void> purgeTargets(
-      OrderRequest request, Map<DocumentKey, String> feedIdsByKey, int startIndex) {
+  private CompletableFuture<OrderRecord.Retention> purgeTargets(
+      OrderRequest request,
+      Map<DocumentKey, String> feedIdsByKey,
+      int startIndex,
+      boolean mayHaveDeferred) {
     OrderRecord order = request.order();
     int endIndex = Math.min(request.targets().size(), startIndex + PROGRESS_INTERVAL_COUNT);
-    DocumentService documents = records.queries().getDocumentService();
-    CompletableFuture<Void> lastGroup = completedFuture(null);
-    for (List<Target> group : Target.groupBySize(request.targets().subList(startIndex, endIndex))) {
-      lastGroup =
-          lastGroup.thenCompose(
-              _ ->
-                  Futures.awaitAll(
-                      group.stream()
-                          .map(
-                              target ->
-                                  target.createPurge(
-                                      feedIdsByKey.getOrDefault(target.key(), ""),
-                                      order.getRuleId()))
-                          .map(purge -> documents.edit(records.database(), purge))
-                          .toList()));
-    }
+    TargetPurger purger = TargetPurger.createForRequest(resources, records, request);
+    CompletableFuture<Boolean> page =
+        purger
+            .purgeOrDeferTargets(request.targets().subList(startIndex, endIndex), feedIdsByKey)
+            .thenApply(hasDeferred -> hasDeferred || mayHaveDeferred);
     if (endIndex == request.targets().size()) {
-      return lastGroup;
+      return page.thenCompose(
+          hasDeferred ->
+              hasDeferred
+                  ? purger.purgeDeferredTargets()
+                  : completedFuture(OrderRecord.Retention.NONE));
     }
     OrderRecord.Outcome progress =
         order.outcome().withPurgedCount(order.outcome().purgedCount() + endIndex);
-    return lastGroup
-        .thenCompose(_ -> records.mergeRecord(order.withOutcome(progress)))
-        .thenCompose(_ -> purgeTargets(request, feedIdsByKey, endIndex));
+    return page.thenCompose(
+        hasDeferred ->
+            records
+                .mergeRecord(order.withOutcome(progress))
+                .thenCompose(_ -> purgeTargets(request, feedIdsByKey, endIndex, hasDeferred)));
   }
 }

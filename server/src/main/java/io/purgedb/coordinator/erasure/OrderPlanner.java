@@ -70,7 +70,7 @@ record OrderPlanner(
         (index, document) ->
             new Candidate(
                 Target.createForDocument(document),
-                IdState.describeDocument(ids.get(index), document),
+                IdState.describeDocument(ids.get(index), document, records.database().getHolds()),
                 !document.covers().orderIds().isEmpty()));
   }
 
@@ -140,7 +140,8 @@ record OrderPlanner(
             null,
             0,
             records.deriveDigestKey(orderId).multiplyIds(BigInteger.ONE, ids),
-            records.computeDatabaseInstance()),
+            records.computeDatabaseInstance(),
+            records.database().getHolds().getVersion()),
         candidates.stream()
             .filter(each -> !each.isMatch() && !each.hasEarlierOrder)
             .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())));
@@ -182,7 +183,8 @@ record OrderPlanner(
         formatRuleSelector(scope),
         scope.maxMatchCount(),
         BigInteger.ONE,
-        records.computeDatabaseInstance());
+        records.computeDatabaseInstance(),
+        records.database().getHolds().getVersion());
   }
 
   /** Fails with status 400 if the scan refuses the order within the timeout of {@code scope}. */
@@ -266,7 +268,7 @@ record OrderPlanner(
     return candidates.stream().filter(isIncluded).map(each -> each.state.id()).toList();
   }
 
-  private static void requireNoPadding(String unknownId) {
+  static void requireNoPadding(String unknownId) {
     if (!IdPadding.stripPadding(unknownId).equals(unknownId)) {
       throw DatabaseException.createBadRequest(
           "The id `"

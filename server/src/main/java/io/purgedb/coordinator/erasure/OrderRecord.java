@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.purgedb.model.RuleId;
 import io.purgedb.runtime.EventLoop;
@@ -14,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * ISO 8601.
  *
  * @param release null until every shard has saved the release
+ * @param retention null unless a legal hold kept the order from purging a target before it was
+ *     saved
  */
-record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullable Release release) {
+record OrderRecord(
+    Submission submission,
+    Outcome outcome,
+    Phase phase,
+    @Nullable Release release,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Retention retention) {
   /**
    * What never changes. {@link Receipt} describes the components.
    *
@@ -82,6 +90,22 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
 
   record Release(@Nullable String user, String releasedAt) {}
 
+  /**
+   * The targets that the legal holds {@code holdNames} still keep from being purged.
+   *
+   * @param heldAt when all other targets were erased; null before that
+   */
+  record Retention(long retainedCount, List<String> holdNames, @Nullable String heldAt) {
+    static final Retention NONE = new Retention(0, List.of(), null);
+
+    /** Returns the one with fewer targets, or else this one, with the time of either. */
+    Retention mergeRetention(Retention other) {
+      Retention later = other.retainedCount < retainedCount ? other : this;
+      return new Retention(
+          later.retainedCount, later.holdNames, heldAt != null ? heldAt : other.heldAt);
+    }
+  }
+
   /** An order passes these in declaration order. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "name")
   sealed interface Phase {}
@@ -119,18 +143,24 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
   private static final Comparator<OrderRecord> PROGRESS_ORDER =
       Comparator.<OrderRecord>comparingInt(order -> PHASES.indexOf(order.phase.getClass()))
           .thenComparingLong(order -> order.outcome.purgedCount)
-          .thenComparing(order -> order.outcome.error != null);
+          .thenComparing(order -> order.outcome.error != null)
+          .thenComparingLong(order -> -order.getRetention().retainedCount)
+          .thenComparing(order -> order.getRetention().heldAt != null);
 
   static OrderRecord createAccepted(Submission submission, long targetCount, long matchedCount) {
     Outcome outcome = new Outcome(targetCount, matchedCount, 0, null, null, null, false);
-    return new OrderRecord(submission, outcome, new Accepted(), null);
+    return new OrderRecord(submission, outcome, new Accepted(), null, null);
   }
 
   /** Returns the more advanced record, or else {@code first}, with the release of either. */
   static OrderRecord mergeRecords(OrderRecord first, OrderRecord second) {
-    return BinaryOperator.maxBy(PROGRESS_ORDER)
-        .apply(first, second)
-        .withRelease(first.release != null ? first.release : second.release);
+    OrderRecord merged =
+        BinaryOperator.maxBy(PROGRESS_ORDER)
+            .apply(first, second)
+            .withRelease(first.release != null ? first.release : second.release);
+    return first.retention == null || second.retention == null
+        ? merged
+        : merged.withRetention(first.retention.mergeRetention(second.retention));
   }
 
   static String formatTime(EventLoop loop) {
@@ -155,25 +185,54 @@ record OrderRecord(Submission submission, Outcome outcome, Phase phase, @Nullabl
   }
 
   OrderRecord withPhase(Phase newPhase) {
-    return new OrderRecord(submission, outcome, newPhase, release);
+    return new OrderRecord(submission, outcome, newPhase, release, retention);
   }
 
   OrderRecord withOutcome(Outcome newOutcome) {
-    return new OrderRecord(submission, newOutcome, phase, release);
+    return new OrderRecord(submission, newOutcome, phase, release, retention);
   }
 
   OrderRecord withRelease(@Nullable Release newRelease) {
-    return new OrderRecord(submission, outcome, phase, newRelease);
+    return new OrderRecord(submission, outcome, phase, newRelease, retention);
+  }
+
+  Retention getRetention() {
+    return retention == null ? Retention.NONE : retention;
+  }
+
+  boolean retainsTargets() {
+    return getRetention().retainedCount > 0;
+  }
+
+  private OrderRecord withRetention(Retention newRetention) {
+    return new OrderRecord(submission, outcome, phase, release, newRetention);
+  }
+
+  /** Records that all targets but the retained ones were erased at {@code time}. */
+  OrderRecord withHeldAt(String time, List<UnerasedDisk> unerasedDisks) {
+    return withPhase(((Saved) phase).withFindings(List.of(), unerasedDisks))
+        .withRetention(new Retention(getRetention().retainedCount, getRetention().holdNames, time));
+  }
+
+  /** Records an attempt to purge the retained targets, and the {@code position} of its purges. */
+  OrderRecord withPurgedTargets(Retention remaining, @Nullable OrderPosition position) {
+    OrderRecord updated = withRetention(remaining.mergeRetention(getRetention()));
+    return position != null && phase instanceof Saved saved
+        ? updated.withPhase(
+            new Saved(
+                saved.savedAt, position, saved.databaseInstance, saved.owed, saved.unerasedDisks))
+        : updated;
   }
 
   /** An order that is not standing must have been released, which this records. */
-  OrderRecord withSavedOutcome(Outcome finalOutcome, Saved saved) {
+  OrderRecord withSavedOutcome(Outcome finalOutcome, Saved saved, Retention retained) {
     return new OrderRecord(
         submission,
         finalOutcome,
         saved,
         submission.isStanding || finalOutcome.hasNoRule
             ? null
-            : new Release(submission.user, saved.savedAt));
+            : new Release(submission.user, saved.savedAt),
+        retained.retainedCount > 0 ? retained : null);
   }
 }

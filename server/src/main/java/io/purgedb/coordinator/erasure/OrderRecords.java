@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  *       long.
  *   <li>{@code erasure/open/<id>/marker}: keeps a saved order unfinished until it is erased.
  *   <li>{@code erasure/open/<id>/release}: a requested release, until it is saved.
+ *   <li>{@code erasure/open/<id>/retention}: lists a {@link RetentionJob}, until it ends.
  *   <li>{@code erasure/receipt/<id>}: the {@link OrderRecord}, for as long as the database exists.
  *   <li>{@code erasure/partition/<hash>/<id>}: lists the record under its partition, for as long.
  * </ul>
@@ -55,6 +56,9 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Follows the id of the order in the name of a {@link ReleaseJob}. */
   static final String RELEASE_SUFFIX = "/release";
+
+  /** As {@link #RELEASE_SUFFIX}, for a {@link RetentionJob}. */
+  static final String RETENTION_SUFFIX = "/retention";
 
   private static final String OPEN_PREFIX = "erasure/open/";
   private static final String REQUEST_SUFFIX = "/order";
@@ -94,6 +98,11 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** Call it once the purges of an order are saved. */
   CompletableFuture<Optional<OrderPosition>> raisePosition() {
     return new OrderCounter(database, queries).raisePosition();
+  }
+
+  /** Throws status 404 if the database was deleted or replaced. */
+  DatabaseInfo getCurrentDatabase() {
+    return queries.getMetadata().getCurrent().getCurrentState(database);
   }
 
   DigestKey deriveDigestKey(String orderId) {
@@ -228,6 +237,14 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                     .map(json -> AdminJson.MAPPER.readValue(json, OrderRecord.Release.class)));
   }
 
+  CompletableFuture<?> openRetention(String orderId) {
+    return createOpenDocument(orderId, RETENTION_SUFFIX, Map.of());
+  }
+
+  CompletableFuture<?> closeRetention(String orderId) {
+    return purgeOpenDocument(orderId, RETENTION_SUFFIX);
+  }
+
   CompletableFuture<?> closeRelease(String orderId) {
     return purgeOpenDocument(orderId, RELEASE_SUFFIX);
   }
@@ -242,7 +259,11 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             rows ->
                 rows.stream()
                     .map(row -> HiddenIds.getName(row.id()).substring(OPEN_PREFIX.length()))
-                    .map(name -> name.endsWith(RELEASE_SUFFIX) ? name : OrderIds.getPrefix(name))
+                    .map(
+                        name ->
+                            name.endsWith(RELEASE_SUFFIX) || name.endsWith(RETENTION_SUFFIX)
+                                ? name
+                                : OrderIds.getPrefix(name))
                     .distinct()
                     .toList());
   }

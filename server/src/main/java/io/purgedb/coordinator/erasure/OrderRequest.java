@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetProduct {@link DigestKey#multiplyIds} of the counted targets, or null for an order
  *     without digests
  * @param databaseInstance identifies the database that accepted the order; null if that is unknown
+ * @param holdVersion that of the legal holds which preceded the order; null before 0.5.0
  */
 record OrderRequest(
     OrderRecord order,
@@ -24,7 +25,11 @@ record OrderRequest(
     @Nullable String selector,
     long maxMatchCount,
     @Nullable BigInteger targetProduct,
-    @Nullable String databaseInstance) {
+    @Nullable String databaseInstance,
+    @Nullable Long holdVersion) {
+  long getHoldVersion() {
+    return Objects.requireNonNullElse(holdVersion, 0L);
+  }
 
   /** The order must have a selector. */
   ScanRequest createScanRequest() {

@@ -89,6 +89,13 @@ final class OrderScheduler implements JobSource {
     return jobs.runJob(new JobId(JOB_KIND, records.database().id(), name), job, job);
   }
 
+  /** Completes once the saved order {@code orderId} retains no target. Thread-safe. */
+  CompletableFuture<Void> runRetention(OrderRecords records, String orderId) {
+    RetentionJob job = new RetentionJob(resources, records, orderId);
+    String name = orderId + OrderRecords.RETENTION_SUFFIX;
+    return jobs.runJob(new JobId(JOB_KIND, records.database().id(), name), job, job);
+  }
+
   @Override
   public CompletableFuture<List<String>> listUnfinishedJobs(
       DatabaseInfo database, @Nullable String beforeName, int limit) {
@@ -104,6 +111,10 @@ final class OrderScheduler implements JobSource {
   public boolean resumeJob(DatabaseInfo database, String name) {
     if (name.endsWith(OrderRecords.RELEASE_SUFFIX)) {
       runRelease(recordsFactory.apply(database), OrderIds.getPrefix(name));
+      return true;
+    }
+    if (name.endsWith(OrderRecords.RETENTION_SUFFIX)) {
+      runRetention(recordsFactory.apply(database), OrderIds.getPrefix(name));
       return true;
     }
     if (!hasCapacity(Receipt.Kind.SELECTOR)) {

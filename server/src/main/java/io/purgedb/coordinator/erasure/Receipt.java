@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetCount the documents to purge
  * @param matchedCount the targets that had a revision
  * @param purgedCount the targets whose purge is saved
+ * @param retainedCount the targets that the holds {@code legalHolds} keep from being purged
  * @param unknownCount the targets that had no revision and no earlier purge
  * @param targetDigest the keyed digest of the targets, once the order is saved
  * @param selectorDigest the keyed digest of the selector, if there is one
@@ -41,12 +42,15 @@ public record Receipt(
     String createdAt,
     @Nullable String savedAt,
     @JsonIgnore @Nullable OrderPosition position,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String heldAt,
     @Nullable String erasedAt,
     @Nullable String releasedAt,
     @Nullable String releasedBy,
     long targetCount,
     long matchedCount,
     long purgedCount,
+    long retainedCount,
+    List<String> legalHolds,
     @Nullable Long unknownCount,
     @Nullable String targetDigest,
     @Nullable String selectorDigest,
@@ -69,6 +73,8 @@ public record Receipt(
     RUNNING,
     /** Every purge is durable on two copies. */
     SAVED,
+    /** As {@link #ERASED}, except for the targets that legal holds have retained. */
+    HELD,
     /**
      * No file holds a body, term or id of a target, or the order's selector. For a selector, no
      * file holds a match that was superseded before the order was saved.
@@ -103,7 +109,9 @@ public record Receipt(
                   phase.savedAt(), phase.position(), null, List.of(), phase.unerasedDisks());
         };
     String erasedAt = order.phase() instanceof OrderRecord.Erased phase ? phase.erasedAt() : null;
-    State state = saved == null ? State.RUNNING : erasedAt == null ? State.SAVED : State.ERASED;
+    OrderRecord.Retention retention = order.getRetention();
+    State unerasedState = retention.heldAt() == null ? State.SAVED : State.HELD;
+    State state = saved == null ? State.RUNNING : erasedAt == null ? unerasedState : State.ERASED;
     return new Receipt(
         submission.id(),
         submission.reference(),
@@ -116,12 +124,15 @@ public record Receipt(
         submission.createdAt(),
         saved == null ? null : saved.savedAt(),
         saved == null ? null : saved.position(),
+        retention.heldAt(),
         erasedAt,
         release == null ? null : release.releasedAt(),
         release == null ? null : release.user(),
         outcome.targetCount(),
         outcome.matchedCount(),
-        outcome.purgedCount(),
+        outcome.purgedCount() - retention.retainedCount(),
+        retention.retainedCount(),
+        retention.holdNames(),
         submission.unknownCount(),
         saved == null ? null : outcome.targetDigest(),
         submission.selectorDigest(),

@@ -27,6 +27,7 @@ public record ReceiptFilter(
   }
 
   boolean acceptsOnlyOpenOrders() {
-    return Set.of(Receipt.State.RUNNING, Receipt.State.SAVED).containsAll(states);
+    return Set.of(Receipt.State.RUNNING, Receipt.State.SAVED, Receipt.State.HELD)
+        .containsAll(states);
   }
 }

@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
+import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleTarget;
@@ -22,6 +23,7 @@ final class RuleChanges {
   private final Map<ShardId, List<RuleTarget>> targetsByShard = new HashMap<>();
   private final Map<Integer, List<Rule>> decidedRulesByShard = new TreeMap<>();
   private final Map<Integer, List<Rule>> releasedRulesByShard = new TreeMap<>();
+  private final List<OrderRequest> deferringRequests = new ArrayList<>();
 
   RuleChanges(
       DatabaseInfo database,
@@ -31,14 +33,29 @@ final class RuleChanges {
     for (OrderRequest request : requests) {
       OrderRecord order = request.order();
       Decision decision = Objects.requireNonNull(decisionsByOrderId.get(order.getId()));
+      List<RuleTarget> targets = decision.decodeTargets();
+      DeferredTargets deferred =
+          DeferredTargets.fromKeys(
+              targets.stream().filter(RuleTarget::isDeferred).map(RuleTarget::key));
+      targets.removeIf(RuleTarget::isDeferred);
       if (decision.outcome().hasNoRule()) {
         addRule(
             decidedRulesByShard,
             order,
             new Rule(order.getRuleId(), RulePhase.CANCELLED, new RuleSelector.None()));
       } else {
+        // Every shard gets all deferred targets, because a restore copies a rule from any shard to
+        // all.
         addRule(
-            decidedRulesByShard, order, request.createScanRequest().createRule(RulePhase.ENFORCED));
+            decidedRulesByShard,
+            order,
+            request
+                .createScanRequest()
+                .createRule(RulePhase.ENFORCED)
+                .withDeferredTargets(deferred));
+        if (!deferred.isEmpty()) {
+          deferringRequests.add(request);
+        }
         if (!order.submission().isStanding()) {
           addRule(
               releasedRulesByShard,
@@ -46,7 +63,7 @@ final class RuleChanges {
               new Rule(order.getRuleId(), RulePhase.RELEASED, new RuleSelector.None()));
         }
       }
-      for (RuleTarget target : decision.decodeTargets()) {
+      for (RuleTarget target : targets) {
         targetsByShard
             .computeIfAbsent(database.getShard(target.key()), _ -> new ArrayList<>())
             .add(target);
@@ -61,10 +78,18 @@ final class RuleChanges {
         .forEach(index -> rulesByShard.computeIfAbsent(index, _ -> new ArrayList<>()).add(rule));
   }
 
-  /** Releases the orders that are not standing once every shard has saved the decisions. */
-  CompletableFuture<Void> applyTo(RuleStore store) {
-    return applyRules(store, targetsByShard, decidedRulesByShard)
-        .thenCompose(_ -> applyRules(store, Map.of(), releasedRulesByShard));
+  CompletableFuture<Void> applyDecisions(RuleStore store) {
+    return applyRules(store, targetsByShard, decidedRulesByShard);
+  }
+
+  /** Returns the requests whose rules have {@link DeferredTargets}. */
+  List<OrderRequest> listDeferringRequests() {
+    return deferringRequests;
+  }
+
+  /** Releases the orders that are not standing. Every shard must have saved the decisions. */
+  CompletableFuture<Void> applyReleases(RuleStore store) {
+    return applyRules(store, Map.of(), releasedRulesByShard);
   }
 
   private CompletableFuture<Void> applyRules(

@@ -72,7 +72,7 @@ public final class ShardRouter {
   /** By node id; see {@link #PREFERRED_COPY_GRACE_NANOS}. */
   private final Map<Integer, Long> graceEndNanos = new HashMap<>();
 
-  /** {@code refreshDatabase} returns the current placement of a database, for each attempt. */
+  /** {@code refreshDatabase} returns the current state of a database, for each attempt. */
   public ShardRouter(
       EventLoop loop,
       Rpc rpc,
@@ -114,14 +114,14 @@ public final class ShardRouter {
     long lateDelayNanos = Long.MAX_VALUE;
 
     private final long startNanos = loop.getNanos();
-    private final List<List<Integer>> placement;
+    private final DatabaseInfo database;
     private final CopySelector selector;
     private int answeredShardCount;
 
     Attempt(ShardQuery<Q, R> query, AtomicBoolean isShed) {
       this.query = query;
       this.isShed = isShed;
-      placement = refreshDatabase.apply(query.database()).placement();
+      database = refreshDatabase.apply(query.database());
       affinity = query.method().affinity();
       shardCount = query.shards().cardinality();
       selector =
@@ -139,7 +139,8 @@ public final class ShardRouter {
 
     CompletableFuture<List<Answer<R>>> callNodes(BitSet shards, BitSet excludedNodes) {
       Int2ObjectMap<BitSet> assignment =
-          selector.assignShards(placement, shards, query.getPreferredCopy(), excludedNodes);
+          selector.assignShards(
+              database.placement(), shards, query.getPreferredCopy(), excludedNodes);
       if (assignment == null) {
         return CompletableFuture.failedFuture(createUnavailableError());
       }
@@ -194,11 +195,7 @@ public final class ShardRouter {
     CompletableFuture<List<Answer<R>>> start() {
       Request<Q> request =
           new Request<>(
-              query.database().name(),
-              query.database().id(),
-              shards,
-              attempt.shardCount,
-              query.createParameters().apply(shards));
+              attempt.database, shards, attempt.shardCount, query.createParameters().apply(shards));
       health.recordRequest(nodeId, startNanos);
       rpc.call(nodeId, query.method().method(), request, CALL_TIMEOUT_NANOS)
           .whenComplete(this::receiveResponse);

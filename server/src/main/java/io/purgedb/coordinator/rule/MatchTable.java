@@ -104,7 +104,8 @@ final class MatchTable {
         entry.omittedCount++;
       } else {
         entry.matchesByOrdinal.put(
-            hit.ordinal(), new Match(hit.target(), new String(hit.id(), UTF_8)));
+            hit.ordinal(),
+            new Match(hit.target(), new String(hit.id(), UTF_8), hit.unheldVersion()));
       }
     }
     page.failures().forEach((ruleId, failure) -> getEntry(ruleId).failure = failure);

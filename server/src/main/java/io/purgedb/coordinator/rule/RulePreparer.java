@@ -21,8 +21,13 @@ public interface RulePreparer {
   /** A rule in the phase BLOCKED. Its result has at most {@code maxMatchCount + 1} matches. */
   record Candidate(Rule rule, int maxMatchCount) {}
 
-  /** A target and its document id, which is for digests and must not be stored. */
-  record Match(RuleTarget target, String id) {}
+  /**
+   * A target and its document id, which is for digests and must not be stored.
+   *
+   * @param unheldVersion a version of the legal holds that do not cover the target; negative if one
+   *     does
+   */
+  record Match(RuleTarget target, String id, long unheldVersion) {}
 
   /**
    * The matches of all candidates, and the reason for each one that could not be evaluated.

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.migration.suppression.LegacyRestoreFilter;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -52,10 +53,13 @@ public final class BackupProtocol {
       return withProperty(NUMBER_PROPERTY, Integer.toString(number));
     }
 
-    /** Returns this header with the security object of {@code other}. */
-    public Header withSecurityOf(Header other) {
-      return withProperty(
-          DatabaseInfo.SECURITY_PROPERTY, other.properties.get(DatabaseInfo.SECURITY_PROPERTY));
+    /** Returns this header with the security object and the legal holds of {@code other}. */
+    public Header withRestrictionsOf(Header other) {
+      Map<String, String> merged = new TreeMap<>(properties);
+      LegalHoldRules.replaceHolds(merged, other.properties);
+      return new Header(databaseId, name, time, hashKey, shardCount, revsLimit, merged)
+          .withProperty(
+              DatabaseInfo.SECURITY_PROPERTY, other.properties.get(DatabaseInfo.SECURITY_PROPERTY));
     }
 
     private Header withProperty(String key, @Nullable String value) {

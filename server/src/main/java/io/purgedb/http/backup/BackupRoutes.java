@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
@@ -162,6 +163,8 @@ public final class BackupRoutes {
               if (database == null) {
                 throw DatabaseException.createDatabaseNotFound();
               }
+              Map<String, String> settings = selectSettings(database.properties());
+              settings.putAll(LegalHoldRules.selectHolds(database.properties()));
               return createResponse(
                   BackupProtocol.HEADER,
                   new BackupProtocol.Header(
@@ -171,7 +174,7 @@ public final class BackupRoutes {
                       database.hashKey(),
                       database.getShardCount(),
                       database.revsLimit(),
-                      selectSettings(database.properties())));
+                      settings));
             });
   }
 
@@ -287,7 +290,10 @@ public final class BackupRoutes {
   private CompletableFuture<Response> beginRestore(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
     return restores
-        .beginRestore(createBeginCommand(request, header), header.databaseId())
+        .beginRestore(
+            createBeginCommand(request, header),
+            header.databaseId(),
+            LegalHoldRules.selectHolds(header.properties()))
         .thenApply(staging -> describeRestores(List.of(staging)));
   }
 

@@ -84,6 +84,7 @@ final class AttachmentRoutes {
         .read(request.getDatabase(), getId(request), acceptsAncestor)
         .thenApply(
             document -> {
+              DocumentRequests.checkReadable(request, document);
               Leaf leaf = revision == null ? document.getWinner() : document.findLeaf(revision);
               String name = getName(request);
               if (leaf == null && revision != null && acceptsAncestor) {

@@ -79,7 +79,7 @@ final class BulkGetHandler implements Handler {
                 || renderer.needsFullHistory()
                 || items.stream()
                     .anyMatch(item -> LeafWriter.needsFullHistory(item.knownRevisions())),
-            new ResultFormat(items, renderer, output, followsDescendants));
+            new ResultFormat(request, items, renderer, output, followsDescendants));
     if (items.stream().allMatch(item -> item.knownRevisions() == null)) {
       return RowStream.createResponse(rows);
     }
@@ -115,7 +115,11 @@ final class BulkGetHandler implements Handler {
   }
 
   private record ResultFormat(
-      List<Item> items, DocumentRenderer renderer, LeafWriter output, boolean followsDescendants)
+      Request request,
+      List<Item> items,
+      DocumentRenderer renderer,
+      LeafWriter output,
+      boolean followsDescendants)
       implements ReadBatch.Format {
     @Override
     public void writeHeader(JsonWriter writer) {
@@ -125,12 +129,16 @@ final class BulkGetHandler implements Handler {
     @Override
     public void writeRow(JsonWriter writer, int index, Document document) {
       Item item = items.get(index);
+      DatabaseException refusal = DocumentRequests.findReadRefusal(request, document);
       writeId(writer.beginObject(), item).writeName("docs").beginArray();
       Revision revision = item.revision();
       List<Leaf> leaves =
           revision == null
               ? document.leaves()
               : OpenRevisions.findLeaves(document, revision, followsDescendants);
+      if (refusal != null) {
+        leaves = List.of();
+      }
       for (Leaf leaf : leaves) {
         writer.beginObject().writeName("ok");
         if (item.knownRevisions() == null) {
@@ -143,12 +151,13 @@ final class BulkGetHandler implements Handler {
       if (leaves.isEmpty()
           && revision != null
           && followsDescendants
-          && !document.covers().isEmpty()) {
-        // A purge can come between a replicator's _changes and this request. PouchDB skips this
+          && (refusal != null || !document.covers().isEmpty())) {
+        // A purge or a hold can come between a replicator's _changes and this request. PouchDB
+        // skips this
         // form, which open_revs also has, and aborts on an error.
         OpenRevisions.writeMissing(writer, revision);
       } else if (leaves.isEmpty()) {
-        writeError(writer, item);
+        writeError(writer, item, refusal != null ? refusal : item.error());
       }
       writer.endArray().endObject();
     }
@@ -165,12 +174,12 @@ final class BulkGetHandler implements Handler {
           : writer.writeRawValue(Json.serialize(item.source().path("id")));
     }
 
-    private static void writeError(JsonWriter writer, Item item) {
+    private static void writeError(
+        JsonWriter writer, Item item, @Nullable DatabaseException error) {
       writeId(writer.beginObject().writeName("error").beginObject(), item);
       writer.writeName("rev").writeString(item.source().path("rev").stringValue("undefined"));
       writer.writeErrorMembers(
-          Objects.requireNonNullElseGet(
-              item.error(), () -> DatabaseException.createNotFound("missing")));
+          Objects.requireNonNullElseGet(error, () -> DatabaseException.createNotFound("missing")));
       writer.endObject().endObject();
     }
   }

@@ -4,7 +4,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.LegalHold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,22 @@ final class DocumentRequests {
             ? segments.getLast()
             : segments.get(index) + "/" + segments.getLast();
     return DocumentScope.fromRequest(request).checkId(DocumentIds.encode(id));
+  }
+
+  /** Returns status 403 if a legal hold blocks the caller's read of {@code document}, or null. */
+  static @Nullable DatabaseException findReadRefusal(Request request, Document document) {
+    List<String> names = request.getDatabase().getHolds().findBlockingHoldNames(document);
+    return names.isEmpty() || request.getEditCaller().isAdmin()
+        ? null
+        : LegalHold.createRefusal("The document", names);
+  }
+
+  /** Throws the result of {@link #findReadRefusal}. */
+  static void checkReadable(Request request, Document document) {
+    DatabaseException refusal = findReadRefusal(request, document);
+    if (refusal != null) {
+      throw refusal;
+    }
   }
 
   static @Nullable Revision findRevisionParameter(Request request) {

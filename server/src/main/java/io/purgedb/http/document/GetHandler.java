@@ -52,6 +52,7 @@ final class GetHandler implements Handler {
         .read(request.getDatabase(), id, needsFullHistory)
         .thenApply(
             document -> {
+              DocumentRequests.checkReadable(request, document);
               Leaf leaf;
               if (revision == null) {
                 leaf = document.getWinner();

@@ -57,6 +57,7 @@ final class OpenRevisions {
                 || LeafWriter.needsFullHistory(knownRevisions))
         .thenApply(
             document -> {
+              DocumentRequests.checkReadable(request, document);
               OpenRevisions result =
                   new OpenRevisions(
                       new LeafWriter(attachments, request, renderer), knownRevisions, document);

@@ -154,7 +154,8 @@ public final class ErasureRoutes {
   private CompletableFuture<Response> readIdStates(Request request) {
     ErasureService.IdScope scope =
         new ErasureService.IdScope(
-            parseIds(request.parseJsonObject().path("ids")), PartitionPaths.findPartition(request));
+            parseIds(request.parseJsonObject().path("ids"), MAX_ID_COUNT),
+            PartitionPaths.findPartition(request));
     return erasures
         .readIdStates(request.getDatabase(), scope.ids())
         .thenApply(states -> createResponse(Map.of("rows", states)));
@@ -179,7 +180,7 @@ public final class ErasureRoutes {
         .orElseThrow(
             () ->
                 Parameters.createError(
-                    "state", "running, saved, erased or failed, separated by commas"));
+                    "state", "running, saved, held, erased or failed, separated by commas"));
   }
 
   private static ErasureService.Scope parseScope(JsonNode body, @Nullable Partition partition) {
@@ -191,7 +192,7 @@ public final class ErasureRoutes {
         throw DatabaseException.createBadRequest(
             "`max_matches` and `leaves_only` apply only to a `selector`.");
       }
-      return new ErasureService.IdScope(parseIds(body.required("ids")), partition);
+      return new ErasureService.IdScope(parseIds(body.required("ids"), MAX_ID_COUNT), partition);
     }
     return new ErasureService.SelectorScope(
             OrderSelectors.parseSelector(body.required("selector")),
@@ -200,7 +201,7 @@ public final class ErasureRoutes {
         .withPartition(partition);
   }
 
-  private static boolean parseFlag(JsonNode body, String name, boolean defaultValue) {
+  static boolean parseFlag(JsonNode body, String name, boolean defaultValue) {
     JsonNode value = body.path(name);
     if (!value.isMissingNode() && !value.isBoolean()) {
       throw DatabaseException.createBadRequest("`" + name + "` must be true or false.");
@@ -218,20 +219,20 @@ public final class ErasureRoutes {
     return value.longValue();
   }
 
-  private static List<String> parseIds(JsonNode array) {
+  static List<String> parseIds(JsonNode array, int maxCount) {
     if (!array.isArray()
         || array.isEmpty()
-        || array.size() > MAX_ID_COUNT
+        || array.size() > maxCount
         || !array.valueStream().allMatch(JsonNode::isString)) {
       throw DatabaseException.createBadRequest(
-          "`ids` must be an array of 1 to " + MAX_ID_COUNT + " strings.");
+          "`ids` must be an array of 1 to " + maxCount + " strings.");
     }
     List<String> ids = array.valueStream().map(JsonNode::stringValue).distinct().toList();
     ids.forEach(DocumentIds::encode);
     return ids;
   }
 
-  private static String parseReference(JsonNode value) {
+  static String parseReference(JsonNode value) {
     if (!value.isString()
         || value.stringValue().isBlank()
         || value.stringValue().length() > MAX_REFERENCE_LENGTH) {

@@ -150,7 +150,8 @@ public final class CopyRules {
             && mutation instanceof Mutation.AddLeaf
             && IncomingRevision.isSelectable(mutation.id());
     return (!needsProposerTest || testedRuleDigest == ruleSet.getRuleDigest())
-        && getAdmission().findRefusal(document, mutation) == null;
+        && getAdmission().findRefusal(document, mutation) == null
+        && !copy.holds.forbidsMutation(document, mutation);
   }
 
   public boolean hasPendingLeaf(DocumentKey key) {

@@ -492,6 +492,7 @@ public final class LocalCopies {
       }
     }
     copy.revsLimit = database.revsLimit();
+    copy.holds = database.getHolds();
     copy.holdsUsers = database.name().equals(DatabaseInfo.USER_DATABASE_NAME);
     copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
     return copy;

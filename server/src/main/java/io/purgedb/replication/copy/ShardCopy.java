@@ -7,6 +7,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.RuleIndex;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.Sequences;
@@ -51,6 +52,8 @@ public final class ShardCopy {
 
   /** The database's setting. */
   public int revsLimit;
+
+  public HoldSet holds = HoldSet.NONE;
 
   /** Whether the documents are accounts, whose edits revoke access. */
   boolean holdsUsers;

@@ -21,6 +21,7 @@ import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.rule.LegalHold;
 import io.purgedb.rule.RuleAdmission;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.EventLoop;
@@ -163,6 +164,10 @@ public final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " left service."));
+    } else if (copy.holds.getVersion() < request.holdVersion()) {
+      fail(
+          Refusals.createCopyUnavailable(
+              "The copy of shard " + request.shard() + " lacks a change of the legal holds."));
     } else if (copy.rules.getAdmission().isBlocked(document)) {
       fail(Refusals.createBlocked());
     } else if (!document.hasFullHistory()
@@ -173,6 +178,7 @@ public final class EditAdmission {
     } else if (cachedVerdict == null && isExpensive(document)) {
       offloadEvaluation(document);
     } else if (!isAssumptionValid(document)
+        || copy.holds.coversDocument(document)
         || !(evaluate(document) instanceof Verdict.Admitted admitted)) {
       readQuorum(null);
     } else if (!document.hasFullHistory() && admitted.mutation().needsFullHistory(document)) {
@@ -393,7 +399,9 @@ public final class EditAdmission {
 
   private void evaluateOnQuorum(Document document, @Nullable DatabaseException proposalFailure) {
     Verdict verdict = evaluate(document);
-    if (findRuleRefusal(document, verdict) instanceof RuleAdmission.Forbidden forbidden) {
+    if (verdict instanceof Verdict.Admitted && copy.holds.coversDocument(document)) {
+      fail(LegalHold.createRefusal("The document", copy.holds.findHoldNames(document)));
+    } else if (findRuleRefusal(document, verdict) instanceof RuleAdmission.Forbidden forbidden) {
       confirmRefusal(forbidden);
     } else if (verdict instanceof Verdict.Refused(DatabaseException error)) {
       fail(mayBeStored ? Refusals.createUnknownOutcome(error.getReason()) : error);

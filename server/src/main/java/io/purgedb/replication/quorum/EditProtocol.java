@@ -12,6 +12,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditCodec;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
@@ -27,6 +28,7 @@ public final class EditProtocol {
    * @param assumption the state on which the edit was decided, so that it does nothing if it runs
    *     much later: 0, or a {@link Resend}'s. See {@link io.purgedb.model.EditAssumptions}
    * @param mayBeStored whether an earlier attempt has an unknown outcome
+   * @param holdVersion the copy must know the legal holds of at least this version
    */
   public record Request(
       ShardId shard,
@@ -34,7 +36,19 @@ public final class EditProtocol {
       Edit edit,
       long requestId,
       long assumption,
-      boolean mayBeStored) {}
+      boolean mayBeStored,
+      long holdVersion) {
+    /** Creates a request for a database that never had a legal hold. */
+    public Request(
+        ShardId shard,
+        DocumentKey key,
+        Edit edit,
+        long requestId,
+        long assumption,
+        boolean mayBeStored) {
+      this(shard, key, edit, requestId, assumption, mayBeStored, 0);
+    }
+  }
 
   /** The answer to a {@link Request} that was not refused. */
   public sealed interface Response {}
@@ -72,6 +86,7 @@ public final class EditProtocol {
         .writeLong(request.requestId())
         .writeLong(request.assumption())
         .writeBoolean(request.mayBeStored());
+    Encoding.writeVarLong(buffer, request.holdVersion());
   }
 
   private static Request readRequest(ByteBuf buffer) {
@@ -81,7 +96,8 @@ public final class EditProtocol {
         EditCodec.readEdit(buffer),
         buffer.readLong(),
         buffer.readLong(),
-        buffer.readBoolean());
+        buffer.readBoolean(),
+        Encoding.readVarLong(buffer));
   }
 
   private static void writeResponse(ByteBuf buffer, Response response) {

@@ -141,7 +141,8 @@ public final class PurgeQueue {
         new Edit.Purge(first.edit().id(), revisions),
         first.requestId(),
         first.assumption(),
-        first.mayBeStored());
+        first.mayBeStored(),
+        batch.stream().mapToLong(waiter -> waiter.request().holdVersion()).max().orElseThrow());
   }
 
   /** Reports each removed leaf to the first request that names it, or else to the first request. */

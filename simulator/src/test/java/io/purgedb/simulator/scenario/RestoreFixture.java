@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.RestorePhase;
@@ -109,7 +110,13 @@ final class RestoreFixture {
     MetadataCommand.BeginRestore command = createBeginCommand(backup, dropsUnresolved);
     return requests
         .callAnyNode(
-            node -> getService(node).getRestores().beginRestore(command, backup.source().id()))
+            node ->
+                getService(node)
+                    .getRestores()
+                    .beginRestore(
+                        command,
+                        backup.source().id(),
+                        LegalHoldRules.selectHolds(backup.source().properties())))
         .id();
   }
 

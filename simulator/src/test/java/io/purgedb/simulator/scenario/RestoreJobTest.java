@@ -57,7 +57,12 @@ class RestoreJobTest extends RestoreTestBase {
     long id =
         scheduler
             .await(
-                owner.call(() -> restores.getService(owner).getRestores().beginRestore(command, 0)))
+                owner.call(
+                    () ->
+                        restores
+                            .getService(owner)
+                            .getRestores()
+                            .beginRestore(command, 0, Map.of())))
             .id();
     AtomicBoolean hasCrashed = restartInState(owner, id, stateName, seed * 2);
 

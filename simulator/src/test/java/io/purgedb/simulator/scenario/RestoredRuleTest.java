@@ -96,7 +96,7 @@ class RestoredRuleTest extends RestoreTestBase {
         fixture.callAnyNode(
             node ->
                 fixture.getErasures(node).readIdStates(cluster.getDatabase(), List.of("created")));
-    assertThat(states).containsExactly(new IdState("created", IdState.State.UNKNOWN, false));
+    assertThat(states).containsExactly(new IdState("created", IdState.State.UNKNOWN, false, null));
     assertThat(tryPushMatch("admitted", admitted, admittedRoot)).as("a former leaf").isTrue();
     assertThat(tryPushMatch("edited", new Revision(4, 1, 1), correction, editedMatch, root))
         .as("a child of a former leaf")

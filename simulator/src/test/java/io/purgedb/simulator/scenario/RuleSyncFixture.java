@@ -184,8 +184,7 @@ final class RuleSyncFixture {
             node,
             FetchEvaluator.METHOD.method(),
             new ShardMethod.Request<>(
-                database.name(),
-                database.id(),
+                database,
                 ShardQuery.getAllShards(database),
                 1,
                 new FetchEvaluator.Parameters(List.of(computeKey(id)), List.of(0), false)))

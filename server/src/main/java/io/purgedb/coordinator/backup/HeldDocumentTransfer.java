@@ -1,0 +1,73 @@
+package io.purgedb.coordinator.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.rule.LegalHold;
+import io.purgedb.runtime.Futures;
+import io.purgedb.shard.StateScan;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies the documents under a legal hold from the frozen database {@code replaced} into {@code
+ * staging}, whose backup may lack them. It is idempotent.
+ */
+record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging) {
+  /** Fails with status 409 unless {@code staging} then has every held leaf. */
+  CompletableFuture<?> copyDocuments() {
+    return replaced.getHolds().isEmpty()
+        ? completedFuture(null)
+        : context
+            .reader()
+            .scanSources(
+                StateReader.listShards(replaced),
+                StateScan.Scope.ALL,
+                (_, states) -> copyPage(states));
+  }
+
+  private CompletableFuture<Boolean> copyPage(List<Document> states) {
+    List<Document> held = states.stream().filter(replaced.getHolds()::coversDocument).toList();
+    CompletableFuture<Void> lastChunk = completedFuture(null);
+    for (Document owner : held) {
+      for (long chunkId : Chunks.collectIds(owner).toLongArray()) {
+        lastChunk =
+            lastChunk
+                .thenCompose(
+                    _ ->
+                        context
+                            .documents()
+                            .readChunk(
+                                replaced,
+                                owner.key(),
+                                chunkId,
+                                bytes -> Chunks.computeHash(owner.key(), bytes).id() == chunkId))
+                .thenCompose(bytes -> context.writer().storeChunk(staging, owner.key(), bytes));
+      }
+    }
+    return lastChunk
+        .thenCompose(_ -> context.writer().storeStates(staging, held))
+        .thenCompose(_ -> Futures.awaitAll(held.stream().map(this::checkLeaves).toList()))
+        .thenApply(_ -> true);
+  }
+
+  private CompletableFuture<Void> checkLeaves(Document held) {
+    return context
+        .writer()
+        .readState(staging, held.key())
+        .thenAccept(
+            stored -> {
+              if (held.leaves().stream()
+                  .anyMatch(leaf -> stored.findLeaf(leaf.revision()) == null)) {
+                throw DatabaseException.createConflict(
+                    LegalHold.createRefusal(
+                            "The backup supersedes or purges a revision that",
+                            replaced.getHolds().findHoldNames(held))
+                        .getReason());
+              }
+            });
+  }
+}

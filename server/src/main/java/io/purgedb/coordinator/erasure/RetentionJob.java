@@ -1,0 +1,139 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.job.Job;
+import io.purgedb.coordinator.job.JobStore;
+import io.purgedb.rule.HoldSet;
+import io.purgedb.rule.LegalHold;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Purges the retained targets of a saved order as their legal holds end. It is no part of the
+ * {@link OrderJob}, whose audit waits for every copy. Its state is the order's record, which its
+ * effects update, and it needs no fencing token.
+ */
+record RetentionJob(OrderResources resources, OrderRecords records, String orderId)
+    implements Job<OrderRecord, RetentionJob.Effect, RetentionJob.Event>, JobStore<OrderRecord> {
+  sealed interface Effect {}
+
+  record PurgeTargets(OrderRecord order) implements Effect {}
+
+  /** Waits until one of {@code names} no longer has the hold that it has in {@code holds}. */
+  record AwaitRelease(HoldSet holds, List<String> names) implements Effect {}
+
+  record CloseRetention() implements Effect {}
+
+  sealed interface Event {}
+
+  /** {@code holds} are those from before the purges. */
+  record Purged(OrderRecord order, HoldSet holds) implements Event {}
+
+  record HoldReleased() implements Event {}
+
+  record Closed() implements Event {}
+
+  private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  @Override
+  public Step<OrderRecord, Effect> step(OrderRecord order, @Nullable Event event) {
+    return switch (event) {
+      case null ->
+          new Step<>(
+              order, order.retainsTargets() ? new PurgeTargets(order) : new CloseRetention());
+      case Purged purged ->
+          new Step<>(
+              purged.order,
+              purged.order.retainsTargets()
+                  ? new AwaitRelease(purged.holds, purged.order.getRetention().holdNames())
+                  : new CloseRetention());
+      case HoldReleased _ -> step(order, null);
+      case Closed _ -> new Step<>(order, null);
+    };
+  }
+
+  @Override
+  public CompletableFuture<Event> runEffect(Effect effect, long fencingToken) {
+    return switch (effect) {
+      case PurgeTargets(OrderRecord order) -> purgeTargets(order);
+      case AwaitRelease release -> {
+        CompletableFuture<Event> event = new CompletableFuture<>();
+        pollHolds(release, event);
+        yield event;
+      }
+      case CloseRetention _ -> records.closeRetention(orderId).thenApply(_ -> new Closed());
+    };
+  }
+
+  /**
+   * Purges the targets that no hold covers now, and updates the record. No request gives this job a
+   * lease, so it first reads the holds from a quorum.
+   */
+  CompletableFuture<Event> purgeTargets(OrderRecord order) {
+    return resources
+        .largePurges()
+        .submitStep(
+            () ->
+                records
+                    .queries()
+                    .getMetadata()
+                    .readFromQuorum(records.getCurrentDatabase())
+                    .thenApplyAsync(_ -> records.getCurrentDatabase().getHolds(), resources.loop())
+                    .thenCompose(
+                        holds ->
+                            new TargetPurger(resources, records, order)
+                                .purgeDeferredTargets()
+                                .thenCompose(retention -> saveRetention(order, retention))
+                                .thenApply(updated -> new Purged(updated, holds))));
+  }
+
+  /** A device that confirmed the earlier purges of {@code order} must also confirm the new ones. */
+  private CompletableFuture<OrderRecord> saveRetention(
+      OrderRecord order, OrderRecord.Retention retention) {
+    CompletableFuture<Optional<OrderPosition>> raised =
+        retention.retainedCount() < order.getRetention().retainedCount()
+            ? records.raisePosition()
+            : completedFuture(Optional.empty());
+    return raised.thenCompose(
+        position ->
+            records.updateRecord(
+                orderId, stored -> stored.withPurgedTargets(retention, position.orElse(null))));
+  }
+
+  private void pollHolds(AwaitRelease release, CompletableFuture<Event> event) {
+    HoldSet current =
+        records
+            .queries()
+            .getMetadata()
+            .getCurrent()
+            .findDatabase(records.database().id())
+            .map(DatabaseInfo::getHolds)
+            .orElse(HoldSet.NONE);
+    for (String name : release.names) {
+      LegalHold hold = current.findHold(name);
+      if (hold == null || !hold.equals(release.holds.findHold(name))) {
+        event.complete(new HoldReleased());
+        return;
+      }
+    }
+    resources
+        .loop()
+        .schedule(
+            POLL_PERIOD_NANOS, () -> pollHolds(new AwaitRelease(current, release.names), event));
+  }
+
+  @Override
+  public CompletableFuture<Ownership<OrderRecord>> acquireOwnership() {
+    return records.readRecord(orderId).thenApply(order -> new Ownership<>(order, 0));
+  }
+
+  @Override
+  public CompletableFuture<?> saveState(OrderRecord order, long fencingToken) {
+    return completedFuture(order);
+  }
+}

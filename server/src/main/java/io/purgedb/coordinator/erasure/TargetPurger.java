@@ -1,0 +1,145 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.DeferredTargets;
+import io.purgedb.rule.LegalHold;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.runtime.Futures;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Purges the targets of one order by edits, which the copies refuse under a legal hold. Every call
+ * is idempotent. Thread-safe.
+ */
+record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord order) {
+  /** A target that the holds {@code holdNames} cover. */
+  private record HeldTarget(DocumentKey key, List<String> holdNames) {}
+
+  /** Throws status 503 if this node lacks a hold that preceded {@code request}. */
+  static TargetPurger createForRequest(
+      OrderResources resources, OrderRecords records, OrderRequest request) {
+    if (records.computeDatabaseInstance().equals(request.databaseInstance())
+        && records.queries().getMetadata().getCurrent().version() < request.getHoldVersion()) {
+      throw DatabaseException.createUnavailable("The node lacks a change of the legal holds.");
+    }
+    return new TargetPurger(resources, records, request.order());
+  }
+
+  /**
+   * Purges each of {@code targets}, or saves it among the {@link DeferredTargets} of the order's
+   * rule in its shard. Returns whether it deferred any.
+   */
+  CompletableFuture<Boolean> purgeOrDeferTargets(
+      List<Target> targets, Map<DocumentKey, String> feedIdsByKey) {
+    return purgeTargets(targets, feedIdsByKey)
+        .thenCompose(held -> deferTargets(held).thenApply(_ -> !held.isEmpty()));
+  }
+
+  /** Purges the deferred targets that no hold covers, and counts the others. */
+  CompletableFuture<OrderRecord.Retention> purgeDeferredTargets() {
+    return Futures.concatenateAll(
+            order.submission().listRuleShards().stream().map(this::readDeferredTargets).toList())
+        .thenCompose(targets -> purgeTargets(targets, Map.of()))
+        .thenApply(
+            held ->
+                new OrderRecord.Retention(
+                    held.size(),
+                    held.stream()
+                        .flatMap(target -> target.holdNames.stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                    null));
+  }
+
+  private CompletableFuture<List<Target>> readDeferredTargets(int shardIndex) {
+    ShardId shard = new ShardId(records.database().id(), shardIndex);
+    return resources
+        .rules()
+        .readRules(shard, List.of(order.getRuleId()))
+        .thenApply(
+            rules ->
+                rules.stream()
+                    .flatMap(rule -> rule.deferredTargets().keys().stream())
+                    .filter(key -> records.database().getShard(key).equals(shard))
+                    .map(key -> new Target(key, null, null))
+                    .toList());
+  }
+
+  private CompletableFuture<Void> deferTargets(List<HeldTarget> held) {
+    Map<ShardId, List<DocumentKey>> keysByShard =
+        held.stream()
+            .map(HeldTarget::key)
+            .collect(
+                Collectors.groupingBy(
+                    records.database()::getShard, LinkedHashMap::new, Collectors.toList()));
+    Rule rule = new Rule(order.getRuleId(), RulePhase.ENFORCED, new RuleSelector.None());
+    return Futures.awaitAll(
+        keysByShard.entrySet().stream()
+            .map(
+                entry ->
+                    resources
+                        .rules()
+                        .applyRules(
+                            entry.getKey(),
+                            List.of(),
+                            List.of(
+                                rule.withDeferredTargets(
+                                    DeferredTargets.fromKeys(entry.getValue().stream())))))
+            .toList());
+  }
+
+  private CompletableFuture<List<HeldTarget>> purgeTargets(
+      List<Target> targets, Map<DocumentKey, String> feedIdsByKey) {
+    List<HeldTarget> held = new ArrayList<>();
+    CompletableFuture<Void> lastGroup = completedFuture(null);
+    for (List<Target> group : Target.groupBySize(targets)) {
+      lastGroup =
+          lastGroup.thenCompose(_ -> purgeGroup(group, feedIdsByKey)).thenAccept(held::addAll);
+    }
+    return lastGroup.thenApply(_ -> held);
+  }
+
+  private CompletableFuture<List<HeldTarget>> purgeGroup(
+      List<Target> group, Map<DocumentKey, String> feedIdsByKey) {
+    DatabaseInfo database = records.getCurrentDatabase();
+    DocumentService documents = records.queries().getDocumentService();
+    return Futures.concatenateAll(
+        group.stream()
+            .map(
+                target ->
+                    documents
+                        .edit(
+                            database,
+                            target.createPurge(
+                                feedIdsByKey.getOrDefault(target.key(), ""), order.getRuleId()))
+                        .handle(
+                            (_, failure) ->
+                                failure == null
+                                    ? List.<HeldTarget>of()
+                                    : List.of(parseRefusal(target, failure))))
+            .toList());
+  }
+
+  /** Only a hold refuses a purge with status 403. */
+  private static HeldTarget parseRefusal(Target target, Throwable failure) {
+    DatabaseException.requireStatus(failure, 403);
+    return new HeldTarget(
+        target.key(),
+        LegalHold.parseRefusal(
+            ((DatabaseException) DatabaseException.unwrap(failure)).getReason()));
+  }
+}
