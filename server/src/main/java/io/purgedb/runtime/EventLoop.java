@@ -26,6 +26,15 @@ public interface EventLoop extends Executor {
     execute(getWorkClass(), task);
   }
 
+  /**
+   * Runs a short {@code task}, which only passes on a request or a result, without waiting for the
+   * queue of the current class, but at its expense.
+   */
+  default void executeHandoff(Runnable task) {
+    WorkClass workClass = getWorkClass();
+    execute(WorkClass.READ, () -> runAs(workClass, task));
+  }
+
   /** Queues the first step of a request, which yields to the started work of its class. */
   void executeRequest(WorkClass workClass, Runnable task);
 

@@ -193,7 +193,8 @@ public final class DocumentLoader {
           return;
         }
       }
-      visitedBytes += loadedBytes - loadedDocuments.stream().mapToLong(this::getSizeBytes).sum();
+      visitedBytes += loadedBytes;
+      loadedDocuments.forEach(document -> visitedBytes -= getSizeBytes(document));
       completion.complete(null);
     }
 

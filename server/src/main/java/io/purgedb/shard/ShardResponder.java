@@ -112,11 +112,12 @@ public final class ShardResponder {
         results.add(
             CompletableFuture.completedFuture(shards)
                 .thenComposeAsync(
-                    _ -> owner.serveShards(method, request, database, shards), owner.loop));
+                    _ -> owner.serveShards(method, request, database, shards),
+                    owner.loop::executeHandoff));
       }
     }
     return Futures.collectAll(results)
-        .whenCompleteAsync((_, _) -> {}, loop)
+        .whenCompleteAsync((_, _) -> {}, loop::executeHandoff)
         .thenApply(ShardResponder::createResponse);
   }
 
@@ -143,9 +144,9 @@ public final class ShardResponder {
             Objects.requireNonNull(registrationsByMethodId.get(method.method().id()));
     boolean isChecked = registration.evaluator.readsSelectableLeaves(request.parameters());
     PendingLeafCheck check = new PendingLeafCheck(findRules, isChecked ? shards : List.of());
-    return registration
-        .barrier
-        .await(shards)
+    CompletableFuture<List<ShardId>> passed = registration.barrier.await(shards);
+    // A barrier that waits completes in the queue of the work class. No evaluation bypasses that.
+    return (passed.isDone() ? passed.whenCompleteAsync((_, _) -> {}, loop) : passed)
         .thenCompose(
             currentShards ->
                 evaluateShards(database, currentShards, registration.evaluator, request, check))

@@ -4,6 +4,7 @@ import io.purgedb.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -159,13 +160,15 @@ public final class PeerHealth {
   }
 
   private void updateLimit(long nowNanos) {
-    long[] averages =
-        estimatesByNode.values().stream()
-            .filter(estimate -> nowNanos - estimate.sampleNanos < 2 * PROBE_PERIOD_NANOS)
-            .mapToLong(estimate -> estimate.averageNanos)
-            .sorted()
-            .toArray();
-    limitNanos = 2 * averages[(averages.length - 1) / 2] + SLOW_MARGIN_NANOS;
+    long[] averages = new long[estimatesByNode.size()];
+    int count = 0;
+    for (Estimate estimate : estimatesByNode.values()) {
+      if (nowNanos - estimate.sampleNanos < 2 * PROBE_PERIOD_NANOS) {
+        averages[count++] = estimate.averageNanos;
+      }
+    }
+    Arrays.sort(averages, 0, count);
+    limitNanos = 2 * averages[(count - 1) / 2] + SLOW_MARGIN_NANOS;
     limitUpdateNanos = nowNanos;
   }
 

@@ -145,15 +145,16 @@ public final class SearchCoordinator {
             });
   }
 
+  private ScoreWeights.Statistics sumStatistics() {
+    ScoreWeights.Statistics sum = pages.getFirst().statistics();
+    for (Page page : pages.subList(1, pages.size())) {
+      sum = sum.add(page.statistics());
+    }
+    return sum;
+  }
+
   private CompletableFuture<SearchHits> mergePages() {
-    ScoreWeights globalWeights =
-        weights != null
-            ? weights
-            : pages.stream()
-                .map(Page::statistics)
-                .reduce(ScoreWeights.Statistics::add)
-                .orElseThrow()
-                .computeWeights();
+    ScoreWeights globalWeights = weights != null ? weights : sumStatistics().computeWeights();
     weights = globalWeights;
     List<RankedRow> rows = new ArrayList<>();
     long totalCount = 0;

@@ -7,9 +7,8 @@ import io.purgedb.http.Request;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -37,18 +36,20 @@ final class PartitionScope {
     }
     Partition pathPartition = PartitionPaths.findPartition(request);
     String pathName = pathPartition == null ? null : pathPartition.name();
-    List<String> names =
-        Stream.of(pathName, request.getParameters().findString("partition"), bodyName)
-            .filter(name -> name != null && !name.isEmpty())
-            .distinct()
-            .toList();
-    if (names.isEmpty()) {
-      return null;
+    String selectedName = null;
+    for (String name :
+        Arrays.asList(pathName, request.getParameters().findString("partition"), bodyName)) {
+      if (name == null || name.isEmpty()) {
+        continue;
+      }
+      if (selectedName != null && !selectedName.equals(name)) {
+        throw DatabaseException.createBadRequest("The request names different partitions.");
+      }
+      selectedName = name;
     }
-    if (names.size() > 1) {
-      throw DatabaseException.createBadRequest("The request names different partitions.");
-    }
-    return PartitionPaths.parsePartition(request.getDatabase(), names.getFirst());
+    return selectedName == null
+        ? null
+        : PartitionPaths.parsePartition(request.getDatabase(), selectedName);
   }
 
   static JsonNode restrictSelector(JsonNode selector, @Nullable Partition partition) {

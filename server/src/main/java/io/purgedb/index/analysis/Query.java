@@ -36,10 +36,19 @@ public sealed interface Query
     return switch (this) {
       case ValueRange _ -> true;
       case Not(Query clause) -> clause.hasRange();
-      case And(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasRange);
-      case Or(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasRange);
+      case And(List<Query> clauses) -> containsRange(clauses);
+      case Or(List<Query> clauses) -> containsRange(clauses);
       case All _, TermQuery _, Phrase _ -> false;
     };
+  }
+
+  private static boolean containsRange(List<Query> clauses) {
+    for (Query clause : clauses) {
+      if (clause.hasRange()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the consecutive words of a term or a phrase, and none for another query. */

@@ -40,8 +40,8 @@ public final class StringValueCursor {
   /** Returns the hash of a dotted field path. Terms store it, so it must never change. */
   public static long computeFieldHash(String path) {
     long hash = extendHash(ROOT_HASH, '.');
-    for (int codePoint : path.codePoints().toArray()) {
-      hash = extendHash(hash, codePoint);
+    for (int index = 0; index < path.length(); index = path.offsetByCodePoints(index, 1)) {
+      hash = extendHash(hash, path.codePointAt(index));
     }
     return hash;
   }

@@ -47,8 +47,9 @@ public final class TextAnalyzer implements Analyzer {
     foldsAccents = options.foldsAccents();
     valueFields = new ValueFields(options.valueFields());
     selectsAll = fields.contains("*");
-    selectedHashes =
-        fields.stream().mapToLong(StringValueCursor::computeFieldHash).sorted().toArray();
+    selectedHashes = new long[selectsAll ? 0 : fields.size()];
+    Arrays.setAll(selectedHashes, index -> StringValueCursor.computeFieldHash(fields.get(index)));
+    Arrays.sort(selectedHashes);
     pathTree = selectsAll ? null : PathMatcher.createTree(fields);
   }
 

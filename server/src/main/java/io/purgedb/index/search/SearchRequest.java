@@ -58,8 +58,12 @@ public record SearchRequest(
   /** Returns whether it scans a dictionary, has many words, or reads values in all partitions. */
   boolean mayTakeLong() {
     List<TermQuery> words = query.listWords();
+    for (TermQuery word : words) {
+      if (!word.isExact()) {
+        return true;
+      }
+    }
     return words.size() > MAX_SHORT_WORD_COUNT
-        || !words.stream().allMatch(TermQuery::isExact)
         || (partition == null && (!facets.isEmpty() || order.usesValues() || query.hasRange()));
   }
 

@@ -214,7 +214,9 @@ public final class TextSearch {
 
   private CompletableFuture<HitCollector> collectHits(List<PartMatches> parts) {
     long[] documentFrequencies = new long[scoredClauses.size()];
+    boolean mayBlock = false;
     for (PartMatches part : parts) {
+      mayBlock |= part.mayBlock();
       documentCount += part.partitionCount;
       totalLength += part.partitionLength;
       for (int clause = 0; clause < documentFrequencies.length; clause++) {
@@ -226,7 +228,7 @@ public final class TextSearch {
     HitCollector inlineCollector = new HitCollector(request, parts, statistics, members.size());
     boolean isShort =
         inlineCollector.estimateCost() * Math.max(1, words.size()) <= MAX_INLINE_VISIT_COUNT
-            && parts.stream().noneMatch(PartMatches::mayBlock);
+            && !mayBlock;
     return index.continueRead(
         isShort ? inlineCollector::collectHits : null,
         () -> {

@@ -9,6 +9,7 @@ import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
@@ -19,11 +20,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,8 @@ public final class ChangeConfirmation {
    * and beyond the rate limit of catch-up. So it is hedged to only if the other peer has stalled.
    */
   private static final long CATCHING_UP_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Call(List<ShardId> shards, WorkClass workClass) {}
 
   /** What is known of one incarnation of a copy. */
   private static final class Progress {
@@ -73,6 +78,7 @@ public final class ChangeConfirmation {
   private final NoticePoller notices;
   private final PeerHealth health;
   private final Map<ShardCopy, Progress> progressByCopy = new WeakHashMap<>();
+  private final Map<Call, CompletableFuture<Boolean>> queuedResultsByCall = new HashMap<>();
 
   public ChangeConfirmation(QuorumContext context, LocalCopies copies, NoticePoller notices) {
     this.context = context;
@@ -83,11 +89,26 @@ public final class ChangeConfirmation {
 
   /**
    * Returns whether every change that the local copies of {@code shards} held at this call is
-   * durable on a quorum that includes them.
+   * durable on a quorum that includes them. The equal calls of one loop iteration share their work.
    */
   public CompletableFuture<Boolean> confirmChanges(List<ShardId> shards) {
+    Call call = new Call(shards, context.loop().getWorkClass());
+    CompletableFuture<Boolean> result = queuedResultsByCall.get(call);
+    if (result == null) {
+      result =
+          completedFuture(call)
+              .thenComposeAsync(
+                  this::startConfirmation,
+                  task -> context.loop().executeAfterIteration(call.workClass, task));
+      queuedResultsByCall.put(call, result);
+    }
+    return result;
+  }
+
+  private CompletableFuture<Boolean> startConfirmation(Call call) {
+    queuedResultsByCall.remove(call);
     List<Requirement> requirements = new ArrayList<>();
-    for (ShardId shard : shards) {
+    for (ShardId shard : call.shards) {
       ShardCopy copy = copies.findCopy(shard);
       if (copy == null) {
         return completedFuture(false);
@@ -133,12 +154,17 @@ public final class ChangeConfirmation {
         _ -> pages.forEach(page -> page.result.complete(false)));
     WorkClass workClass = context.loop().getWorkClass();
     return Futures.collectAll(results)
-        .thenComposeAsync(
-            values ->
-                values.contains(false)
-                    ? completedFuture(false)
-                    : confirmPages(unmet, deadlineNanos),
-            task -> context.loop().execute(workClass, task));
+        .thenCompose(
+            values -> {
+              boolean hasFailure = values.contains(false);
+              unmet.removeIf(Requirement::isMet);
+              EventLoop loop = context.loop();
+              Executor executor = unmet.isEmpty() ? loop::executeHandoff : loop;
+              return completedFuture(unmet)
+                  .thenComposeAsync(
+                      _ -> hasFailure ? completedFuture(false) : confirmPages(unmet, deadlineNanos),
+                      task -> loop.runAs(workClass, () -> executor.execute(task)));
+            });
   }
 
   /** The pages that one call created. They share their messages. */
@@ -160,7 +186,12 @@ public final class ChangeConfirmation {
 
     @Override
     public boolean isFinished() {
-      return pages.stream().allMatch(page -> page.result.isDone());
+      for (Page page : pages) {
+        if (!page.result.isDone()) {
+          return false;
+        }
+      }
+      return true;
     }
 
     @Override
@@ -194,8 +225,8 @@ public final class ChangeConfirmation {
     }
 
     private void callPeer(int nodeId, List<Page> sentPages) {
-      List<ConfirmationProtocol.Request> requests =
-          sentPages.stream().map(Page::createRequest).toList();
+      List<ConfirmationProtocol.Request> requests = new ArrayList<>(sentPages.size());
+      sentPages.forEach(page -> requests.add(page.createRequest()));
       long callNanos = context.loop().getNanos();
       health.recordRequest(nodeId, callNanos);
       Consumer<List<BitSet>> applyResponse =

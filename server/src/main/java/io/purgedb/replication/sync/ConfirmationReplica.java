@@ -16,7 +16,9 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Rpc;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +40,11 @@ public final class ConfirmationReplica {
   public void registerMethods(Rpc rpc) {
     rpc.register(
         ConfirmationProtocol.CONFIRM,
-        (nodeId, requests, _) ->
-            Futures.collectAll(
-                requests.stream().map(request -> confirmChanges(nodeId, request)).toList()));
+        (nodeId, requests, _) -> {
+          List<CompletableFuture<BitSet>> results = new ArrayList<>(requests.size());
+          requests.forEach(request -> results.add(confirmChanges(nodeId, request)));
+          return Futures.collectAll(results);
+        });
   }
 
   private CompletableFuture<BitSet> confirmChanges(

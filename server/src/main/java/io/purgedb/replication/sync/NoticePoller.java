@@ -72,7 +72,9 @@ public final class NoticePoller {
    */
   void awaitPoll(int nodeId, List<PeerLink> links, Runnable onFinish) {
     Poll poll = nextPollsByNode.computeIfAbsent(nodeId, _ -> new Poll(nodeId));
-    poll.linkLists.add(links);
+    if (poll.linkLists.isEmpty() || !poll.linkLists.getLast().equals(links)) {
+      poll.linkLists.add(links);
+    }
     poll.waiters.add(onFinish);
     startNextPoll(nodeId);
   }
@@ -168,9 +170,8 @@ public final class NoticePoller {
     }
 
     private Iterable<PeerLink> collectLinks() {
-      List<PeerLink> firstLinks = linkLists.getFirst();
-      if (linkLists.stream().allMatch(firstLinks::equals)) {
-        return firstLinks;
+      if (linkLists.size() == 1) {
+        return linkLists.getFirst();
       }
       Set<PeerLink> links = new ReferenceLinkedOpenHashSet<>();
       linkLists.forEach(links::addAll);

@@ -16,7 +16,7 @@ public enum WorkClass {
   /** Writes of one document, and purges. */
   WRITE(32, 1000),
   /** Searches and other queries. */
-  QUERY(16, 1500),
+  QUERY(32, 1500),
   /** The requests of replication: bulk reads and writes, and change feeds. */
   BULK(8, 1500),
   /** The batches of an index, while a query waits for it. */
