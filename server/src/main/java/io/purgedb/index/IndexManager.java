@@ -38,6 +38,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.rule.TermCondition;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.RoundRobin;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -55,6 +56,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,6 +89,7 @@ public final class IndexManager {
   /** Bounds the terms and the results of {@link #findCandidates}. */
   private static final int MAX_LOOKUP_COUNT = 1 << 14;
 
+  private static final int MIN_IDLE_POLL_COUNT = 1024;
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexManager.class);
 
   private final IndexResources resources;
@@ -101,17 +104,18 @@ public final class IndexManager {
   private @Nullable CopyLookup lastLookup;
   private @Nullable CatchUp lastCatchUp;
 
-  /** The indexes that are polled between two polls of all. */
-  private List<ManagedIndex> activeIndexes = new ArrayList<>();
+  /** The new and the changing indexes, which every poll includes. */
+  private Set<ManagedIndex> activeIndexes = new LinkedHashSet<>();
 
-  private long nextFullPollNanos;
-  private boolean haveCopiesChanged;
+  private final RoundRobin<ManagedIndex> allIndexes = new RoundRobin<>(indexesByPath::values);
+  private long nextIdlePollNanos;
   private boolean isStarted;
   private boolean isClosed;
 
   public IndexManager(EventLoop loop, FileSystem fileSystem, Path directory, IndexConfig config) {
     this.resources = new IndexResources(loop, fileSystem, config);
     this.directory = directory;
+    nextIdlePollNanos = loop.getNanos();
     this.eraser = new DirectoryEraser(resources);
     this.scripts = new ScriptQueue(loop, ScriptProcessPool.INSTANCE);
     this.viewScanner = new ViewScanner(resources, scripts, this::rebuildCopies);
@@ -267,13 +271,13 @@ public final class IndexManager {
     FedCopy fed = index.addCopy(copy, isFirstCopy, isRebuild);
     Objects.requireNonNull(indexesByCopy.get(copy)).add(fed);
     lastLookup = null;
-    haveCopiesChanged = true;
+    activeIndexes.add(index);
     fed.feeder().open();
   }
 
   /** Removes a copy from its index, and drops the index with its last copy. */
   private void removeCopy(FedCopy fed) {
-    haveCopiesChanged = true;
+    activeIndexes.add(fed.index());
     lastLookup = null;
     lastCatchUp = null;
     ManagedIndex index = fed.index();
@@ -541,12 +545,17 @@ public final class IndexManager {
 
   private void pollIndexes() {
     long nowNanos = resources.loop.getNanos();
-    List<ManagedIndex> indexes = activeIndexes;
-    activeIndexes = new ArrayList<>();
-    if (haveCopiesChanged || nowNanos - nextFullPollNanos >= 0) {
-      haveCopiesChanged = false;
-      nextFullPollNanos = nowNanos + resources.config.batchIntervalNanos();
-      indexes = new ArrayList<>(indexesByPath.values());
+    Set<ManagedIndex> indexes = activeIndexes;
+    activeIndexes = new LinkedHashSet<>();
+    if (nowNanos - nextIdlePollNanos >= 0) {
+      IndexConfig config = resources.config;
+      nextIdlePollNanos = nowNanos + config.batchIntervalNanos();
+      // A pass over all indexes takes at most a sixtieth of the erasure deadline.
+      long pollCount =
+          Math.max(1, config.erasureDeadlineNanos() / 60 / config.batchIntervalNanos());
+      indexes.addAll(
+          allIndexes.takeElements(
+              (int) Math.max(MIN_IDLE_POLL_COUNT, Math.ceilDiv(indexesByPath.size(), pollCount))));
     }
     pollRemaining(indexes.iterator());
   }

@@ -85,8 +85,8 @@ public final class AdminService {
 
   /** Returns the report of this node alone, without a probe: no copy counts as current. */
   public CompletableFuture<WorkerReport> collectLocalReport() {
-    return callWorkers(workers.getFirst().getLocalNodeId(), AdminWorker.GET_REPORT, false)
-        .thenCompose(parts -> runInBackground(() -> parseNodeReport(parts)));
+    return Futures.collectAll(workers.stream().map(AdminWorker::createReport).toList())
+        .thenCompose(parts -> runInBackground(() -> WorkerReport.combine(parts)));
   }
 
   public RunningQueries getRunningQueries() {

@@ -134,6 +134,12 @@ public final class AdminWorker {
     parts.loop().execute(monitor::startSampling);
   }
 
+  /** Thread-safe. */
+  CompletableFuture<WorkerReport> createReport() {
+    return completedFuture(monitor)
+        .thenComposeAsync(_ -> monitor.createReport(Map.of()), parts.loop());
+  }
+
   int getLocalNodeId() {
     return parts.rpc().getLocalNodeId();
   }

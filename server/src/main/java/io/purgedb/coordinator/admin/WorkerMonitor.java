@@ -32,7 +32,8 @@ final class WorkerMonitor {
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MIN_STEP_COPY_COUNT = 8;
-  private static final int MAX_STEP_COUNT = 32;
+  private static final int MAX_STEP_COPY_COUNT = 128;
+  private static final int TARGET_STEP_COUNT = 32;
 
   private final WorkerParts parts;
   private final ConvergenceTracker convergence = new ConvergenceTracker();
@@ -58,22 +59,27 @@ final class WorkerMonitor {
   }
 
   private void sampleBusyCopies() {
+    takeSample(listBusyCopies());
+  }
+
+  private List<LocalCopy> listBusyCopies() {
     Set<ShardId> shards = new TreeSet<>(shardsWithTasks);
     shards.addAll(parts.replication().listBusyShards());
-    takeSample(parts.listCopies(parts.replication().getCopyStatuses(shards)));
+    return parts.listCopies(parts.replication().getCopyStatuses(shards));
   }
 
   /** Describes a few copies between two polls for I/O, so that a report does not delay reads. */
   CompletableFuture<WorkerReport> createReport(Map<ShardId, SyncProbe.Result> probeResults) {
-    List<LocalCopy> sampled = parts.listCopies();
-    takeSample(sampled);
+    sampleBusyCopies();
+    List<ShardStore> stores = parts.store().getShards();
     List<CopyReport> copies = new ArrayList<>();
     List<CheckpointReport> checkpoints = new ArrayList<>();
-    int stepCopyCount = Math.max(MIN_STEP_COPY_COUNT, sampled.size() / MAX_STEP_COUNT);
+    int stepCopyCount =
+        Math.clamp(stores.size() / TARGET_STEP_COUNT, MIN_STEP_COPY_COUNT, MAX_STEP_COPY_COUNT);
+
     CompletableFuture<Void> steps = CompletableFuture.completedFuture(null);
-    for (int start = 0; start < sampled.size(); start += stepCopyCount) {
-      List<LocalCopy> step =
-          sampled.subList(start, Math.min(sampled.size(), start + stepCopyCount));
+    for (int start = 0; start < stores.size(); start += stepCopyCount) {
+      List<ShardStore> step = stores.subList(start, Math.min(stores.size(), start + stepCopyCount));
       steps =
           steps
               .thenCompose(_ -> parts.loop().delay(1))
@@ -83,22 +89,26 @@ final class WorkerMonitor {
   }
 
   private void describeCopies(
-      List<LocalCopy> sampled,
+      List<ShardStore> stores,
       Map<ShardId, SyncProbe.Result> probeResults,
       List<CopyReport> copies,
       List<CheckpointReport> checkpoints) {
-    for (LocalCopy copy : sampled) {
-      // The copy may have been dropped since the sample.
-      if (copy.store().equals(parts.store().findShard(copy.status().shard()))) {
-        copies.add(
-            describeCopy(
-                copy, probeResults.getOrDefault(copy.status().shard(), SyncProbe.Result.UNKNOWN)));
-        checkpoints.addAll(describeCheckpoints(copy));
+    List<ShardId> shards = stores.stream().map(ShardStore::getShard).toList();
+    for (LocalCopy copy : parts.listCopies(parts.replication().getCopyStatuses(shards))) {
+      ShardId shard = copy.status().shard();
+      CopyReport report =
+          describeCopy(copy, probeResults.getOrDefault(shard, SyncProbe.Result.UNKNOWN));
+      copies.add(report);
+      checkpoints.addAll(describeCheckpoints(copy));
+      // An idle copy may build an index.
+      if (report.indexes().stream().anyMatch(index -> index.state() != IndexStatus.State.READY)) {
+        shardsWithTasks.add(shard);
       }
     }
   }
 
   private WorkerReport completeReport(List<CopyReport> copies, List<CheckpointReport> checkpoints) {
+    updateTasks(listBusyCopies());
     Store.DiskUsage disk = parts.store().getDiskUsage();
     return new WorkerReport(
         parts.rpc().getLocalNodeId(),

@@ -12,10 +12,13 @@ import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.RoundRobin;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -33,21 +36,28 @@ public final class ChunkMaintenance {
 
   private static final int REPAIR_BATCH_COUNT = 32;
 
+  /** One period checks this many copies besides the busy ones. */
+  private static final int MAX_IDLE_COPY_COUNT = 512;
+
   /** A timer lets the loop serve its sockets between two steps, which a queued task does not. */
   private static final long YIELD_NANOS = 1;
 
   private final QuorumContext context;
   private final LocalCopies copies;
   private final ChunkFetcher fetcher;
+  private final RoundRobin<ShardCopy> allCopies;
 
   public ChunkMaintenance(QuorumContext context, LocalCopies copies, ChunkFetcher fetcher) {
     this.context = context;
     this.copies = copies;
     this.fetcher = fetcher;
+    allCopies = new RoundRobin<>(copies::getCopies);
   }
 
   public void checkCopies() {
-    for (ShardCopy copy : copies.getCopies()) {
+    Set<ShardCopy> dueCopies = new LinkedHashSet<>(allCopies.takeElements(MAX_IDLE_COPY_COUNT));
+    dueCopies.addAll(copies.activity.listBusyCopies());
+    for (ShardCopy copy : dueCopies) {
       eraseExpiredChunks(copy);
       if (copy.isActive() && copy.chunks.needsRepair() && !copy.chunks.isRepairRunning) {
         copy.chunks.isRepairRunning = true;

@@ -23,6 +23,7 @@ public final class CopyActivity {
   private final long firstVersion;
 
   private long version;
+  private long changeCount;
   private Runnable recoveryListener = () -> {};
   private Consumer<ShardId> changeListener = _ -> {};
 
@@ -63,6 +64,11 @@ public final class CopyActivity {
     return shards;
   }
 
+  /** Returns how often {@link #recordChange} was called. */
+  long getChangeCount() {
+    return changeCount;
+  }
+
   /** Returns a version that all later changes have or exceed, and no earlier one. */
   public long startVersion() {
     return ++version;
@@ -93,6 +99,7 @@ public final class CopyActivity {
 
   void recordChange(ShardCopy copy) {
     markBusy(copy);
+    changeCount++;
     changeListener.accept(copy.getShard());
     if (copy.changeVersion < version) {
       copy.changeVersion = version;

@@ -111,6 +111,9 @@ public final class PeerLink {
   private State state = State.NEW;
   private PeerService peerService = PeerService.SERVING;
 
+  /** Whether periodic work omits the link until its node is reachable again. */
+  private boolean isUnreachable;
+
   /** Whether the latest page left out purge records. */
   private boolean hasPendingPurges;
 
@@ -221,8 +224,14 @@ public final class PeerLink {
     return isPeerServing() && (state == State.CURRENT || state == State.IDLE);
   }
 
+  /** Returns whether the link needs no periodic work before {@link #resumeRounds}. */
+  boolean isSuspended() {
+    return state == State.IDLE || (state == State.UNCONFIRMED && isUnreachable);
+  }
+
   /** Leaves {@code IDLE}. */
   public void resumeRounds() {
+    isUnreachable = false;
     if (state == State.IDLE) {
       state = State.CURRENT;
     }
@@ -288,6 +297,7 @@ public final class PeerLink {
   }
 
   public void markUnreachable() {
+    isUnreachable = true;
     state = State.UNCONFIRMED;
     recordFailure();
   }

@@ -92,7 +92,7 @@ public final class RollbackWitnesses {
   private long counter;
   private long syncedCounter;
   private long highestReportedCounter;
-  private long countedSequenceSum = -1;
+  private long lastChangeCount = -1;
   private long nextUpdateNanos;
   private boolean isIncrementRequested;
   private boolean hasAppliedMetadata;
@@ -204,18 +204,14 @@ public final class RollbackWitnesses {
       nextUpdateNanos = loop.getNanos() + UPDATE_PERIOD_NANOS;
       // A declaration that is not committed changes no metadata.
       updateWitnesses();
-      long sequenceSum =
-          copies.getCopies().stream()
-              .mapToLong(
-                  copy -> copy.store.getUpdateSequence() + copy.store.getPurgeLog().getSequence())
-              .sum();
+      long changeCount = copies.activity.getChangeCount();
       // The registration of a new directory raises the version above that of the former one.
       boolean isRegistered = copies.identity.isRegistered(metadata.getCurrent());
       isIncrementRequested |=
-          (sequenceSum != countedSequenceSum || isRegistered != wasRegistered)
+          (changeCount != lastChangeCount || isRegistered != wasRegistered)
               && !copies.getCopies().isEmpty();
       wasRegistered = isRegistered;
-      countedSequenceSum = sequenceSum;
+      lastChangeCount = changeCount;
     }
     recordLosses();
     incrementIfRequested();

@@ -30,6 +30,7 @@ final class PeerSession {
   private final Set<PeerLink> awaitedLinks = new ReferenceLinkedOpenHashSet<>();
   private final SequencedSet<PeerLink> dueLinks = new LinkedHashSet<>();
   private List<Runnable> waiters = new ArrayList<>();
+  private boolean isReachable = true;
   private boolean isRoundInFlight;
   private boolean isRoundRequested;
   private long lastResponseNanos;
@@ -78,6 +79,7 @@ final class PeerSession {
 
   /** Resumes the links whose shards changed. Call it before the results are applied. */
   void handleResponse(SyncProtocol.PullResponse response) {
+    setReachable(true);
     List<ShardId> changedShards = response.changedShards();
     if (changedShards == null) {
       resumeAllLinks();
@@ -93,6 +95,20 @@ final class PeerSession {
   void handleFailure() {
     dueLinks.clear();
     resumeAllLinks();
+  }
+
+  /** The links to an unreachable node need no periodic work, so only a change visits them. */
+  void setReachable(boolean isNowReachable) {
+    if (isReachable && !isNowReachable) {
+      handleFailure();
+    } else if (!isReachable && isNowReachable) {
+      links.values().forEach(PeerLink::resumeRounds);
+    }
+    isReachable = isNowReachable;
+  }
+
+  boolean isReachable() {
+    return isReachable;
   }
 
   void resumeAllLinks() {

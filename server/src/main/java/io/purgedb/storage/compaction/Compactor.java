@@ -16,6 +16,7 @@ import io.purgedb.storage.log.SegmentView;
 import io.purgedb.storage.log.SpaceTier;
 import io.purgedb.storage.state.DataRecords;
 import io.purgedb.storage.state.PayloadCompression;
+import io.purgedb.storage.state.ShardActivity;
 import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.state.StateRecords;
 import io.purgedb.storage.state.StoreState;
@@ -206,17 +207,11 @@ public final class Compactor {
       return;
     }
     long startPosition = files.getStartPosition();
-    long liveBytes = stateRecords.getFullCopySizeBytes();
-    long recordCount = 0;
-    int maxRecordBytes = 0;
-    for (ShardState shard : state.shards.values()) {
-      liveBytes += shard.getStatistics().liveBytes();
-      recordCount += shard.getRecordCount();
-      maxRecordBytes = Math.max(maxRecordBytes, shard.getMaxRecordBytes());
-    }
-    files.setMaxRecordBytes(maxRecordBytes);
+    ShardActivity.Totals totals = state.activity.computeTotals();
+    long liveBytes = stateRecords.getFullCopySizeBytes() + totals.liveBytes();
+    files.setMaxRecordBytes(totals.maxRecordBytes());
     // The count includes the free ordinals that cold keys have left.
-    recordCount = Math.min(recordCount, liveBytes / MIN_RECORD_BYTES);
+    long recordCount = Math.min(totals.recordCount(), liveBytes / MIN_RECORD_BYTES);
     reserve.updateSize(
         liveBytes,
         recordCount,
@@ -413,6 +408,7 @@ public final class Compactor {
     if (shard == null) {
       return true;
     }
+    state.activity.markActive(shard);
     if (record.type() == RecordType.PURGE) {
       long sequence = DataRecords.readSequence(metadata);
       return sequence <= shard.purgeFloor
@@ -534,11 +530,13 @@ public final class Compactor {
   private void finishRound(long newStartPosition) {
     reserve.setCompactionBlocked(isOutOfSpace);
     files.setCompactedPosition(newStartPosition);
-    if (stateRecords.getFullCopyPosition() < newStartPosition) {
-      stateRecords.appendAll();
-    }
+    CompletableFuture<Void> fullCopy =
+        stateRecords.getFullCopyPosition() < newStartPosition
+            ? stateRecords.appendAll()
+            : CompletableFuture.completedFuture(null);
     log.haltOnFailure(
-        log.advanceStart(newStartPosition)
+        fullCopy
+            .thenCompose(_ -> log.advanceStart(newStartPosition))
             .thenCompose(_ -> store.deleteObsoleteSnapshot())
             .thenCompose(_ -> wipeIfAwaited(newStartPosition))
             .thenRun(

@@ -28,6 +28,13 @@ public abstract class ErasablePurgeLog implements PurgeLog {
     state.purgeSequence = Math.max(state.purgeSequence, erasureCursor);
   }
 
+  /** Returns whether every record is erased, discarded and scrubbed. */
+  public boolean isScrubbed() {
+    return state.purgeFloor == state.purgeSequence
+        && erasureCursor >= state.purgeSequence
+        && scrubCursor >= state.purgeFloor;
+  }
+
   /** Returns the lowest live checkpoint. There always is one: the eraser's. */
   protected abstract long computeTruncationBound();
 

@@ -47,6 +47,7 @@ public final class Eraser {
   public interface Owner {
     boolean isClosing();
 
+    /** May omit the logs for which {@link ErasablePurgeLog#isScrubbed} is true. */
     List<ErasablePurgeLog> getPurgeLogs();
 
     /** Makes compaction wipe the log before {@code position}, where chains may be broken. */

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +102,12 @@ final class RegistryMaintenance {
     }
   }
 
+  long countPages() {
+    return openFilesById.values().stream()
+        .mapToLong(file -> file instanceof RegistryFile complete ? complete.getPageCount() : 0)
+        .sum();
+  }
+
   /** Closes every file, after the log has stopped all tasks. */
   CompletableFuture<Void> closeFiles() {
     List<Closeable> files = List.copyOf(openFilesById.values());
@@ -128,6 +135,7 @@ final class RegistryMaintenance {
 
   void reportDamage(SegmentShard shard, DamagedFileException damage) {
     LOGGER.error("Shard {} in {}: {}", shard.getShard(), directory, damage.getMessage());
+    store.state.activity.markActive(shard.state);
     store.loop.execute(this::startJob);
   }
 
@@ -150,9 +158,9 @@ final class RegistryMaintenance {
     if (!lastJob.isDone() || store.isClosing()) {
       return;
     }
-    List<ShardState> states =
-        new ArrayList<>(store.state.shards.tailMap(lastHandle, false).values());
-    states.addAll(store.state.shards.headMap(lastHandle, true).values());
+    NavigableMap<Integer, ShardState> activeShards = store.state.activity.getActiveShardsByHandle();
+    List<ShardState> states = new ArrayList<>(activeShards.tailMap(lastHandle, false).values());
+    states.addAll(activeShards.headMap(lastHandle, true).values());
     List<SegmentShard> shards = states.stream().map(store::getShard).toList();
     CompletableFuture<Void> job = null;
     for (int index = 0; job == null && index < shards.size(); index++) {
@@ -168,6 +176,18 @@ final class RegistryMaintenance {
               job.thenRun(() -> store.loop.schedule(0, this::startJob))
                   .exceptionallyCompose(RegistryMaintenance::ignoreDiskFull));
     }
+  }
+
+  boolean hasDueJob(SegmentShard shard) {
+    return !shard.registry.damagedFileIds.isEmpty()
+        || ColdKeyRecount.isRecountDue(shard)
+        || !RegistryMerge.selectInputs(shard.registry.getFiles()).isEmpty()
+        || isFlushDue(shard);
+  }
+
+  private boolean isFlushDue(SegmentShard shard) {
+    return shard.state.keys.getLeaflessCount() >= config.registryFlushCount()
+        && ReleaseBounds.computeLowestBound(shard) > shard.state.coldSequence;
   }
 
   private @Nullable CompletableFuture<Void> startRepair(SegmentShard shard) {
@@ -207,13 +227,10 @@ final class RegistryMaintenance {
     if (!inputs.isEmpty()) {
       return rewriteFiles(shard, inputs, new RegistryMerge(inputs), _ -> {});
     }
-    if (shard.state.keys.getLeaflessCount() < config.registryFlushCount()) {
+    if (!isFlushDue(shard)) {
       return null;
     }
     long boundSequence = ReleaseBounds.computeLowestBound(shard);
-    if (boundSequence <= shard.state.coldSequence) {
-      return null;
-    }
     RegistryFlush flush =
         new RegistryFlush(
             store, shard, boundSequence, MAX_FLUSH_FACTOR * config.registryFlushCount());
@@ -305,6 +322,7 @@ final class RegistryMaintenance {
       files.add(inputs.isEmpty() ? files.size() : files.indexOf(inputs.getFirst()), output);
     }
     files.removeAll(inputs);
+    openFilesById.put(output.getDescriptor().id(), output);
     onInstall.accept(output);
     shard.saveRegistry(files);
     return retireFiles(retired);

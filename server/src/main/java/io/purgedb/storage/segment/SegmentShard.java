@@ -350,6 +350,7 @@ final class SegmentShard implements ShardStore {
   void appendChange(Runnable appender) {
     if (!isDropped) {
       appender.run();
+      store.state.activity.markActive(state);
       lastChangeEndPosition = log.getEndPosition();
     }
   }
@@ -446,6 +447,7 @@ final class SegmentShard implements ShardStore {
     state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
     DataRecords.appendDocument(log, state, ordinal, previous, document, previousPosition);
     changes.add(state.updateSequence, ordinal);
+    store.state.activity.markActive(state);
     store.documentCache.offerDocument(
         DataRecords.unloadArchives(document),
         keys.getPosition(ordinal),

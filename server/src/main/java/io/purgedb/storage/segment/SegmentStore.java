@@ -24,7 +24,6 @@ import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SpaceTier;
 import io.purgedb.storage.log.SyncMarker;
-import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.storage.state.DataRecords;
 import io.purgedb.storage.state.ShardState;
@@ -226,6 +225,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     shard.markDropped();
     documentCache.removeEntries();
     state.shards.remove(shard.state.handle);
+    state.activity.removeShard(shard.state);
     stateRecords.appendDrop(shard.state.handle);
     unreachablePosition = log.getEndPosition();
     return CompletableFuture.allOf(registries.deleteFiles(shard), compact());
@@ -341,11 +341,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
 
   @Override
   public DiskUsage getDiskUsage() {
-    long registryPageCount =
-        shards.values().stream()
-            .flatMap(shard -> shard.registry.getFiles().stream())
-            .mapToLong(RegistryFile::getPageCount)
-            .sum();
+    long registryPageCount = registries.countPages();
     return new DiskUsage(
         log.getFiles().getSizeBytes() + registryPageCount * RegistryFormat.PAGE_BYTES,
         log.getFiles().getFreeBytes());
@@ -435,7 +431,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
 
   @Override
   public List<ErasablePurgeLog> getPurgeLogs() {
-    return getSegmentShards().stream().<ErasablePurgeLog>map(SegmentShard::getPurgeLog).toList();
+    return state.activity.getActiveShardsByHandle().values().stream()
+        .<ErasablePurgeLog>map(active -> getShard(active).getPurgeLog())
+        .toList();
   }
 
   @Override
@@ -514,6 +512,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private SegmentShard addShard(ShardId shardId, ShardState shardState) {
     SegmentShard shard = new SegmentShard(this, shardState);
     shards.put(shardId, shard);
+    state.activity.addShard(shardState);
     sortedShards = null;
     if (!shardState.checkpoints.containsKey(PurgeCheckpoint.ERASER)) {
       shard.getPurgeLog().saveLiveCheckpoint(PurgeCheckpoint.ERASER, 0);
@@ -578,6 +577,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     compactor.startRound();
     snapshotter.startIfDue();
     registries.startJob();
+    state.activity.markIdleIf(
+        active ->
+            getShard(active).getPurgeLog().isScrubbed() && !registries.hasDueJob(getShard(active)));
     loop.schedule(config.maintenancePeriodNanos(), this::runMaintenance);
   }
 }

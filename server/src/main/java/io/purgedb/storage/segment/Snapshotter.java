@@ -65,10 +65,7 @@ final class Snapshotter {
   }
 
   void startIfDue() {
-    long keyCount = 0;
-    for (ShardState shard : store.state.shards.values()) {
-      keyCount += shard.keys.getOrdinalCount();
-    }
+    long keyCount = store.state.activity.computeTotals().keyCount();
     if (lastOperation.isDone()) {
       saveAfter(Math.max(config.snapshotIntervalBytes(), keyCount * MAX_REPLAY_COST_PER_KEY));
     }
@@ -121,10 +118,17 @@ final class Snapshotter {
   private CompletableFuture<Void> saveAfter(long minReplayCost) {
     if (hasChanges() && estimateReplayCost() >= minReplayCost && files.hasFreeSpace()) {
       long startPosition = log.getEndPosition();
-      store.stateRecords.appendAll();
-      attemptedPosition = log.getEndPosition();
-      attemptedRecordCount = log.getAppendedRecordCount();
-      lastOperation = log.haltOnFailure(save(startPosition));
+      lastOperation =
+          log.haltOnFailure(
+              store
+                  .stateRecords
+                  .appendAll()
+                  .thenCompose(
+                      _ -> {
+                        attemptedPosition = log.getEndPosition();
+                        attemptedRecordCount = log.getAppendedRecordCount();
+                        return save(startPosition);
+                      }));
     }
     return lastOperation;
   }

@@ -50,6 +50,9 @@ public final class ShardState {
   /** Oldest first. */
   public List<RegistryFile.Descriptor> registryFiles = List.of();
 
+  /** The size when the copy became idle, or null while it is active. */
+  ShardActivity.@Nullable Totals idleTotals;
+
   ShardState(int handle) {
     this.handle = handle;
   }

@@ -18,7 +18,9 @@ import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.registry.RegistryFile;
+import java.util.Iterator;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Writes and replays the {@link RecordType#STATE} records. Their metadata is a kind byte, the
@@ -44,6 +46,8 @@ public final class StateRecords {
   private static final int CHECKPOINT_REMOVAL = 6;
   private static final int REGISTRY = 7;
   private static final int COLD_KEY_COUNT = 8;
+
+  private static final int SHARDS_PER_COMMIT = 512;
 
   private final Log log;
   private final StoreState state;
@@ -118,21 +122,43 @@ public final class StateRecords {
     return fullCopySizeBytes;
   }
 
-  /** Appends the whole state, which makes all earlier state records obsolete. */
-  public void appendAll() {
-    fullCopyPosition = log.getEndPosition();
+  /**
+   * Appends the whole state, which makes all state records before the call obsolete. Each copy's
+   * records have its current state, so they need not all be appended in one commit.
+   */
+  public CompletableFuture<Void> appendAll() {
+    long startPosition = log.getEndPosition();
     appendStore();
     state.attributes.forEach(
         (name, value) -> appendAttribute(StoreState.STORE_HANDLE, name, value));
-    for (ShardState shard : state.shards.values()) {
+    return appendShards(StoreState.STORE_HANDLE, log.getEndPosition() - startPosition)
+        .thenAccept(
+            sizeBytes -> {
+              fullCopyPosition = Math.max(fullCopyPosition, startPosition);
+              fullCopySizeBytes = sizeBytes;
+            });
+  }
+
+  /** Returns {@code appendedBytes} plus the size of the copies after {@code afterHandle}. */
+  private CompletableFuture<Long> appendShards(int afterHandle, long appendedBytes) {
+    long startPosition = log.getEndPosition();
+    Iterator<ShardState> shards = state.shards.tailMap(afterHandle, false).values().iterator();
+    for (int count = 1; shards.hasNext(); count++) {
+      ShardState shard = shards.next();
       appendShard(shard);
       if (shard.coldSequence > 0) {
         appendRegistry(shard);
       }
       shard.attributes.forEach((name, value) -> appendAttribute(shard.handle, name, value));
       shard.checkpoints.values().forEach(checkpoint -> appendCheckpoint(shard.handle, checkpoint));
+
+      if (count == SHARDS_PER_COMMIT) {
+        long sizeBytes = appendedBytes + log.getEndPosition() - startPosition;
+        return log.awaitSync(log.getEndPosition())
+            .thenCompose(_ -> appendShards(shard.handle, sizeBytes));
+      }
     }
-    fullCopySizeBytes = log.getEndPosition() - fullCopyPosition;
+    return CompletableFuture.completedFuture(appendedBytes + log.getEndPosition() - startPosition);
   }
 
   public void appendStore() {

@@ -9,6 +9,8 @@ public final class StoreState {
 
   public final TreeMap<Integer, ShardState> shards = new TreeMap<>();
   public final TreeMap<String, byte[]> attributes = new TreeMap<>();
+  public final ShardActivity activity = new ShardActivity();
+
   public long continuityId;
   public int lastHandle = STORE_HANDLE;
 

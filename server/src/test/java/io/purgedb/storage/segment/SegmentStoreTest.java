@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.ShardId;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -24,7 +25,51 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentStoreTest {
+  private static final int IDLE_SHARD_COUNT = 1100;
+
   private final StoreFixture fixture = StoreFixture.createWithShard(1, 16 << 10);
+
+  @Test
+  void maintenanceVisitsOnlyTheCopiesWithUnfinishedWork() {
+    createIdleShards();
+    fixture.write("a", "secret");
+    fixture.runMaintenance();
+    SegmentStore store = (SegmentStore) fixture.store;
+    assertThat(store.getPurgeLogs()).isEmpty();
+    assertThat(store.state.activity.computeTotals().liveBytes())
+        .isEqualTo(fixture.getShard().getStatistics().liveBytes());
+
+    fixture.purge("a");
+    assertThat(store.getPurgeLogs()).hasSize(1);
+    fixture.scheduler.runUntil(() -> store.getPurgeLogs().isEmpty());
+
+    assertThat(fixture.fileSystem.containsText("secret")).isFalse();
+  }
+
+  @Test
+  void keepsTheStateOfManyCopiesThatChangeDuringACompaction() {
+    createIdleShards();
+    var compaction = fixture.store.compact();
+    Document last = fixture.write("a", "text");
+    while (!compaction.isDone()) {
+      last = fixture.write("a", "text");
+      fixture.sync();
+    }
+
+    fixture.kill();
+    fixture.open();
+
+    assertThat(fixture.store.getShards())
+        .filteredOn(shard -> shard.getAttribute("name") != null)
+        .hasSize(IDLE_SHARD_COUNT);
+    assertThat(encode(fixture.load("a"))).isEqualTo(encode(last));
+  }
+
+  private void createIdleShards() {
+    for (int index = 0; index < IDLE_SHARD_COUNT; index++) {
+      fixture.store.createShard(new ShardId(2 + index, 0)).setAttribute("name", new byte[1]);
+    }
+  }
 
   @Test
   void refusesPutWithStalePreviousState() {
