@@ -54,7 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private final HttpLoops loops;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
 
-  /** Changes to {@link #targetLoop} between two exchanges. */
+  /** Follows {@link #targetLoop} and {@link HttpLoops#selectLoop} between two exchanges. */
   private volatile EpollEventLoop loop;
 
   private EpollEventLoop targetLoop;
@@ -269,13 +269,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
         requireLoop(loops.overflow());
       }
     }
-    if (targetLoop != loop && exchange == null && !isClosing && !server.isStopping) {
-      moveToTargetLoop();
+    EpollEventLoop selectedLoop = loops.selectLoop(targetLoop);
+    if (selectedLoop != loop && exchange == null && !isClosing && !server.isStopping) {
+      moveToLoop(selectedLoop);
     }
   }
 
   /** Messages that are decoded before the channel leaves its loop wait in {@link #inbound}. */
-  private void moveToTargetLoop() {
+  private void moveToLoop(EpollEventLoop selectedLoop) {
     isMoving = true;
     Objects.requireNonNull(idleTimer).cancel(false);
     channel
@@ -283,7 +284,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
         .addListener(
             _ -> {
               if (channel.isOpen()) {
-                loop = targetLoop;
+                loop = selectedLoop;
                 getLoop().register(channel).addListener(_ -> runOrClose(this::finishMove));
               }
             });

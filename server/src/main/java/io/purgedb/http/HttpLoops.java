@@ -1,6 +1,7 @@
 package io.purgedb.http;
 
 import io.purgedb.runtime.linux.EpollEventLoop;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -8,16 +9,29 @@ import java.util.stream.Stream;
  * time, and each refusal costs as much as the socket calls of a read. Another thread adds wake-ups,
  * so a connection uses one only while the worker needs that time. See journal/admission.md.
  *
- * @param overflow serves the other connections while requests are shed
+ * @param overflow serves the other connections while requests are shed, or {@code needsHeadroom}
  * @param refusal serves connections whose requests are shed, so that they delay no others
+ * @param needsHeadroom whether the worker has more than its usual work for each request of the
+ *     cluster; called on any thread. See journal/failover-headroom.md.
  */
-public record HttpLoops(EpollEventLoop worker, EpollEventLoop overflow, EpollEventLoop refusal) {
+public record HttpLoops(
+    EpollEventLoop worker,
+    EpollEventLoop overflow,
+    EpollEventLoop refusal,
+    BooleanSupplier needsHeadroom) {
   /** Creates loops whose threads start with their first connection. */
-  public static HttpLoops create(EpollEventLoop worker, boolean hasSpareCore) {
+  public static HttpLoops create(
+      EpollEventLoop worker, boolean hasSpareCore, BooleanSupplier needsHeadroom) {
     return new HttpLoops(
         worker,
         hasSpareCore ? createLoop("http-overflow", worker) : worker,
-        createLoop("http-refusal", worker));
+        createLoop("http-refusal", worker),
+        needsHeadroom);
+  }
+
+  /** Returns the loop for a connection that load shedding has assigned to {@code assignedLoop}. */
+  EpollEventLoop selectLoop(EpollEventLoop assignedLoop) {
+    return assignedLoop == worker && needsHeadroom.getAsBoolean() ? overflow : assignedLoop;
   }
 
   public Stream<EpollEventLoop> streamLoops() {

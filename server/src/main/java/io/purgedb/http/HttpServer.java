@@ -112,10 +112,11 @@ public final class HttpServer implements AutoCloseable {
         Arrays.stream(WorkClass.values()).map(_ -> new AtomicInteger()).toList();
     shedders = loops.stream().map(_ -> new LoadShedder(inFlightCounts, System.nanoTime())).toList();
     // The steps of a single request have no other events to share a poll with.
-    loops.forEach(
-        each ->
-            each.worker()
-                .setPacingCondition(
+    loops.stream()
+        .flatMap(HttpLoops::streamLoops)
+        .forEach(
+            each ->
+                each.setPacingCondition(
                     () -> requestSlots.stream().mapToInt(RequestSlots::getUsedCount).sum() > 1));
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));

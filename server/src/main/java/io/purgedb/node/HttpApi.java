@@ -133,8 +133,9 @@ final class HttpApi {
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
     boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= 2 * loops.size();
+    BooleanSupplier needsHeadroom = () -> isWarmingUp.getAsBoolean() || isDegraded(workers);
     List<HttpLoops> httpLoops =
-        loops.stream().map(loop -> HttpLoops.create(loop, hasSpareCores)).toList();
+        loops.stream().map(loop -> HttpLoops.create(loop, hasSpareCores, needsHeadroom)).toList();
     new MetricsRoute(
             admin,
             machineMetrics,
@@ -191,5 +192,14 @@ final class HttpApi {
             found.isEmpty() && isWarmingUp.getAsBoolean()
                 ? Optional.of("The node is warming up.")
                 : found);
+  }
+
+  private static boolean isDegraded(List<Worker> workers) {
+    for (Worker worker : workers) {
+      if (worker.getReplication().isDegraded()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

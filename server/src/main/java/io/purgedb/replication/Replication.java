@@ -47,6 +47,7 @@ import io.purgedb.replication.sync.MoveDriver;
 import io.purgedb.replication.sync.NoticePoller;
 import io.purgedb.replication.sync.NoticeSource;
 import io.purgedb.replication.sync.PrepareReplica;
+import io.purgedb.replication.sync.RedundancyMonitor;
 import io.purgedb.replication.sync.SyncDelayMonitor;
 import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.replication.sync.SyncSource;
@@ -90,6 +91,7 @@ public final class Replication implements ChangeCursors {
   private final PurgeQueue purgeQueue;
   private final RestoreProtocol restoreProtocol;
   private final SyncDelayMonitor syncDelay;
+  private final RedundancyMonitor redundancy;
   private final int maxCatchUpRate;
   private final AntiEntropy antiEntropy;
   private final CopyRecovery recovery;
@@ -128,6 +130,8 @@ public final class Replication implements ChangeCursors {
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
     syncDelay = new SyncDelayMonitor(loop, store);
+    redundancy = new RedundancyMonitor(rpc, copies);
+    loop.scheduleRepeatedly(periodNanos, redundancy::takeSample);
     maxCatchUpRate = config.maxCatchUpRate();
     SyncTarget target = new SyncTarget(context, writer, config);
     antiEntropy = new AntiEntropy(context, copies, target, syncDelay, periodNanos);
@@ -308,6 +312,11 @@ public final class Replication implements ChangeCursors {
   /** Returns the number of this worker's shards with fewer than two reachable copies. */
   public int countShardsWithoutQuorum() {
     return copies.countShardsWithoutQuorum();
+  }
+
+  /** See {@link RedundancyMonitor}. Thread-safe. */
+  public boolean isDegraded() {
+    return redundancy.isDegraded();
   }
 
   /** Returns whether two reachable peers of each local copy serve. */

@@ -28,6 +28,23 @@ final class HttpOverloadTest {
   private final AtomicInteger refusalCount = new AtomicInteger();
 
   @Test
+  void movesConnectionsOffTheWorkerOnlyWhileItNeedsHeadroom() throws Exception {
+    try (TestServer server = startServer()) {
+      TestConnection client = server.connect();
+      assertThat(readThreadName(client)).startsWith("http-test");
+
+      // A connection moves after a response.
+      server.needsHeadroom.set(true);
+      readThreadName(client);
+      assertThat(readThreadName(client)).startsWith("http-overflow");
+
+      server.needsHeadroom.set(false);
+      readThreadName(client);
+      assertThat(readThreadName(client)).startsWith("http-test");
+    }
+  }
+
+  @Test
   void shedsWritesThatWaitForAPeerAndMovesConnectionsOffTheWorker() throws Exception {
     try (TestServer server = startServer()) {
       List<TestConnection> clients = new ArrayList<>();

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** An {@link HttpServer} with one loop on a free loopback port. It closes its clients too. */
@@ -37,6 +38,7 @@ public final class TestServer implements AutoCloseable {
   /** The clock of {@link #runningQueries}, which only the test advances. */
   final AtomicLong queryNanos = new AtomicLong();
 
+  final AtomicBoolean needsHeadroom = new AtomicBoolean();
   final RunningQueries runningQueries = new RunningQueries(queryNanos::get, 0);
 
   public TestServer(RouteTable routes, MetadataService metadata, HttpLimits limits)
@@ -51,7 +53,7 @@ public final class TestServer implements AutoCloseable {
     server =
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            List.of(HttpLoops.create(loop, true)),
+            List.of(HttpLoops.create(loop, true, needsHeadroom::get)),
             new Authorizer(routes, authenticator, metadata, Set.of()),
             null,
             limits,

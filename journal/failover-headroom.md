@@ -1,0 +1,52 @@
+# Headroom for the loss of a node
+
+**Problem.** At 70% of the capacity, the majority of a split had a write p99 of 365 to 530 ms and a search p99 of 1 to 1.6 s.
+
+## Where requests waited
+
+Temporary counters recorded, for each loop and second, its CPU and run-queue time, the run time and queue delays of each work class, and the durations of syncs, barriers and
+confirmations. A watchdog took the stack of every loop that had not polled for 12 ms.
+
+| Guess | Measurement |
+|---|---|
+| Requests wait for timeouts towards the dead peer | Wrong. It is unresponsive after 40 ms, and the slow seconds recurred throughout the split |
+| Commits are slow | Wrong. The slowest sync of a slow second took 13 to 23 ms |
+| Long tasks stall the loops | Wrong. A whole run had 8 samples |
+| Catch-up takes too much | Wrong. It had 8 to 18% of a loop in its slow seconds, and the split was worse than the catch-up |
+| **The workers of the two remaining nodes are saturated** | They were 97 to 100% busy. In each purge burst, writes queued for up to 560 ms and each step of a query for up to 580 ms |
+
+Meanwhile two thirds of the machine's cores were idle. Two nodes have about 76% of the workers' capacity ([latency](latency.md#what-remains)), whatever a request costs, so no
+saving of CPU and no scheduling order can remove this queue.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Shed searches while a node is missing | No request may fail |
+| Permanent HTTP threads, or HTTP threads whenever a worker has a queue | [Measured before](admission.md#choices): 16 to 24% more CPU for each request. A cluster that runs at 70% of that higher capacity again has no reserve |
+| **HTTP threads while a shard lacks a current copy** | Chosen |
+
+Sockets and HTTP are a third of a worker's time, and the load that a survivor gains is about as large. So two nodes with HTTP threads serve about what three serve without them,
+and a capacity that was measured on a healthy cluster still holds after a failure. This is a reserve and no saving: it uses the cores that the default of one worker for two cores
+leaves. A node with fewer cores gains nothing.
+
+`RedundancyMonitor` samples the state five times a second. It outlasts its cause by that cause's duration, up to 10 s, so a peer that is silent for 50 ms moves the connections for one period.
+
+## Result
+
+An idle guest with 32 vCPUs ran three nodes of 2 workers on 500,000 documents, with a split of 35 s and faults of 10 s. These are single runs, each at 70% of its own capacity. Steal time was at most 0.3%,
+and the echo's p99 at most 2.8 ms. Cells are the p99 of reads, writes, purges and searches in ms.
+
+| | Without the reserve | With it |
+|---|---|---|
+| `heal`, capacity | 51,069/s | 59,148/s |
+| Split, majority | 18, 528, 540, 1,572 | 8, 14, 24, 163 |
+| First 2 s of the heal | 24, 186, 121, 1,196 | 15, 30, 50, 149 |
+| Rest of the catch-up | 15, 182, 180, 1,269 | 11, 17, 24, 106 |
+| Converged after | 11.4 s | 4.6 s |
+| `failover`, capacity | 61,230/s | 65,932/s |
+| Paused | 14, 151, 117, 774 | 8, 15, 24, 274 |
+| Killed | 15, 419, 317, 1,261 | 8, 17, 25, 49 |
+| Restarted | 15, 251, 155, 1,687 | 8, 15, 24, 84 |
+
+The workers of the majority were then 70 to 85% busy, and their HTTP threads 50 to 60%.

@@ -1,0 +1,51 @@
+package io.purgedb.replication.sync;
+
+import io.purgedb.replication.copy.CopyRole;
+import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.transport.Rpc;
+
+/**
+ * Tells whether a worker is <em>degraded</em>: one of its shards has a copy that is silent, out of
+ * service or catching up, so that the others have more than their usual load.
+ */
+public final class RedundancyMonitor {
+  /** Covers the index backlog that a catch-up leaves. */
+  private static final int MAX_EXTRA_SAMPLE_COUNT = 50;
+
+  private final Rpc rpc;
+  private final LocalCopies copies;
+
+  /** The state outlasts its cause by that cause's duration, so a brief silence costs little. */
+  private volatile int remainingSampleCount;
+
+  public RedundancyMonitor(Rpc rpc, LocalCopies copies) {
+    this.rpc = rpc;
+    this.copies = copies;
+  }
+
+  /** Thread-safe. */
+  public boolean isDegraded() {
+    return remainingSampleCount > 0;
+  }
+
+  /** Call it once per anti-entropy period. */
+  public void takeSample() {
+    boolean lacksCopy = copies.activity.listBusyCopies().stream().anyMatch(this::lacksRedundancy);
+    int sampleCount = remainingSampleCount + (lacksCopy ? 1 : -1);
+    remainingSampleCount = Math.clamp(sampleCount, 0, MAX_EXTRA_SAMPLE_COUNT);
+  }
+
+  private boolean lacksRedundancy(ShardCopy copy) {
+    if (copy.role.getKind() != CopyRole.Kind.HOLDER) {
+      return false;
+    }
+    for (PeerLink link : copy.links) {
+      if (!link.isPeerCurrent() || !rpc.isResponsive(link.getNodeId())) {
+        return true;
+      }
+    }
+    return !copy.isServing() || copy.isStale();
+  }
+}
