@@ -1,4 +1,6 @@
 package io.purgedb.http;
+import java.util.function.BiConsumer;
+import io.purgedb.runtime.Futures;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -61,19 +63,26 @@ final class Exchange {
   }
 
   void start() {
+    CompletableFuture<Route> admission;
     try {
       framing = RequestFraming.parseHead(head);
       request = new Request(head, connection.getLoop());
       request.client = connection.getClient();
-      server
-          .authorizer
-          .admit(request)
-          .whenComplete(
-              (admitted, failure) ->
-                  connection.runOnLoop(getWorkClass(), () -> finishAdmission(admitted, failure)));
+      admission = server.authorizer.admit(request);
     } catch (RuntimeException failure) {
       respondWithFailure(failure);
+      return;
     }
+    if (Futures.isSuccessful(admission)) {
+      finishAdmission(admission.join(), null);
+    } else {
+      continueOnLoop(admission, this::finishAdmission);
+    }
+  }
+
+  private <T> void continueOnLoop(CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> nextStep) {
+    WorkClass workClass = getWorkClass();
+    future.whenComplete((value, failure) -> connection.runOnLoop(workClass, () -> nextStep.accept(value, failure)));
   }
 
   WorkClass getWorkClass() {
@@ -134,7 +143,7 @@ final class Exchange {
     awaitMemory(
         acquireResources(admitted, Objects.requireNonNull(request))
             .awaitBuffers(
-                (long) unreservedBodyBytes * RouteClasses.getBodyExpansionFactor(admitted)),
+                (long) unreservedBodyBytes * admitted.bodyExpansionFactor()),
         () -> finishBody(body));
   }
 
@@ -142,7 +151,7 @@ final class Exchange {
     if (Objects.requireNonNull(route).isSheddable()) {
       accounting.enterLimit(connection.shedder.getLimit(route.workClass()));
     }
-    if (RouteClasses.loadsBatches(route)) {
+    if (route.loadsBatches()) {
       Objects.requireNonNull(resources).startQuery(server.runningQueries, route);
       awaitMemory(
           resources.reserveFirstBatch(route, Objects.requireNonNull(request)),
@@ -159,20 +168,8 @@ final class Exchange {
       startHandler(body);
       return;
     }
-    server
-        .authorizer
-        .readmitRequest(Objects.requireNonNull(route), Objects.requireNonNull(request))
-        .whenComplete(
-            (_, failure) ->
-                connection.runOnLoop(
-                    getWorkClass(),
-                    () -> {
-                      if (failure == null) {
-                        startHandler(body);
-                      } else {
-                        respondWithFailure(failure);
-                      }
-                    }));
+    continueOnLoop(server.authorizer.readmitRequest(Objects.requireNonNull(route), Objects.requireNonNull(request)),
+      (_, failure) -> { if (failure == null) { startHandler(body); } else { respondWithFailure(failure); } });
   }
 
   private void startHandler(BufferedBody body) {
@@ -354,7 +351,7 @@ final class Exchange {
 
   /** An overload by the queries of other tenants sheds no query of this one. */
   private boolean isBelowFairShare() {
-    return RouteClasses.loadsBatches(Objects.requireNonNull(route))
+    return Objects.requireNonNull(route).loadsBatches()
         && server.runningQueries.isBelowFairShare(Objects.requireNonNull(request).getTenant());
   }
 
@@ -398,7 +395,7 @@ final class Exchange {
     } else {
       awaitMemory(
           acquired.awaitBuffers(
-              framing.contentLength() * RouteClasses.getBodyExpansionFactor(route)),
+              framing.contentLength() * route.bodyExpansionFactor()),
           () -> startBody(route, request, 0));
     }
   }
@@ -417,12 +414,12 @@ final class Exchange {
     if (request.resources == null) {
       unreservedBodyBytes += sizeBytes;
     } else {
-      request.resources.reserveBytes((long) sizeBytes * RouteClasses.getBodyExpansionFactor(route));
+      request.resources.reserveBytes((long) sizeBytes * route.bodyExpansionFactor());
     }
   }
 
   private void startBody(Route route, Request request, int maxStreamedBytes) {
-    if (framing.contentLength() * RouteClasses.getBodyExpansionFactor(route)
+    if (framing.contentLength() * route.bodyExpansionFactor()
             > RequestResources.MAX_UNRESERVED_BYTES
         || !framing.canDiscardBody()) {
       monitorClient();
@@ -464,10 +461,7 @@ final class Exchange {
     } catch (RuntimeException | VirtualMachineError failure) {
       result = CompletableFuture.failedFuture(failure);
     }
-    result.whenComplete(
-        (response, failure) ->
-            connection.runOnLoop(getWorkClass(), () -> finishHandler(response, failure)));
-  }
+    continueOnLoop(result, this::finishHandler);}
 
   private void finishHandler(Response response, @Nullable Throwable failure) {
     phase = Phase.RESPONSE;

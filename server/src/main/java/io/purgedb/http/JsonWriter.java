@@ -1,4 +1,7 @@
 package io.purgedb.http;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Revision;
@@ -44,18 +47,18 @@ public final class JsonWriter {
     return endContainer(']');
   }
 
-  public JsonWriter writeName(String name) {
-    return writeName(name.getBytes(StandardCharsets.UTF_8));
-  }
+  public JsonWriter writeName(String name) { return writeString(name).endName(); }
 
-  public JsonWriter writeName(byte[] utf8) {
-    writeString(utf8).append(':');
-    needsComma = false;
-    return this;
-  }
+  public JsonWriter writeName(byte[] utf8) { return writeString(utf8).endName(); }
 
   public JsonWriter writeString(String text) {
-    return writeString(text.getBytes(StandardCharsets.UTF_8));
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (next > Byte.MAX_VALUE || needsEscape((byte) next)) {
+        return writeString(text.getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    return beginContainer('"').appendAscii(text).endContainer('"');
   }
 
   /** Writes valid UTF-8, such as a document id, as a string. */
@@ -64,7 +67,7 @@ public final class JsonWriter {
     int runStart = 0;
     for (int index = 0; index < utf8.length; index++) {
       byte next = utf8[index];
-      if (next == '"' || next == '\\' || (next >= 0 && next < ' ')) {
+      if (needsEscape(next)) {
         append(utf8, runStart, index);
         runStart = index + 1;
         append('\\');
@@ -180,6 +183,10 @@ public final class JsonWriter {
   byte[] getArray() {
     return bytes;
   }
+
+  private static boolean needsEscape(byte next) { return next == '"' || next == '\\' || (next >= 0 && next < ' '); }
+
+  private JsonWriter endName() { append(':'); return endValue(); }
 
   private JsonWriter writeRaw(byte[] json, int start, int end) {
     appendSeparator();

@@ -13,6 +13,7 @@ import io.purgedb.runtime.scheduler.WorkClass;
  * @param maxBodyBytes the limit of the request body, both before and after decompression
  * @param streamsBody whether the handler starts before the body arrives, and reads it from {@link
  *     Request#getBodySource}, without decompression
+ * @param workClass see {@link RouteClasses}, which also derives the remaining components
  */
 public record Route(
     HttpMethod method,
@@ -21,7 +22,7 @@ public record Route(
     int maxBodyBytes,
     boolean streamsBody,
     Handler handler,
-    WorkClass workClass) {
+    WorkClass workClass, boolean needsDatabase, boolean isSheddable, boolean loadsBatches, int bodyExpansionFactor) {
   /** Creates a route with the work class that {@code method} and {@code pattern} imply. */
   public Route(
       HttpMethod method,
@@ -29,30 +30,14 @@ public record Route(
       Access access,
       int maxBodyBytes,
       boolean streamsBody,
-      Handler handler) {
-    this(
-        method,
-        pattern,
-        access,
-        maxBodyBytes,
-        streamsBody,
-        handler,
-        RouteClasses.classifyRoute(method, pattern));
+      Handler handler) { this(method, pattern, access, maxBodyBytes, streamsBody, handler, RouteClasses.classifyRoute(method, pattern)); }
+
+  public Route(HttpMethod method, String pattern, Access access, int maxBodyBytes, boolean streamsBody, Handler handler, WorkClass workClass) {
+    this(method, pattern, access, maxBodyBytes, streamsBody, handler, workClass, pattern.startsWith("/{db}"),
+      RouteClasses.isSheddable(pattern, access, workClass), RouteClasses.loadsBatches(pattern, workClass), RouteClasses.getBodyExpansionFactor(pattern, workClass));
   }
 
-  boolean needsDatabase() {
-    return pattern.startsWith("/{db}");
-  }
 
-  /** Administration and purges are exempt from the limits of an overload. */
-  boolean isSheddable() {
-    boolean isAdminQuery =
-        workClass == WorkClass.QUERY
-            && (access == Access.DATABASE_ADMIN
-                || access == Access.BACKUP
-                || access == Access.SERVER_ADMIN);
-    return workClass != WorkClass.CONTROL
-        && !isAdminQuery
-        && !RouteClasses.PURGE_PATTERNS.contains(pattern);
-  }
+
+
 }

@@ -14,7 +14,7 @@ final class RouteClasses {
       Pattern.compile("/\\{db}(/_design|/_local)?(/\\{[\\w.]+})+");
 
   /** Legal obligations, which an overloaded node still accepts. */
-  static final Set<String> PURGE_PATTERNS = Set.of("/{db}/_purge", "/{db}/_erasures");
+  private static final Set<String> PURGE_PATTERNS = Set.of("/{db}/_purge", "/{db}/_erasures");
 
   private static final Set<String> BULK_PATTERNS =
       Set.of(
@@ -31,10 +31,22 @@ final class RouteClasses {
 
   private RouteClasses() {}
 
+/** Administration and purges are exempt from the limits of an overload. */
+static boolean isSheddable(String pattern, Access access, WorkClass workClass) {
+    boolean isAdminQuery =
+        workClass == WorkClass.QUERY
+            && (access == Access.DATABASE_ADMIN
+                || access == Access.BACKUP
+                || access == Access.SERVER_ADMIN);
+    return workClass != WorkClass.CONTROL
+        && !isAdminQuery
+        && !PURGE_PATTERNS.contains(pattern);
+  }
+
   /** Documents are copied once. Any other body becomes a tree of objects. */
-  static int getBodyExpansionFactor(Route route) {
-    return route.pattern().endsWith("/_bulk_docs")
-            || (route.workClass() == WorkClass.WRITE && !PURGE_PATTERNS.contains(route.pattern()))
+  static int getBodyExpansionFactor(String pattern, WorkClass workClass) {
+    return pattern.endsWith("/_bulk_docs")
+            || (workClass == WorkClass.WRITE && !PURGE_PATTERNS.contains(pattern))
         ? DOCUMENT_EXPANSION_FACTOR
         : TREE_EXPANSION_FACTOR;
   }
@@ -50,10 +62,10 @@ final class RouteClasses {
   }
 
   /** Returns whether the handler loads rows whose size the request body does not bound. */
-  static boolean loadsBatches(Route route) {
-    return (route.workClass() == WorkClass.QUERY || route.workClass() == WorkClass.BULK)
-        && !route.pattern().endsWith("/_bulk_docs")
-        && !route.pattern().endsWith("/_verify");
+  static boolean loadsBatches(String pattern, WorkClass workClass) {
+    return (workClass == WorkClass.QUERY || workClass == WorkClass.BULK)
+        && !pattern.endsWith("/_bulk_docs")
+        && !pattern.endsWith("/_verify");
   }
 
   /** Such a feed usually loads no batch, and reserves each one that it does load. */

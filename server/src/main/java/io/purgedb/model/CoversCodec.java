@@ -108,10 +108,8 @@ final class CoversCodec {
     long tag = readVarLong(buffer);
     int generation = readVarInt(buffer);
     if (isBasicForm(tag, generation)) {
-      Covers covers =
-          new Covers(Covers.toPosition((int) tag, generation), DocumentCodec.readRevisions(buffer));
-      return covers.isEmpty() ? Covers.NONE : covers;
-    }
+      List<Revision> revisions = DocumentCodec.readRevisions(buffer);
+      return tag == 0 && generation == 0 && revisions.isEmpty() ? Covers.NONE : new Covers(Covers.toPosition((int) tag, generation), revisions);}
     int epochCount = (int) (tag / 2);
     int purgedGeneration = readVarInt(buffer);
     if (tag % 2 == 0) {

@@ -71,7 +71,8 @@ public final class Document {
       long stemVersion) {
     this.key = key;
     this.id = id;
-    this.leaves = leaves;
+    // Most documents have one leaf, which this list holds without an array.
+this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
     this.covers = covers;
     this.version = version;
     this.stemVersion = stemVersion;
@@ -115,7 +116,7 @@ public final class Document {
       Covers covers,
       long version,
       long stemVersion) {
-    leaves.sort(isLocalId(id) ? LOCAL_WINNER_FIRST : WINNER_FIRST);
+    if (leaves.size() > 1) { leaves.sort(isLocalId(id) ? LOCAL_WINNER_FIRST : WINNER_FIRST); }
     return new Document(key, leaves.isEmpty() ? NO_ID : id, leaves, covers, version, stemVersion);
   }
 
@@ -130,7 +131,7 @@ public final class Document {
 
   /** A copy answers no read, query or edit for a document with a pending leaf. */
   public boolean hasPendingLeaf() {
-    for (Leaf leaf : leaves) {
+    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
       if (leaf.isPending()) {
         return true;
       }
@@ -139,7 +140,7 @@ public final class Document {
   }
 
   public @Nullable Leaf findLeaf(Revision revision) {
-    for (Leaf leaf : leaves) {
+    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
       if (leaf.revision().equals(revision)) {
         return leaf;
       }
@@ -243,7 +244,7 @@ public final class Document {
 
   /** Returns whether every leaf's {@link Archive} is loaded. */
   public boolean hasFullHistory() {
-    for (Leaf leaf : leaves) {
+    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
       if (leaf.archive().hashes() == null) {
         return false;
       }
@@ -253,7 +254,7 @@ public final class Document {
 
   public int getContentSizeBytes() {
     int sizeBytes = id.length;
-    for (Leaf leaf : leaves) {
+    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
       sizeBytes += leaf.content().getSizeBytes();
     }
     return sizeBytes;
@@ -267,7 +268,7 @@ public final class Document {
     }
     long hash = Hashing.mix(Hashing.mix(key.high(), key.low()), version);
     hash = covers.mixInto(Hashing.mix(hash, stemVersion));
-    for (Leaf leaf : leaves) {
+    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
       hash = leaf.mixInto(hash);
     }
     digest = hash == ABSENT_DIGEST ? 1 : hash;

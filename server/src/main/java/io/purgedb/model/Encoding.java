@@ -34,15 +34,15 @@ public final class Encoding {
   private Encoding() {}
 
   public static void writeVarLong(ByteBuf buffer, long value) {
-    if ((value & ~0x7FL) == 0) {
-      buffer.writeByte((int) value);
-    } else if ((value & ~0x3FFFL) == 0) {
-      buffer.writeShort((int) ((value | 0x80) << Byte.SIZE | value >>> 7));
-    } else {
-      byte[] bytes = new byte[MAX_VAR_LONG_BYTES];
-      buffer.writeBytes(bytes, 0, writeVarLong(bytes, 0, value));
+    long rest = value;
+    for (; (rest & ~0x3FFFL) != 0; rest >>>= 14) {
+      buffer.writeShort((int) (rest << Byte.SIZE | (rest >>> 7 & 0x7F)) | 0x8080);
     }
-  }
+    if (rest < 0x80) {
+      buffer.writeByte((int) rest);
+    } else {
+      buffer.writeShort((int) ((rest | 0x80) << Byte.SIZE | rest >>> 7));
+    }}
 
   /** Writes an unsigned LEB128 number and returns the offset after it. */
   public static int writeVarLong(byte[] target, int offset, long value) {
@@ -65,6 +65,26 @@ public final class Encoding {
         return value;
       }
     }
+  }
+
+  public static long readVarLong(byte[] source, int offset) {
+    long value = 0;
+    for (int index = 0; ; index++) {
+      byte next = source[offset + index];
+      value |= (next & 0x7FL) << (7 * index);
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  /** Returns the offset after the number at {@code offset}, which exceeds {@code limit} if the number does. */
+  public static int skipVarLong(byte[] source, int offset, int limit) {
+    int index = offset;
+    while (index < limit && source[index] < 0) {
+      index++;
+    }
+    return index + 1;
   }
 
   public static int readVarInt(ByteBuf buffer) {
@@ -181,7 +201,7 @@ public final class Encoding {
   }
 
   /** Reads the length of a sequence whose elements take at least one byte each. */
-  private static int readCount(ByteBuf buffer) {
+  static int readCount(ByteBuf buffer) {
     long count = readVarLong(buffer);
     if (count < 0 || count > buffer.readableBytes()) {
       throw new IndexOutOfBoundsException(

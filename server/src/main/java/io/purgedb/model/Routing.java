@@ -65,11 +65,13 @@ public final class Routing {
     sha256.update(hashKey, SECRET_BYTES, SALT_BYTES);
     sha256.update(id, 0, partitionLength > 0 ? partitionLength : id.length);
     long shardIndex =
-        (Integer.toUnsignedLong(ByteBuffer.wrap(sha256.digest()).getInt()) * shardCount) >>> 32;
+        (Integer.toUnsignedLong(Hashing.finishSha256().getInt()) * shardCount) >>> 32;
     long rangeStart = Math.ceilDiv(shardIndex << 32, shardCount);
     long rangeSize = Math.ceilDiv((shardIndex + 1) << 32, shardCount) - rangeStart;
-    DocumentKey hash = DocumentKey.compute(Arrays.copyOf(hashKey, SECRET_BYTES), id);
-    long upperWord = rangeStart + (((hash.high() >>> 32) * rangeSize) >>> 32);
-    return new DocumentKey(upperWord << 32 | (hash.high() & 0xFFFF_FFFFL), hash.low());
-  }
+    sha256.update(hashKey, 0, SECRET_BYTES);
+    sha256.update(id);
+    ByteBuffer hash = Hashing.finishSha256();
+    long high = hash.getLong();
+    long upperWord = rangeStart + (((high >>> 32) * rangeSize) >>> 32);
+    return new DocumentKey(upperWord << 32 | (high & 0xFFFF_FFFFL), hash.getLong());}
 }

@@ -1,4 +1,5 @@
 package io.purgedb.replication.quorum;
+import io.purgedb.runtime.Futures;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -101,19 +102,18 @@ public final class QuorumReplica {
     if (digest != ShardStore.UNKNOWN_DIGEST) {
       return respondWithState(copy, key, digest, null);
     }
-    return copy.store
-        .load(key, request.detail() == Detail.FULL_HISTORY || request.detail() == Detail.REPAIR)
-        .thenCompose(
-            document ->
-                respondWithState(
-                    copy,
-                    key,
-                    document.computeDigest(),
-                    switch (request.detail()) {
+    Detail detail = request.detail();
+    CompletableFuture<Document> load = copy.store.load(key, detail == Detail.FULL_HISTORY || detail == Detail.REPAIR);
+    return Futures.isSuccessful(load) ? respondWithDocument(copy, load.join(), detail) : load.thenCompose(document -> respondWithDocument(copy, document, detail));
+  }
+
+  private CompletableFuture<ReadResponse> respondWithDocument(ShardCopy copy, Document document, Detail detail) {
+    return respondWithState(copy, document.key(), document.computeDigest(),
+                    switch (detail) {
                       case DIGEST -> null;
                       case LEAVES, FULL_HISTORY -> document;
                       case REPAIR -> copy.rules.getRuleSet().removeViolations(document);
-                    }));
+                    });
   }
 
   private static void checkNotPending(ShardCopy copy, DocumentKey key) {

@@ -97,23 +97,20 @@ public final class RecordFormat {
     if (length == 0 || !isTypeCode(bytes[offset])) {
       return null;
     }
-    ByteBuf prefix =
-        Unpooled.wrappedBuffer(bytes)
-            .setIndex(offset + 1, offset + Math.min(length, MAX_PREFIX_BYTES));
-    long metadataSize;
-    long payloadSize;
-    long distance;
-    try {
-      metadataSize = Encoding.readVarLong(prefix);
-      payloadSize = Encoding.readVarLong(prefix);
-      distance = Encoding.readVarLong(prefix);
-    } catch (IndexOutOfBoundsException truncated) {
+    int limit = offset + Math.min(length, MAX_PREFIX_BYTES);
+    int payloadSizeOffset = Encoding.skipVarLong(bytes, offset + 1, limit);
+    int distanceOffset = Encoding.skipVarLong(bytes, payloadSizeOffset, limit);
+    int metadataOffset = Encoding.skipVarLong(bytes, distanceOffset, limit);
+    if (metadataOffset > limit) {
       return null;
     }
-    if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
+    long metadataSize = Encoding.readVarLong(bytes, offset + 1);
+    long payloadSize = Encoding.readVarLong(bytes, payloadSizeOffset);
+    long distance = Encoding.readVarLong(bytes, distanceOffset);
+if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
       return null;
     }
-    int headerSize = prefix.readerIndex() - offset + (int) metadataSize + CHECKSUM_BYTES;
+    int headerSize = metadataOffset - offset + (int) metadataSize + CHECKSUM_BYTES;
     return new LogRecord(
         TYPES[bytes[offset] - RecordType.COMMIT.code],
         position,
