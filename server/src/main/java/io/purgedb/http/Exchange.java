@@ -1,6 +1,4 @@
 package io.purgedb.http;
-import java.util.function.BiConsumer;
-import io.purgedb.runtime.Futures;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,10 +8,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.users.Account;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,9 +80,11 @@ final class Exchange {
     }
   }
 
-  private <T> void continueOnLoop(CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> nextStep) {
+  private <T> void continueOnLoop(
+      CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> nextStep) {
     WorkClass workClass = getWorkClass();
-    future.whenComplete((value, failure) -> connection.runOnLoop(workClass, () -> nextStep.accept(value, failure)));
+    future.whenComplete(
+        (value, failure) -> connection.runOnLoop(workClass, () -> nextStep.accept(value, failure)));
   }
 
   WorkClass getWorkClass() {
@@ -142,8 +144,7 @@ final class Exchange {
     Route admitted = Objects.requireNonNull(route);
     awaitMemory(
         acquireResources(admitted, Objects.requireNonNull(request))
-            .awaitBuffers(
-                (long) unreservedBodyBytes * admitted.bodyExpansionFactor()),
+            .awaitBuffers((long) unreservedBodyBytes * admitted.bodyExpansionFactor()),
         () -> finishBody(body));
   }
 
@@ -168,8 +169,16 @@ final class Exchange {
       startHandler(body);
       return;
     }
-    continueOnLoop(server.authorizer.readmitRequest(Objects.requireNonNull(route), Objects.requireNonNull(request)),
-      (_, failure) -> { if (failure == null) { startHandler(body); } else { respondWithFailure(failure); } });
+    continueOnLoop(
+        server.authorizer.readmitRequest(
+            Objects.requireNonNull(route), Objects.requireNonNull(request)),
+        (_, failure) -> {
+          if (failure == null) {
+            startHandler(body);
+          } else {
+            respondWithFailure(failure);
+          }
+        });
   }
 
   private void startHandler(BufferedBody body) {
@@ -394,8 +403,7 @@ final class Exchange {
       startBody(route, request, maxStreamedBytes);
     } else {
       awaitMemory(
-          acquired.awaitBuffers(
-              framing.contentLength() * route.bodyExpansionFactor()),
+          acquired.awaitBuffers(framing.contentLength() * route.bodyExpansionFactor()),
           () -> startBody(route, request, 0));
     }
   }
@@ -461,7 +469,8 @@ final class Exchange {
     } catch (RuntimeException | VirtualMachineError failure) {
       result = CompletableFuture.failedFuture(failure);
     }
-    continueOnLoop(result, this::finishHandler);}
+    continueOnLoop(result, this::finishHandler);
+  }
 
   private void finishHandler(Response response, @Nullable Throwable failure) {
     phase = Phase.RESPONSE;

@@ -1,7 +1,4 @@
 package io.purgedb.http;
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Revision;
@@ -47,9 +44,13 @@ public final class JsonWriter {
     return endContainer(']');
   }
 
-  public JsonWriter writeName(String name) { return writeString(name).endName(); }
+  public JsonWriter writeName(String name) {
+    return writeString(name).endName();
+  }
 
-  public JsonWriter writeName(byte[] utf8) { return writeString(utf8).endName(); }
+  public JsonWriter writeName(byte[] utf8) {
+    return writeString(utf8).endName();
+  }
 
   public JsonWriter writeString(String text) {
     for (int index = 0; index < text.length(); index++) {
@@ -184,9 +185,14 @@ public final class JsonWriter {
     return bytes;
   }
 
-  private static boolean needsEscape(byte next) { return next == '"' || next == '\\' || (next >= 0 && next < ' '); }
+  private static boolean needsEscape(byte next) {
+    return next == '"' || next == '\\' || (next >= 0 && next < ' ');
+  }
 
-  private JsonWriter endName() { append(':'); return endValue(); }
+  private JsonWriter endName() {
+    append(':');
+    return endValue();
+  }
 
   private JsonWriter writeRaw(byte[] json, int start, int end) {
     appendSeparator();

@@ -22,7 +22,11 @@ public record Route(
     int maxBodyBytes,
     boolean streamsBody,
     Handler handler,
-    WorkClass workClass, boolean needsDatabase, boolean isSheddable, boolean loadsBatches, int bodyExpansionFactor) {
+    WorkClass workClass,
+    boolean needsDatabase,
+    boolean isSheddable,
+    boolean loadsBatches,
+    int bodyExpansionFactor) {
   /** Creates a route with the work class that {@code method} and {@code pattern} imply. */
   public Route(
       HttpMethod method,
@@ -30,14 +34,36 @@ public record Route(
       Access access,
       int maxBodyBytes,
       boolean streamsBody,
-      Handler handler) { this(method, pattern, access, maxBodyBytes, streamsBody, handler, RouteClasses.classifyRoute(method, pattern)); }
-
-  public Route(HttpMethod method, String pattern, Access access, int maxBodyBytes, boolean streamsBody, Handler handler, WorkClass workClass) {
-    this(method, pattern, access, maxBodyBytes, streamsBody, handler, workClass, pattern.startsWith("/{db}"),
-      RouteClasses.isSheddable(pattern, access, workClass), RouteClasses.loadsBatches(pattern, workClass), RouteClasses.getBodyExpansionFactor(pattern, workClass));
+      Handler handler) {
+    this(
+        method,
+        pattern,
+        access,
+        maxBodyBytes,
+        streamsBody,
+        handler,
+        RouteClasses.classifyRoute(method, pattern));
   }
 
-
-
-
+  public Route(
+      HttpMethod method,
+      String pattern,
+      Access access,
+      int maxBodyBytes,
+      boolean streamsBody,
+      Handler handler,
+      WorkClass workClass) {
+    this(
+        method,
+        pattern,
+        access,
+        maxBodyBytes,
+        streamsBody,
+        handler,
+        workClass,
+        pattern.startsWith("/{db}"),
+        RouteClasses.isSheddable(pattern, access, workClass),
+        RouteClasses.loadsBatches(pattern, workClass),
+        RouteClasses.getBodyExpansionFactor(pattern, workClass));
+  }
 }

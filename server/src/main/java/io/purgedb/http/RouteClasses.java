@@ -31,16 +31,14 @@ final class RouteClasses {
 
   private RouteClasses() {}
 
-/** Administration and purges are exempt from the limits of an overload. */
-static boolean isSheddable(String pattern, Access access, WorkClass workClass) {
+  /** Administration and purges are exempt from the limits of an overload. */
+  static boolean isSheddable(String pattern, Access access, WorkClass workClass) {
     boolean isAdminQuery =
         workClass == WorkClass.QUERY
             && (access == Access.DATABASE_ADMIN
                 || access == Access.BACKUP
                 || access == Access.SERVER_ADMIN);
-    return workClass != WorkClass.CONTROL
-        && !isAdminQuery
-        && !PURGE_PATTERNS.contains(pattern);
+    return workClass != WorkClass.CONTROL && !isAdminQuery && !PURGE_PATTERNS.contains(pattern);
   }
 
   /** Documents are copied once. Any other body becomes a tree of objects. */

@@ -109,7 +109,10 @@ final class CoversCodec {
     int generation = readVarInt(buffer);
     if (isBasicForm(tag, generation)) {
       List<Revision> revisions = DocumentCodec.readRevisions(buffer);
-      return tag == 0 && generation == 0 && revisions.isEmpty() ? Covers.NONE : new Covers(Covers.toPosition((int) tag, generation), revisions);}
+      return tag == 0 && generation == 0 && revisions.isEmpty()
+          ? Covers.NONE
+          : new Covers(Covers.toPosition((int) tag, generation), revisions);
+    }
     int epochCount = (int) (tag / 2);
     int purgedGeneration = readVarInt(buffer);
     if (tag % 2 == 0) {

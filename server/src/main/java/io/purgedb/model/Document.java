@@ -72,7 +72,7 @@ public final class Document {
     this.key = key;
     this.id = id;
     // Most documents have one leaf, which this list holds without an array.
-this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
+    this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
     this.covers = covers;
     this.version = version;
     this.stemVersion = stemVersion;
@@ -116,7 +116,9 @@ this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
       Covers covers,
       long version,
       long stemVersion) {
-    if (leaves.size() > 1) { leaves.sort(isLocalId(id) ? LOCAL_WINNER_FIRST : WINNER_FIRST); }
+    if (leaves.size() > 1) {
+      leaves.sort(isLocalId(id) ? LOCAL_WINNER_FIRST : WINNER_FIRST);
+    }
     return new Document(key, leaves.isEmpty() ? NO_ID : id, leaves, covers, version, stemVersion);
   }
 
@@ -131,7 +133,8 @@ this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
 
   /** A copy answers no read, query or edit for a document with a pending leaf. */
   public boolean hasPendingLeaf() {
-    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
+    for (int index = 0; index < leaves.size(); index++) {
+      Leaf leaf = leaves.get(index);
       if (leaf.isPending()) {
         return true;
       }
@@ -140,7 +143,8 @@ this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
   }
 
   public @Nullable Leaf findLeaf(Revision revision) {
-    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
+    for (int index = 0; index < leaves.size(); index++) {
+      Leaf leaf = leaves.get(index);
       if (leaf.revision().equals(revision)) {
         return leaf;
       }
@@ -244,7 +248,8 @@ this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
 
   /** Returns whether every leaf's {@link Archive} is loaded. */
   public boolean hasFullHistory() {
-    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
+    for (int index = 0; index < leaves.size(); index++) {
+      Leaf leaf = leaves.get(index);
       if (leaf.archive().hashes() == null) {
         return false;
       }
@@ -254,7 +259,8 @@ this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
 
   public int getContentSizeBytes() {
     int sizeBytes = id.length;
-    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
+    for (int index = 0; index < leaves.size(); index++) {
+      Leaf leaf = leaves.get(index);
       sizeBytes += leaf.content().getSizeBytes();
     }
     return sizeBytes;
@@ -268,7 +274,8 @@ this.leaves = leaves.size() == 1 ? List.of(leaves.get(0)) : leaves;
     }
     long hash = Hashing.mix(Hashing.mix(key.high(), key.low()), version);
     hash = covers.mixInto(Hashing.mix(hash, stemVersion));
-    for (int index = 0; index < leaves.size(); index++) { Leaf leaf = leaves.get(index);
+    for (int index = 0; index < leaves.size(); index++) {
+      Leaf leaf = leaves.get(index);
       hash = leaf.mixInto(hash);
     }
     digest = hash == ABSENT_DIGEST ? 1 : hash;

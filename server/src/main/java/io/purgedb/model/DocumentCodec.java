@@ -65,12 +65,17 @@ public final class DocumentCodec {
   }
 
   public static void writeRevisions(ByteBuf buffer, List<Revision> revisions) {
-    writeVarLong(buffer, revisions.size()); for (int index = 0; index < revisions.size(); index++) { writeRevision(buffer, revisions.get(index)); }
+    writeVarLong(buffer, revisions.size());
+    for (int index = 0; index < revisions.size(); index++) {
+      writeRevision(buffer, revisions.get(index));
+    }
   }
 
   public static List<Revision> readRevisions(ByteBuf buffer) {
     Revision[] revisions = new Revision[Encoding.readCount(buffer)];
-    for (int index = 0; index < revisions.length; index++) { revisions[index] = readRevision(buffer); }
+    for (int index = 0; index < revisions.length; index++) {
+      revisions[index] = readRevision(buffer);
+    }
     return List.of(revisions);
   }
 
@@ -104,7 +109,11 @@ public final class DocumentCodec {
   /** Writes {@code document} without its key, with those archives that are loaded. */
   public static void writeDocument(ByteBuf buffer, Document document) {
     writeBytes(buffer, document.id());
-    List<Leaf> leaves = document.leaves(); writeVarLong(buffer, leaves.size()); for (int index = 0; index < leaves.size(); index++) { writeLeaf(buffer, leaves.get(index)); }
+    List<Leaf> leaves = document.leaves();
+    writeVarLong(buffer, leaves.size());
+    for (int index = 0; index < leaves.size(); index++) {
+      writeLeaf(buffer, leaves.get(index));
+    }
     writeCovers(buffer, document.covers());
     writeVarLong(buffer, document.version());
     writeVarLong(buffer, document.stemVersion());
@@ -156,11 +165,15 @@ public final class DocumentCodec {
     writeContent(buffer, leaf.content(), hasOwnLineage ? OWN_LINEAGE_FLAG : 0);
   }
 
-  private static List<Leaf> readLeaves(ByteBuf buffer) { Leaf[] leaves = new Leaf[Encoding.readCount(buffer)];
-    for (int index = 0; index < leaves.length; index++) { leaves[index] = readLeaf(buffer); }
-    return List.of(leaves); }
+  private static List<Leaf> readLeaves(ByteBuf buffer) {
+    Leaf[] leaves = new Leaf[Encoding.readCount(buffer)];
+    for (int index = 0; index < leaves.length; index++) {
+      leaves[index] = readLeaf(buffer);
+    }
+    return List.of(leaves);
+  }
 
-    private static Leaf readLeaf(ByteBuf buffer) {
+  private static Leaf readLeaf(ByteBuf buffer) {
     Revision revision = readRevision(buffer);
     int epoch = readVarInt(buffer);
     long version = readVarLong(buffer);

@@ -9,7 +9,8 @@ public record DocumentKey(long high, long low) implements Comparable<DocumentKey
   public static DocumentKey compute(byte[] hashKey, byte[] documentId) {
     MessageDigest sha256 = Hashing.getSha256();
     sha256.update(hashKey);
-    sha256.update(documentId); ByteBuffer hash = Hashing.finishSha256();
+    sha256.update(documentId);
+    ByteBuffer hash = Hashing.finishSha256();
     return new DocumentKey(hash.getLong(), hash.getLong());
   }
 

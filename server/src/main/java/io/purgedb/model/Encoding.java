@@ -42,7 +42,8 @@ public final class Encoding {
       buffer.writeByte((int) rest);
     } else {
       buffer.writeShort((int) ((rest | 0x80) << Byte.SIZE | rest >>> 7));
-    }}
+    }
+  }
 
   /** Writes an unsigned LEB128 number and returns the offset after it. */
   public static int writeVarLong(byte[] target, int offset, long value) {
@@ -78,7 +79,10 @@ public final class Encoding {
     }
   }
 
-  /** Returns the offset after the number at {@code offset}, which exceeds {@code limit} if the number does. */
+  /**
+   * Returns the offset after the number at {@code offset}, which exceeds {@code limit} if the
+   * number does.
+   */
   public static int skipVarLong(byte[] source, int offset, int limit) {
     int index = offset;
     while (index < limit && source[index] < 0) {

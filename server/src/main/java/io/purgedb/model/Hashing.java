@@ -1,8 +1,8 @@
 package io.purgedb.model;
+
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
-import io.netty.util.concurrent.FastThreadLocal;
-
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -10,19 +10,21 @@ import java.security.NoSuchAlgorithmException;
 public final class Hashing {
   private record Sha256(MessageDigest digest, ByteBuffer output) {}
 
-  private static final FastThreadLocal<Sha256> SHA_256 = new FastThreadLocal<>() {
-    @Override
-    protected Sha256 initialValue() {
-      MessageDigest digest = createSha256();
-      return new Sha256(digest, ByteBuffer.allocate(digest.getDigestLength()));
-    }
-  };
+  private static final FastThreadLocal<Sha256> SHA_256 =
+      new FastThreadLocal<>() {
+        @Override
+        protected Sha256 initialValue() {
+          MessageDigest digest = createSha256();
+          return new Sha256(digest, ByteBuffer.allocate(digest.getDigestLength()));
+        }
+      };
 
   private Hashing() {}
 
   /** Returns the calling thread's SHA-256 instance; the caller must finish its digest. */
   public static MessageDigest getSha256() {
-    return SHA_256.get().digest(); }
+    return SHA_256.get().digest();
+  }
 
   /** Finishes {@link #getSha256}. The result is valid until the thread's next call. */
   static ByteBuffer finishSha256() {

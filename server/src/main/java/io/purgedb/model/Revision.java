@@ -60,7 +60,8 @@ public record Revision(int generation, long hashHigh, long hashLow)
     MessageDigest sha256 = Hashing.getSha256();
     sha256.update(header.array());
     sha256.update(content.body());
-    sha256.update(content.attachments()); ByteBuffer hash = Hashing.finishSha256();
+    sha256.update(content.attachments());
+    ByteBuffer hash = Hashing.finishSha256();
     return new Revision(Math.addExact(base.generation, 1), hash.getLong(), hash.getLong());
   }
 

@@ -64,8 +64,7 @@ public final class Routing {
     MessageDigest sha256 = Hashing.getSha256();
     sha256.update(hashKey, SECRET_BYTES, SALT_BYTES);
     sha256.update(id, 0, partitionLength > 0 ? partitionLength : id.length);
-    long shardIndex =
-        (Integer.toUnsignedLong(Hashing.finishSha256().getInt()) * shardCount) >>> 32;
+    long shardIndex = (Integer.toUnsignedLong(Hashing.finishSha256().getInt()) * shardCount) >>> 32;
     long rangeStart = Math.ceilDiv(shardIndex << 32, shardCount);
     long rangeSize = Math.ceilDiv((shardIndex + 1) << 32, shardCount) - rangeStart;
     sha256.update(hashKey, 0, SECRET_BYTES);
@@ -73,5 +72,6 @@ public final class Routing {
     ByteBuffer hash = Hashing.finishSha256();
     long high = hash.getLong();
     long upperWord = rangeStart + (((high >>> 32) * rangeSize) >>> 32);
-    return new DocumentKey(upperWord << 32 | (high & 0xFFFF_FFFFL), hash.getLong());}
+    return new DocumentKey(upperWord << 32 | (high & 0xFFFF_FFFFL), hash.getLong());
+  }
 }

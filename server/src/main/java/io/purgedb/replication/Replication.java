@@ -254,6 +254,10 @@ public final class Replication implements ChangeCursors {
     return metadataService.getCurrent();
   }
 
+  public DocumentReader getReader() {
+    return reader;
+  }
+
   /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */
   public CompletableFuture<Document> read(
       ReplicaSet replicaSet, DocumentKey key, byte[] id, boolean needsFullHistory) {

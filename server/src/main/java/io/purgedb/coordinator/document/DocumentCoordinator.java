@@ -12,9 +12,10 @@ import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.chunk.ChunkPermit;
-import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.runtime.Callback;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each document request on the worker that owns its shard. */
 public final class DocumentCoordinator implements DocumentService, ChunkService {
@@ -47,16 +49,9 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
     DocumentKey key = database.computeKey(id);
     // A read in another class may be a step of an erasure order.
     boolean isSheddable = WorkClass.getCurrent() == WorkClass.READ && !HiddenIds.isHidden(id);
-    return runRequest(
-            database.getShard(key),
-            isSheddable,
-            (worker, replicaSet) -> worker.read(replicaSet, key, id, needsFullHistory))
-        .exceptionallyCompose(
-            failure ->
-                HiddenIds.isHidden(id)
-                    ? CompletableFuture.failedFuture(failure)
-                    : retryOnReplacement(
-                        database, failure, replacement -> read(replacement, id, needsFullHistory)));
+    return new DocumentRead(
+            database, database.getShard(key), isSheddable, key, id, needsFullHistory)
+        .submitRequest();
   }
 
   /**
@@ -99,14 +94,20 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
       ShardId shard,
       boolean isSheddable,
       BiFunction<Replication, ReplicaSet, CompletableFuture<T>> operation) {
-    if (!isSheddable) {
-      return runOnWorker(shard, operation);
-    }
-    ReplicaSetLimits limits = limitsByWorkerIndex.get(shard.getWorkerIndex(workers.size()));
-    return runOnWorker(
-        shard,
-        (worker, replicaSet) ->
-            limits.runRequest(replicaSet, () -> operation.apply(worker, replicaSet)));
+    return new ShardRequest<T>(getWorker(shard), shard, findLimits(shard, isSheddable)) {
+      @Override
+      void startOperation(ReplicaSet replicaSet) {
+        Futures.attachCallback(getLoop(), operation.apply(worker, replicaSet), this);
+      }
+    }.submitRequest();
+  }
+
+  private Replication getWorker(ShardId shard) {
+    return workers.get(shard.getWorkerIndex(workers.size()));
+  }
+
+  private @Nullable ReplicaSetLimits findLimits(ShardId shard, boolean isSheddable) {
+    return isSheddable ? limitsByWorkerIndex.get(shard.getWorkerIndex(workers.size())) : null;
   }
 
   @Override
@@ -136,22 +137,45 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   /** Runs {@code operation} on the loop of the worker that owns {@code shard}. */
   public <T> CompletableFuture<T> runOnWorker(
       ShardId shard, BiFunction<Replication, ReplicaSet, CompletableFuture<T>> operation) {
-    Replication worker = workers.get(shard.getWorkerIndex(workers.size()));
-    QuorumContext context = worker.getContext();
-    CompletableFuture<T> result = new CompletableFuture<>();
-    context
-        .loop()
-        .execute(
-            () -> {
-              try {
-                context.handleOutcome(
-                    operation.apply(worker, worker.getReplicaSet(shard)),
-                    result::complete,
-                    result::completeExceptionally);
-              } catch (DatabaseException error) {
-                result.completeExceptionally(error);
-              }
-            });
-    return result;
+    return runRequest(shard, false, operation);
+  }
+
+  private final class DocumentRead extends ShardRequest<Document> {
+    private final DatabaseInfo database;
+    private final DocumentKey key;
+    private final byte[] id;
+    private final boolean needsFullHistory;
+
+    DocumentRead(
+        DatabaseInfo database,
+        ShardId shard,
+        boolean isSheddable,
+        DocumentKey key,
+        byte[] id,
+        boolean needsFullHistory) {
+      super(getWorker(shard), shard, findLimits(shard, isSheddable));
+      this.database = database;
+      this.key = key;
+      this.id = id;
+      this.needsFullHistory = needsFullHistory;
+    }
+
+    @Override
+    void startOperation(ReplicaSet replicaSet) {
+      worker.getReader().readDocument(replicaSet, key, id, needsFullHistory, this);
+    }
+
+    @Override
+    void handleFailure(DatabaseException error) {
+      if (HiddenIds.isHidden(id)) {
+        super.handleFailure(error);
+      } else {
+        Futures.attachCallback(
+            getLoop(),
+            retryOnReplacement(
+                database, error, replacement -> read(replacement, id, needsFullHistory)),
+            Callback.createForFuture(result));
+      }
+    }
   }
 }

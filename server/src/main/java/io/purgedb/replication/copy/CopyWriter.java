@@ -21,7 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -203,19 +202,24 @@ public final class CopyWriter {
   public CompletableFuture<Document> loadSynced(
       ShardCopy copy, DocumentKey key, boolean needsFullHistory) {
     CompletableFuture<Document> load = copy.store.load(key, needsFullHistory);
-    boolean isImmediate = load.isDone();
-    return load.thenCompose(
-        document -> {
-          CompletableFuture<Void> sync = copy.store.awaitSync(key);
-          if (isImmediate && sync.state() == Future.State.SUCCESS) {
-            return load;
-          }
-          return sync.thenCompose(
-              _ ->
-                  copy.store.getDigest(key) == document.computeDigest()
-                      ? CompletableFuture.completedFuture(document)
-                      : loadSynced(copy, key, needsFullHistory));
-        });
+    if (!Futures.isSuccessful(load)) {
+      return load.thenCompose(
+          document ->
+              confirmAfterSync(copy, copy.store.awaitSync(key), document, needsFullHistory));
+    }
+    CompletableFuture<Void> sync = copy.store.awaitSync(key);
+    return Futures.isSuccessful(sync)
+        ? load
+        : confirmAfterSync(copy, sync, load.join(), needsFullHistory);
+  }
+
+  private CompletableFuture<Document> confirmAfterSync(
+      ShardCopy copy, CompletableFuture<Void> sync, Document document, boolean needsFullHistory) {
+    return sync.thenCompose(
+        _ ->
+            copy.store.getDigest(document.key()) == document.computeDigest()
+                ? CompletableFuture.completedFuture(document)
+                : loadSynced(copy, document.key(), needsFullHistory));
   }
 
   /**

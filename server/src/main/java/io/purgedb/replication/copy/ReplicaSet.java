@@ -4,6 +4,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ public final class ReplicaSet {
 
   private final ShardId shard;
   private final int[] nodeIds;
+  private final long nodeSetHash;
   private final @Nullable ShardCopy localCopy;
   private final Rpc rpc;
   private final int[] localFirstOrder;
@@ -46,6 +48,7 @@ public final class ReplicaSet {
       long nowNanos) {
     this.shard = shard;
     this.nodeIds = nodeIds.stream().mapToInt(Integer::intValue).toArray();
+    this.nodeSetHash = nodeIds.stream().mapToLong(id -> HashCommon.murmurHash3(id + 1L)).sum();
     this.localCopy = localCopy;
     this.rpc = rpc;
     retryBudget = new RetryBudget(nowNanos);
@@ -106,6 +109,11 @@ public final class ReplicaSet {
 
   public boolean hasLocalCopy() {
     return localCopy != null;
+  }
+
+  /** Returns a hash of the node ids that does not depend on their order. */
+  public long getNodeSetHash() {
+    return nodeSetHash;
   }
 
   public ShardId getShard() {

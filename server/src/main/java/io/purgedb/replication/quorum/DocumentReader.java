@@ -9,6 +9,8 @@ import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.quorum.ForwardedRead.Request;
 import io.purgedb.replication.quorum.ForwardedRead.Response;
+import io.purgedb.runtime.Callback;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -32,17 +34,29 @@ public final class DocumentReader {
   /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */
   public CompletableFuture<Document> readDocument(
       ReplicaSet replicaSet, DocumentKey key, byte[] id, boolean needsFullHistory) {
+    CompletableFuture<Document> result = new CompletableFuture<>();
+    readDocument(replicaSet, key, id, needsFullHistory, Callback.createForFuture(result));
+    return result;
+  }
+
+  public void readDocument(
+      ReplicaSet replicaSet,
+      DocumentKey key,
+      byte[] id,
+      boolean needsFullHistory,
+      Callback<Document> callback) {
     Request request = new Request(replicaSet.getShard(), key, id, needsFullHistory);
     if (!replicaSet.hasLocalCopy() && replicaSet.getCopyCount() > 1) {
       long nowNanos = context.loop().getNanos();
       int[] order = replicaSet.getLocalFirstOrder(context.getForwardingHealth(), nowNanos);
       if (replicaSet.isUsable(order[0])) {
-        return new ForwardedRead(context, replicaSet, request, order, nowNanos).start();
+        new ForwardedRead(context, replicaSet, request, order, nowNanos, callback).start();
+        return;
       }
     }
     ShardCopy copy = copies.findCopy(request.shard());
     long sizeBytes = copy == null ? 0 : copy.store.getRecordSizeBytes(key);
-    return readQuorum(sizeBytes, replicaSet, request);
+    readQuorum(sizeBytes, replicaSet, request, callback);
   }
 
   private boolean isLargeReadQueueFull() {
@@ -57,27 +71,37 @@ public final class DocumentReader {
     if (replicaSet == null) {
       throw copies.createRefusal(request.shard());
     }
-    return readQuorum(copy.store.getRecordSizeBytes(request.key()), replicaSet, request)
-        .thenApply(document -> new Response(copy.isStale(), document));
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    readQuorum(
+        copy.store.getRecordSizeBytes(request.key()),
+        replicaSet,
+        request,
+        Callback.create(
+            document -> response.complete(new Response(copy.isStale(), document)),
+            response::completeExceptionally));
+    return response;
   }
 
   /**
    * A read retains a response of each copy until two agree, so a large one first waits for memory.
    */
-  private CompletableFuture<Document> readQuorum(
-      long sizeBytes, ReplicaSet replicaSet, Request request) {
-    if (sizeBytes >= ShardStore.LARGE_RECORD_BYTES && isLargeReadQueueFull()) {
-      return CompletableFuture.failedFuture(
+  private void readQuorum(
+      long sizeBytes, ReplicaSet replicaSet, Request request, Callback<Document> callback) {
+    if (sizeBytes < ShardStore.LARGE_RECORD_BYTES) {
+      QuorumRead.start(context, replicaSet, request, callback);
+    } else if (isLargeReadQueueFull()) {
+      callback.onFailure(
           Refusals.createOverloaded(
               MAX_WAITING_LARGE_READ_COUNT + " reads of large documents are waiting for memory."));
+    } else {
+      CompletableFuture<Document> read =
+          context
+              .loop()
+              .runWithMemory(
+                  MemoryPool.BATCH,
+                  sizeBytes * replicaSet.getCopyCount(),
+                  () -> QuorumRead.start(context, replicaSet, request));
+      Futures.attachCallback(context.loop(), read, callback);
     }
-    return sizeBytes < ShardStore.LARGE_RECORD_BYTES
-        ? QuorumRead.start(context, replicaSet, request)
-        : context
-            .loop()
-            .runWithMemory(
-                MemoryPool.BATCH,
-                sizeBytes * replicaSet.getCopyCount(),
-                () -> QuorumRead.start(context, replicaSet, request));
   }
 }

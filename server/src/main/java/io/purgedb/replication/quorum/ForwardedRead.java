@@ -22,14 +22,13 @@ import io.purgedb.transport.Method;
 import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Forwards a read from a node without a copy to one copy, which runs the {@link QuorumRead} inside
  * its replica set, where messages share packets. If that copy is slow or fails, the node reads from
  * the other two directly, which takes one round trip instead of two.
  */
-final class ForwardedRead implements PeerHealth.Watcher {
+final class ForwardedRead implements PeerHealth.Watcher, Callback<Document> {
   /** {@code id} is for the purge record that a repair may append. */
   record Request(ShardId shard, DocumentKey key, byte[] id, boolean needsFullHistory) {}
 
@@ -54,12 +53,19 @@ final class ForwardedRead implements PeerHealth.Watcher {
   private final Request request;
   private final int[] order;
   private final long startNanos;
-  private final CompletableFuture<Document> result = new CompletableFuture<>();
+  private final Callback<Document> callback;
+  private boolean isComplete;
   private boolean isHedged;
 
   /** {@code order} has the copy indexes, starting with the target. */
   ForwardedRead(
-      QuorumContext context, ReplicaSet replicaSet, Request request, int[] order, long nowNanos) {
+      QuorumContext context,
+      ReplicaSet replicaSet,
+      Request request,
+      int[] order,
+      long nowNanos,
+      Callback<Document> callback) {
+    this.callback = callback;
     this.context = context;
     this.health = context.getForwardingHealth();
     this.replicaSet = replicaSet;
@@ -68,20 +74,40 @@ final class ForwardedRead implements PeerHealth.Watcher {
     this.startNanos = nowNanos;
   }
 
-  CompletableFuture<Document> start() {
+  void start() {
     int nodeId = replicaSet.getNodeId(order[0]);
     health.recordRequest(nodeId, startNanos);
-    context.handleOutcome(
-        context.rpc().call(nodeId, METHOD, request, QuorumProtocol.TIMEOUT_NANOS),
-        this::receiveResponse,
-        this::receiveError);
+    context
+        .rpc()
+        .startCall(
+            nodeId,
+            METHOD,
+            request,
+            QuorumProtocol.TIMEOUT_NANOS,
+            Callback.create(this::receiveResponse, this::receiveError));
     health.watch(this, startNanos);
-    return result;
+  }
+
+  /** Takes the first outcome of the forwarded call and of its hedge. */
+  @Override
+  public void onSuccess(Document document) {
+    if (!isComplete) {
+      isComplete = true;
+      callback.onSuccess(document);
+    }
+  }
+
+  @Override
+  public void onFailure(DatabaseException error) {
+    if (!isComplete) {
+      isComplete = true;
+      callback.onFailure(error);
+    }
   }
 
   @Override
   public boolean isFinished() {
-    return isHedged || result.isDone();
+    return isHedged || isComplete;
   }
 
   @Override
@@ -100,7 +126,7 @@ final class ForwardedRead implements PeerHealth.Watcher {
     if (response.isStale()) {
       replicaSet.avoidCopy(order[0], nowNanos);
     }
-    result.complete(response.document());
+    onSuccess(response.document());
   }
 
   private void receiveError(DatabaseException error) {
@@ -109,7 +135,7 @@ final class ForwardedRead implements PeerHealth.Watcher {
       return;
     }
     if ((Rpc.isShed(error) || Refusals.isFinal(error)) && !health.tryAcquireHedge()) {
-      result.completeExceptionally(error);
+      onFailure(error);
     } else {
       readDirectly();
     }
@@ -118,8 +144,7 @@ final class ForwardedRead implements PeerHealth.Watcher {
   private void readDirectly() {
     isHedged = true;
     int[] hedgeOrder = {order[1], order[2], order[0]};
-    new QuorumRead(
-            context, replicaSet, request, hedgeOrder, startNanos, Callback.createForFuture(result))
+    new QuorumRead(context, replicaSet, request, hedgeOrder, startNanos, this)
         .start(context.loop().getNanos());
   }
 

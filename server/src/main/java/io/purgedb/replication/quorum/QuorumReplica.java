@@ -1,11 +1,7 @@
 package io.purgedb.replication.quorum;
-import io.purgedb.runtime.Futures;
 
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.DocumentSizes;
-import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.replication.copy.ContentStamps;
@@ -15,21 +11,16 @@ import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ShardCopy;
-import io.purgedb.replication.quorum.ProposalProtocol.ProposeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.MergeRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
 import io.purgedb.rule.RuleSet;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Rpc;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +28,11 @@ import org.jspecify.annotations.Nullable;
  * state.
  */
 public final class QuorumReplica {
-  private final QuorumContext context;
   private final LocalCopies copies;
   private final CopyWriter writer;
-  private final ProposalLocks locks;
-  private final ContentStamps stamps;
-  private final EditGate gate;
-  private final AppliedRequests appliedRequests = new AppliedRequests();
 
-  /** The unfinished loads of the states that received proposals expect. */
-  private final Map<DocumentKey, List<CompletableFuture<Document>>> pendingLoads = new HashMap<>();
+  private final EditGate gate;
+  private final ProposalReplica proposals;
 
   public QuorumReplica(
       QuorumContext context,
@@ -55,29 +41,16 @@ public final class QuorumReplica {
       ProposalLocks locks,
       ContentStamps stamps,
       EditGate gate) {
-    this.context = context;
     this.copies = copies;
     this.writer = writer;
-    this.locks = locks;
-    this.stamps = stamps;
     this.gate = gate;
+    proposals = new ProposalReplica(context, copies, writer, locks, stamps, gate);
   }
 
   public void registerMethods(Rpc rpc) {
 
     rpc.register(QuorumProtocol.READ, this::serveReadRequest);
-    rpc.register(
-        ProposalProtocol.PROPOSE,
-        (_, entries, sendInterim) -> {
-          ProposalResponder responder =
-              new ProposalResponder(context.loop(), entries.size(), sendInterim);
-          entries.forEach(entry -> serveProposal(entry, responder));
-          return responder.finalResponse;
-        });
-    rpc.register(
-        QuorumProtocol.QUERY_APPLIED,
-        query -> CompletableFuture.completedFuture(appliedRequests.containsTag(query.tag())));
-    rpc.register(QuorumProtocol.WITHDRAW, this::refuseWaitingProposals);
+    proposals.registerMethods(rpc);
     rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
   }
 
@@ -103,17 +76,24 @@ public final class QuorumReplica {
       return respondWithState(copy, key, digest, null);
     }
     Detail detail = request.detail();
-    CompletableFuture<Document> load = copy.store.load(key, detail == Detail.FULL_HISTORY || detail == Detail.REPAIR);
-    return Futures.isSuccessful(load) ? respondWithDocument(copy, load.join(), detail) : load.thenCompose(document -> respondWithDocument(copy, document, detail));
+    CompletableFuture<Document> load =
+        copy.store.load(key, detail == Detail.FULL_HISTORY || detail == Detail.REPAIR);
+    return Futures.isSuccessful(load)
+        ? respondWithDocument(copy, load.join(), detail)
+        : load.thenCompose(document -> respondWithDocument(copy, document, detail));
   }
 
-  private CompletableFuture<ReadResponse> respondWithDocument(ShardCopy copy, Document document, Detail detail) {
-    return respondWithState(copy, document.key(), document.computeDigest(),
-                    switch (detail) {
-                      case DIGEST -> null;
-                      case LEAVES, FULL_HISTORY -> document;
-                      case REPAIR -> copy.rules.getRuleSet().removeViolations(document);
-                    });
+  private CompletableFuture<ReadResponse> respondWithDocument(
+      ShardCopy copy, Document document, Detail detail) {
+    return respondWithState(
+        copy,
+        document.key(),
+        document.computeDigest(),
+        switch (detail) {
+          case DIGEST -> null;
+          case LEAVES, FULL_HISTORY -> document;
+          case REPAIR -> copy.rules.getRuleSet().removeViolations(document);
+        });
   }
 
   private static void checkNotPending(ShardCopy copy, DocumentKey key) {
@@ -132,120 +112,6 @@ public final class QuorumReplica {
     long ruleDigest = copy.rules.getRuleSet().getRuleDigest();
     return respondAfterSync(
         copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, ruleDigest, document));
-  }
-
-  private void serveProposal(ProposalProtocol.Entry entry, ProposalResponder responder) {
-    ProposeRequest request = entry.request();
-    Consumer<DatabaseException> onError =
-        error -> responder.addOutcome(new ProposalProtocol.Failed(entry.index(), error));
-    try {
-      ShardCopy copy = getServingCopy(request.shard());
-      context.handleOutcome(
-          applyProposal(copy, request, false, null),
-          response -> {
-            ProposalProtocol.Outcome answer =
-                new ProposalProtocol.Answered(entry.index(), response);
-            if (response.isStored()) {
-              responder.addOutcome(new ProposalProtocol.Applied(entry.index(), response.vote()));
-              context.handleOutcome(
-                  copy.store.awaitSync(request.key()), _ -> responder.addOutcome(answer), onError);
-            } else {
-              responder.addOutcome(answer);
-            }
-          },
-          onError);
-    } catch (DatabaseException error) {
-      onError.accept(error);
-    }
-  }
-
-  /**
-   * Completes in the task that applies or refuses {@code request}.
-   *
-   * @param knownResult the result of the mutation on the expected state, if it was computed
-   */
-  private CompletableFuture<StoreResponse> applyProposal(
-      ShardCopy copy,
-      ProposeRequest request,
-      boolean needsFullHistory,
-      @Nullable Document knownResult) {
-    gate.checkNotDeleting(request.shard().databaseId());
-    Mutation mutation = request.mutation();
-    writer.checkCapacity(copy, mutation);
-    long digest = copy.store.getDigest(request.key());
-    if (digest != request.expectedDigest() && digest != ShardStore.UNKNOWN_DIGEST) {
-      return CompletableFuture.completedFuture(createResponse(copy, false));
-    }
-    return loadUnlessWithdrawn(copy, request.key(), needsFullHistory)
-        .thenCompose(
-            document -> {
-              // A copy with its own proposal in flight refuses, so that only one of the two wins.
-              if (!copy.isServing()
-                  || locks.isLocked(request.key())
-                  || !stamps.acceptsStamp(
-                      copy, request.key(), ContentStamps.getStamp(mutation), request.proposerVote())
-                  || document.computeDigest() != request.expectedDigest()
-                  || !copy.rules.permitsProposal(document, mutation, request.ruleDigest())) {
-                return CompletableFuture.completedFuture(
-                    new StoreResponse(
-                        copy.getVote(),
-                        copy.isStale(),
-                        false,
-                        stamps.getPromisedStamp(request.key())));
-              }
-              if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
-                return applyProposal(copy, request, true, knownResult);
-              }
-              if (knownResult == null
-                  && mutation instanceof Mutation.AddCovers
-                  && document.hasFullHistory()
-                  && DocumentSizes.hasLongHistory(document)) {
-                return context
-                    .loop()
-                    .offload(() -> mutation.applyTo(document))
-                    .thenCompose(result -> applyProposal(copy, request, true, result));
-              }
-              Document next = knownResult != null ? knownResult : mutation.applyTo(document);
-              CompletableFuture<Void> preparation =
-                  writer.prepareEdit(copy, document, mutation, next);
-              if (preparation != null) {
-                return preparation.thenCompose(
-                    _ -> applyProposal(copy, request, needsFullHistory, knownResult));
-              }
-              stamps.reserveStamp(ContentStamps.getStamp(mutation));
-              writer.putEdit(copy, document, next, mutation.id());
-              if (mutation instanceof Mutation.AddLeaf write) {
-                appliedRequests.addTag(
-                    AppliedRequests.computeTag(request.requestId(), write.path().getFirst()));
-              }
-              return CompletableFuture.completedFuture(createResponse(copy, true));
-            });
-  }
-
-  private CompletableFuture<Document> loadUnlessWithdrawn(
-      ShardCopy copy, DocumentKey key, boolean needsFullHistory) {
-    CompletableFuture<Document> load = writer.loadSynced(copy, key, needsFullHistory);
-    if (!load.isDone()) {
-      List<CompletableFuture<Document>> loads =
-          pendingLoads.computeIfAbsent(key, _ -> new ArrayList<>(1));
-      loads.add(load);
-      load.whenComplete(
-          (_, _) -> {
-            loads.removeIf(CompletableFuture::isDone);
-            if (loads.isEmpty()) {
-              pendingLoads.remove(key, loads);
-            }
-          });
-    }
-    return load;
-  }
-
-  /** Returns whether a proposal was waiting. */
-  private CompletableFuture<Boolean> refuseWaitingProposals(DocumentKey key) {
-    List<CompletableFuture<Document>> loads =
-        List.copyOf(pendingLoads.getOrDefault(key, List.of()));
-    loads.forEach(load -> load.completeExceptionally(Refusals.createMismatch()));
-    return CompletableFuture.completedFuture(!loads.isEmpty());
   }
 
   private CompletableFuture<StoreResponse> serveMergeRequest(MergeRequest request) {

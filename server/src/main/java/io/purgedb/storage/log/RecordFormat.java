@@ -1,7 +1,6 @@
 package io.purgedb.storage.log;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.purgedb.model.Checksums;
 import io.purgedb.model.Encoding;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -107,7 +106,7 @@ public final class RecordFormat {
     long metadataSize = Encoding.readVarLong(bytes, offset + 1);
     long payloadSize = Encoding.readVarLong(bytes, payloadSizeOffset);
     long distance = Encoding.readVarLong(bytes, distanceOffset);
-if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
+    if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
       return null;
     }
     int headerSize = metadataOffset - offset + (int) metadataSize + CHECKSUM_BYTES;

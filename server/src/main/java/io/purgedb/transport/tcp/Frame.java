@@ -104,8 +104,10 @@ final class Frame {
     return input.skipBytes(HEADER_BYTES).readSlice(length);
   }
 
-  static ByteBuf readMessage(ByteBuf payload) {
-    return payload.readSlice(payload.readInt());
+  /** Limits the readable bytes of {@code payload} to its next message, and returns their end. */
+  static int enterMessage(ByteBuf payload) {
+    int length = payload.readInt();
+    return payload.writerIndex(payload.readerIndex() + length).writerIndex();
   }
 
   private static int computeChecksum(ByteBuf buffer, int index, int length) {

@@ -121,8 +121,11 @@ final class TcpNetwork implements Network {
   void deliverMessages(int sourceNodeId, ByteBuf messages) {
     Listener current = listener;
     try {
+      int endIndex = messages.writerIndex();
       while (current != null && messages.isReadable()) {
-        current.onMessage(sourceNodeId, Frame.readMessage(messages));
+        int messageEndIndex = Frame.enterMessage(messages);
+        current.onMessage(sourceNodeId, messages);
+        messages.setIndex(messageEndIndex, endIndex);
       }
     } catch (Throwable failure) {
       loop.halt(failure);

@@ -58,7 +58,8 @@ class FrameTest {
     Frame.appendMessage(frame, buffer -> buffer.writeLong(42));
     ByteBuf payload = Frame.readPayload(Frame.finish(frame));
     assertThat(payload.readByte()).isZero();
-    assertThat(Frame.readMessage(payload).readLong()).isEqualTo(42);
+    assertThat(Frame.enterMessage(payload)).isEqualTo(payload.capacity());
+    assertThat(payload.readLong()).isEqualTo(42);
     assertThat(payload.isReadable()).isFalse();
   }
 }
