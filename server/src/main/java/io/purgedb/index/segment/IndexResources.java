@@ -10,6 +10,7 @@ import io.purgedb.runtime.io.ReopeningFileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,7 @@ public final class IndexResources {
 
   private final Map<WorkClass, ArrayDeque<CompletableFuture<Void>>> queuedStarts =
       new EnumMap<>(WorkClass.class);
+  private final Set<WorkClass> queuedClasses = EnumSet.noneOf(WorkClass.class);
 
   final Set<SegmentIndex> openIndexes = new LinkedHashSet<>();
 
@@ -110,17 +112,27 @@ public final class IndexResources {
     ArrayDeque<CompletableFuture<Void>> starts =
         queuedStarts.computeIfAbsent(workClass, _ -> new ArrayDeque<>());
     starts.add(start);
-    loop.execute(workClass, () -> completeStarts(starts));
+    queueTurn(workClass, starts);
     return start;
   }
 
-  private void completeStarts(ArrayDeque<CompletableFuture<Void>> starts) {
-    for (int count = starts.size(); count > 0; count--) {
-      starts.remove().complete(null);
-      if (loop.shouldYield()) {
-        return;
-      }
+  /**
+   * A class has one such task in the loop's queue. Each completion may queue another start, so one
+   * task for each start would multiply, and delay all other work of the class.
+   */
+  private void queueTurn(WorkClass workClass, ArrayDeque<CompletableFuture<Void>> starts) {
+    if (!starts.isEmpty() && queuedClasses.add(workClass)) {
+      loop.execute(workClass, () -> completeStarts(workClass, starts));
     }
+  }
+
+  private void completeStarts(WorkClass workClass, ArrayDeque<CompletableFuture<Void>> starts) {
+    int remainingCount = starts.size();
+    do {
+      starts.remove().complete(null);
+    } while (--remainingCount > 0 && !loop.shouldYield());
+    queuedClasses.remove(workClass);
+    queueTurn(workClass, starts);
   }
 
   /** Flushes the largest buffers until the others fit the budget. */
