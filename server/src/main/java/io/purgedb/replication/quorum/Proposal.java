@@ -58,6 +58,9 @@ final class Proposal implements PeerHealth.Watcher {
   /** One bit for each peer that has applied the mutation. */
   private int matchingCopies;
 
+  /** One bit for each peer that refused because it had fetched the result, and needs no repair. */
+  private int currentCopies;
+
   private Runnable releaseSpace = () -> {};
   private int diskFullCount;
   private boolean isLocked = true;
@@ -189,6 +192,7 @@ final class Proposal implements PeerHealth.Watcher {
       services.stamps().recordPeerPromise(response.promisedStamp());
       if (!response.isStale()) {
         stalePeers.add(link);
+        currentCopies |= response.digest() == nextState.computeDigest() ? 1 << link.peerIndex : 0;
         repairStalePeers();
       }
     }
@@ -266,6 +270,7 @@ final class Proposal implements PeerHealth.Watcher {
     if (!isSaved) {
       return;
     }
+    stalePeers.removeIf(link -> (currentCopies & 1 << link.peerIndex) != 0);
     stalePeers.forEach(link -> services.pushState(link, key, mutation.id()));
     stalePeers.clear();
   }

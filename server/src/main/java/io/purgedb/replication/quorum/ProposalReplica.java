@@ -207,8 +207,10 @@ final class ProposalReplica {
     }
 
     private ProposalProtocol.Answered createAnswer(boolean isStored, long promisedStamp) {
+      long digest = isStored ? 0 : copy.store.getDigest(request.key());
       return new ProposalProtocol.Answered(
-          index, new StoreResponse(copy.getVote(), copy.isStale(), isStored, promisedStamp));
+          index,
+          new StoreResponse(copy.getVote(), copy.isStale(), isStored, promisedStamp, digest));
     }
   }
 }

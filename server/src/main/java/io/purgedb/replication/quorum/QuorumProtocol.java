@@ -99,8 +99,11 @@ public final class QuorumProtocol {
    * An interim response means "applied", and a final one with {@code isStored} "synced".
    *
    * @param promisedStamp see {@link ContentStamps}; only a refusal transmits it
+   * @param digest the state of a copy that refuses a proposal, or else 0. It may be unsynced, so it
+   *     is only a hint
    */
-  record StoreResponse(Vote vote, boolean isStale, boolean isStored, long promisedStamp) {}
+  record StoreResponse(
+      Vote vote, boolean isStale, boolean isStored, long promisedStamp, long digest) {}
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
@@ -110,14 +113,16 @@ public final class QuorumProtocol {
             Vote.write(buffer, response.vote());
             buffer.writeBoolean(response.isStale()).writeBoolean(response.isStored());
             if (!response.isStored()) {
-              buffer.writeLong(response.promisedStamp());
+              buffer.writeLong(response.promisedStamp()).writeLong(response.digest());
             }
           },
           buffer -> {
             Vote vote = Vote.read(buffer);
             boolean isStale = buffer.readBoolean();
             boolean isStored = buffer.readBoolean();
-            return new StoreResponse(vote, isStale, isStored, isStored ? 0 : buffer.readLong());
+            return isStored
+                ? new StoreResponse(vote, isStale, true, 0, 0)
+                : new StoreResponse(vote, isStale, false, buffer.readLong(), buffer.readLong());
           });
 
   static final Method<ReadRequest, ReadResponse> READ =

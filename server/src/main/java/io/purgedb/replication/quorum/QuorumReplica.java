@@ -183,7 +183,7 @@ public final class QuorumReplica {
   }
 
   private StoreResponse createResponse(ShardCopy copy, boolean isStored) {
-    return new StoreResponse(copy.getVote(), copy.isStale(), isStored, 0);
+    return new StoreResponse(copy.getVote(), copy.isStale(), isStored, 0, 0);
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(
