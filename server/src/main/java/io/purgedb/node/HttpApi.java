@@ -11,6 +11,7 @@ import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.AccessRecorder;
@@ -34,6 +35,7 @@ import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.http.device.DeviceRoutes;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.erasure.ErasureRoutes;
+import io.purgedb.http.erasure.LegalHoldRoutes;
 import io.purgedb.http.erasure.PurgeFeedRoutes;
 import io.purgedb.http.erasure.ReceiptExporter;
 import io.purgedb.http.query.CompatibilityRoutes;
@@ -103,6 +105,7 @@ final class HttpApi {
     new ErasureRoutes(
             erasures, new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()))
         .addTo(routes);
+    new LegalHoldRoutes(new LegalHoldService(loops.getFirst(), metadata, erasures)).addTo(routes);
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);
     List<Replication> replications = workers.stream().map(Worker::getReplication).toList();

@@ -7,6 +7,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Leaf;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
@@ -23,7 +24,11 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the documents of one {@link Evaluation} in order, in bounded memory and short tasks. */
+/**
+ * Loads the documents of one {@link Evaluation} in order, in bounded memory and short tasks. A
+ * document whose reads a legal hold blocks is absent, except in {@link #visitHistories} and {@link
+ * #visitOffLoop}.
+ */
 public final class DocumentLoader {
   /** A document and the local copy that holds it. */
   record Target(ShardStore copy, DocumentKey key) {}
@@ -48,11 +53,13 @@ public final class DocumentLoader {
 
   private final EventLoop loop;
   private final TaskLimiter expensiveScans;
+  private final HoldSet holds;
   private final long maxResponseBytes;
   private long visitedBytes;
 
   /** {@code queryFraction} is the evaluation's share of the shards of its query. */
-  DocumentLoader(EventLoop loop, TaskLimiter expensiveScans, double queryFraction) {
+  DocumentLoader(EventLoop loop, TaskLimiter expensiveScans, HoldSet holds, double queryFraction) {
+    this.holds = holds;
     this.loop = loop;
     this.expensiveScans = expensiveScans;
     this.maxResponseBytes = Math.min(MAX_GROUP_BYTES, (long) (MAX_QUERY_BYTES * queryFraction));
@@ -76,7 +83,9 @@ public final class DocumentLoader {
       List<Target> targets, @Nullable Selector selector, Predicate<Document> visitor) {
     int maxInlineBytes =
         selector == null ? Integer.MAX_VALUE : selector.isExpensive() ? -1 : MAX_INLINE_BYTES;
-    Scan scan = new Scan(targets, maxInlineBytes, visitor, false);
+    Predicate<Document> queryVisitor =
+        holds.blocksReads() ? document -> visitor.test(holds.omitIfBlocked(document)) : visitor;
+    Scan scan = new Scan(targets, maxInlineBytes, queryVisitor, false);
     scan.isTimeLimited = selector != null && selector.isExpensive();
     return scan.isTimeLimited && !targets.isEmpty()
         ? expensiveScans.submitTask(scan::startScan)

@@ -91,7 +91,10 @@ public final class ShardResponder {
       ShardMethod<Q, R> method, Request<Q> request) {
     DatabaseInfo database = metadata.getCurrent().databases().get(request.databaseName());
     List<ShardResponder> owners = responders;
-    if (database == null || database.id() != request.databaseId() || owners.isEmpty()) {
+    if (database == null
+        || database.id() != request.databaseId()
+        || database.getHolds().getVersion() < request.holdVersion()
+        || owners.isEmpty()) {
       return CompletableFuture.completedFuture(new Response<>(List.of()));
     }
     List<List<ShardId>> shardsByWorker = new ArrayList<>(owners.size());
@@ -172,7 +175,10 @@ public final class ShardResponder {
     }
     DocumentLoader loader =
         new DocumentLoader(
-            loop, expensiveScans, (double) copies.size() / request.queryShardCount());
+            loop,
+            expensiveScans,
+            database.getHolds(),
+            (double) copies.size() / request.queryShardCount());
     Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies, loader, loop);
     long[] integrityIds = getIntegrityIds(copies);
     return evaluator

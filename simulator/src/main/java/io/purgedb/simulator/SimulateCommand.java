@@ -32,6 +32,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--orders", description = "Runs the workload of erasure orders.")
   private boolean runsOrders;
 
+  @Option(names = "--holds", description = "Runs the workload of legal holds.")
+  private boolean runsHolds;
+
   @Option(names = "--seeds", description = "The number of seeds.")
   private long seedCount = 1000;
 
@@ -76,6 +79,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private WorkloadKind getWorkload() {
+    if (runsHolds) {
+      return WorkloadKind.HOLDS;
+    }
     return runsOrders ? WorkloadKind.ORDERS : WorkloadKind.DOCUMENTS;
   }
 

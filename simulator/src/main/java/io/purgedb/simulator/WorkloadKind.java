@@ -3,7 +3,9 @@ package io.purgedb.simulator;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.erasure.OrderSimulation;
+import io.purgedb.simulator.hold.HoldSimulation;
 import java.util.EnumSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,22 +13,27 @@ import org.jspecify.annotations.Nullable;
 /** The random simulations that a seed can select a run of. */
 public enum WorkloadKind {
   DOCUMENTS,
-  ORDERS;
+  ORDERS,
+  HOLDS;
 
   /** {@code traceOutput} receives a line for each request, response and fault, unless null. */
   public SimulatedCluster runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     return switch (this) {
       case DOCUMENTS -> Simulation.runRandom(seed, traceOutput).cluster;
       case ORDERS -> OrderSimulation.runRandom(seed, traceOutput);
+      case HOLDS -> HoldSimulation.runRandom(seed, traceOutput);
     };
   }
 
   /** Returns the events that must occur in a batch of seeds. */
   Set<Event> getRequiredEvents() {
-    EnumSet<Event> events = EnumSet.range(Event.ERASED_ORDER, Event.EXEMPTION);
     if (this == DOCUMENTS) {
-      return EnumSet.complementOf(events);
+      return EnumSet.complementOf(EnumSet.range(Event.ERASED_ORDER, Event.HELD_ORDER));
     }
+    if (this == HOLDS) {
+      return EnumSet.range(Event.PLACED_HOLD, Event.HELD_ORDER);
+    }
+    EnumSet<Event> events = EnumSet.range(Event.ERASED_ORDER, Event.EXEMPTION);
     events.addAll(EnumSet.range(Event.SAVED_WRITE, Event.STEMMING));
     events.addAll(EnumSet.range(Event.INTERRUPTED_EDIT, Event.UNMOUNTED_DIRECTORY));
     events.addAll(EnumSet.of(Event.MOVE, Event.PARTITION, Event.BIT_FLIP, Event.FULL_DISK));
@@ -34,6 +41,8 @@ public enum WorkloadKind {
   }
 
   public String formatReplayCommand(long seed) {
-    return "bin/simulate --seed " + seed + (this == ORDERS ? " --orders" : "");
+    return "bin/simulate --seed "
+        + seed
+        + (this == DOCUMENTS ? "" : " --" + name().toLowerCase(Locale.ROOT));
   }
 }

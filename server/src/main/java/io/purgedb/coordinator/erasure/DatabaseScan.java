@@ -113,7 +113,8 @@ final class DatabaseScan {
               for (RulePreparer.Result result : results) {
                 prepared.values().forEach(findings -> findings.addCount(result));
                 for (RulePreparer.Match match : result.matches()) {
-                  Objects.requireNonNull(prepared.get(match.target().ruleId())).matches.add(match);
+                  Findings findings = Objects.requireNonNull(prepared.get(match.target().ruleId()));
+                  findings.matches.add(match.deferIfPossiblyHeld(findings.request.holdVersion()));
                 }
               }
               return finalFindings;

@@ -19,6 +19,7 @@ import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -216,9 +217,10 @@ public final class ErasureService {
         .thenCompose(_ -> readReceipt(database, orderId));
   }
 
-  /** Purges the targets that saved orders retain only under the released hold {@code holdName}. */
-  CompletableFuture<Void> purgeRetainedTargets(DatabaseInfo database, String holdName) {
+  /** Purges the targets that saved orders retain only under released holds. */
+  CompletableFuture<Void> purgeRetainedTargets(DatabaseInfo database) {
     OrderRecords records = openRecords(database);
+    HoldSet holds = database.getHolds();
     ReceiptFilter filter = new ReceiptFilter(null, Set.of(Receipt.State.SAVED, Receipt.State.HELD));
     return records
         .findOrders(null, filter, Integer.MAX_VALUE, new ArrayList<>())
@@ -226,7 +228,10 @@ public final class ErasureService {
             orders ->
                 Futures.awaitAll(
                     orders.stream()
-                        .filter(order -> order.getRetention().holdNames().contains(holdName))
+                        .filter(
+                            order ->
+                                order.getRetention().holdNames().stream()
+                                    .anyMatch(name -> holds.findHold(name) == null))
                         .map(
                             order ->
                                 new RetentionJob(scheduler.resources, records, order.getId())

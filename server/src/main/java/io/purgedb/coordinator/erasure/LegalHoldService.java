@@ -68,9 +68,9 @@ public final class LegalHoldService {
 
     return submitChange(database, name, null)
         .thenCompose(
-            _ ->
+            state ->
                 erasures
-                    .purgeRetainedTargets(database, name)
+                    .purgeRetainedTargets(state.findDatabase(database.id()).orElse(database))
                     .handle((_, failure) -> failure == null));
   }
 

@@ -215,7 +215,8 @@ record OrderPlanner(
             formatRuleSelector(database, scope.selector(), true),
             true,
             SAMPLE_COUNT,
-            hashPartition(scope));
+            hashPartition(scope),
+            database.getHolds().getVersion());
     List<RulePreparer.Candidate> candidates = List.of(request.createCandidate());
     return Futures.collectAll(
             IntStream.range(0, database.getShardCount())

@@ -38,7 +38,8 @@ record OrderRequest(
         Objects.requireNonNull(selector),
         order.submission().isLeavesOnly(),
         Math.clamp(maxMatchCount, 0, ErasureService.MAX_TARGET_COUNT),
-        order.submission().partition());
+        order.submission().partition(),
+        getHoldVersion());
   }
 
   /** Returns the outcome once {@code targets} are purged. */

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * The part of a selector order that a scan needs.
  *
  * @param selector JSON text, which is hashed unless {@code isPlain}
+ * @param holdVersion as in {@link OrderRequest}
  */
 record ScanRequest(
     String orderId,
     String selector,
     boolean isPlain,
     int maxMatchCount,
-    @Nullable HashedPartition partition) {
+    @Nullable HashedPartition partition,
+    long holdVersion) {
   boolean includesShard(int shardIndex) {
     return partition == null || partition.shardIndex() == shardIndex;
   }

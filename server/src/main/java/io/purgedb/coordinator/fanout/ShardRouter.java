@@ -114,14 +114,21 @@ public final class ShardRouter {
     long lateDelayNanos = Long.MAX_VALUE;
 
     private final long startNanos = loop.getNanos();
-    private final DatabaseInfo database;
+    private final List<List<Integer>> placement;
+
+    /** Includes the holds that were saved since a long query started. */
+    private final long holdVersion;
+
     private final CopySelector selector;
     private int answeredShardCount;
 
     Attempt(ShardQuery<Q, R> query, AtomicBoolean isShed) {
       this.query = query;
       this.isShed = isShed;
-      database = refreshDatabase.apply(query.database());
+      DatabaseInfo current = refreshDatabase.apply(query.database());
+      placement = current.placement();
+      holdVersion =
+          Math.max(query.database().getHolds().getVersion(), current.getHolds().getVersion());
       affinity = query.method().affinity();
       shardCount = query.shards().cardinality();
       selector =
@@ -139,8 +146,7 @@ public final class ShardRouter {
 
     CompletableFuture<List<Answer<R>>> callNodes(BitSet shards, BitSet excludedNodes) {
       Int2ObjectMap<BitSet> assignment =
-          selector.assignShards(
-              database.placement(), shards, query.getPreferredCopy(), excludedNodes);
+          selector.assignShards(placement, shards, query.getPreferredCopy(), excludedNodes);
       if (assignment == null) {
         return CompletableFuture.failedFuture(createUnavailableError());
       }
@@ -195,7 +201,12 @@ public final class ShardRouter {
     CompletableFuture<List<Answer<R>>> start() {
       Request<Q> request =
           new Request<>(
-              attempt.database, shards, attempt.shardCount, query.createParameters().apply(shards));
+              query.database().name(),
+              query.database().id(),
+              attempt.holdVersion,
+              shards,
+              attempt.shardCount,
+              query.createParameters().apply(shards));
       health.recordRequest(nodeId, startNanos);
       rpc.call(nodeId, query.method().method(), request, CALL_TIMEOUT_NANOS)
           .whenComplete(this::receiveResponse);

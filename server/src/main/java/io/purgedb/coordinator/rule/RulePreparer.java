@@ -27,7 +27,16 @@ public interface RulePreparer {
    * @param unheldVersion a version of the legal holds that do not cover the target; negative if one
    *     does
    */
-  record Match(RuleTarget target, String id, long unheldVersion) {}
+  record Match(RuleTarget target, String id, long unheldVersion) {
+    /**
+     * Defers the target unless it was tested against legal holds of at least {@code holdVersion}.
+     */
+    public Match deferIfPossiblyHeld(long holdVersion) {
+      return unheldVersion < holdVersion
+          ? new Match(target.toDeferredTarget(), id, unheldVersion)
+          : this;
+    }
+  }
 
   /**
    * The matches of all candidates, and the reason for each one that could not be evaluated.

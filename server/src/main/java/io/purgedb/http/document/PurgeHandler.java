@@ -1,5 +1,10 @@
 package io.purgedb.http.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.ReadWindow;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.http.JsonWriter;
@@ -10,6 +15,8 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
 import io.purgedb.pipeline.EditPipeline;
+import io.purgedb.rule.HoldSet;
+import io.purgedb.rule.LegalHold;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,11 +47,33 @@ final class PurgeHandler implements Handler {
     request.requireJsonContentType();
     checkParameters(request);
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
-    return EditBatch.run(
-            LoggedEdits.wrapService(request, pipeline.bindCaller(request.getEditCaller())),
-            request.getDatabase(),
-            edits)
+    DocumentService documents =
+        LoggedEdits.wrapService(request, pipeline.bindCaller(request.getEditCaller()));
+    return checkHolds(request, edits)
+        .thenCompose(_ -> EditBatch.run(documents, request.getDatabase(), edits))
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
+  }
+
+  /** The copies refuse only the purges of held documents, but status 403 must purge no other id. */
+  private CompletableFuture<?> checkHolds(Request request, List<Edit> edits) {
+    HoldSet holds = request.getDatabase().getHolds();
+    if (holds.isEmpty() || edits.size() == 1) {
+      return completedFuture(null);
+    }
+    return ReadWindow.mapDocuments(
+        pipeline.getDocuments(),
+        request.getDatabase(),
+        edits.stream().map(Edit::id).toList(),
+        false,
+        (_, document) -> {
+          List<String> names = holds.findHoldNames(document);
+          if (!names.isEmpty()) {
+            request.recordAccess(document.id());
+            throw LegalHold.createRefusal(
+                "Nothing was purged, because `" + new String(document.id(), UTF_8) + "`", names);
+          }
+          return names;
+        });
   }
 
   /** Ignoring a parameter such as {@code dry_run} or {@code rev} would purge more than intended. */

@@ -55,7 +55,11 @@ public final class Coverage {
     UNSAVED_MATCH_AFTER_ORDER,
     PENDING_LEAF,
     ORDER_WITH_COMPLETE_FIELD,
-    EXEMPTION
+    EXEMPTION,
+    PLACED_HOLD,
+    RELEASED_HOLD,
+    EDIT_UNDER_HOLD,
+    HELD_ORDER
   }
 
   private final Map<Event, Long> counts = new EnumMap<>(Event.class);
