@@ -36,6 +36,9 @@ final class BackupUploader {
   /** The cluster discards a restore whose client sends no request for 5 minutes. */
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  private static final int MAX_READER_COUNT = 12;
+  private static final int MAX_REQUEST_COUNT = 48;
+
   private final RestoreClient restore;
   private final Set<String> keepIds;
   private final RestoreReport report;
@@ -71,57 +74,73 @@ final class BackupUploader {
     }
   }
 
-  /** Sends the documents of a backup, and returns the number of its entries. */
-  long uploadDocuments(FrameSource source, long expectedCount)
+  /**
+   * Sends the documents of the independent {@code parts} of a backup, and returns the number of its
+   * entries.
+   */
+  long uploadDocuments(List<FrameSource> parts, long expectedCount)
       throws IOException, InterruptedException {
     Progress progress = new Progress("Entries restored", expectedCount);
-    Map<DocumentKey, ChunkUploads> uploadsByOwner = new HashMap<>();
-    try (TaskPool pool = new TaskPool()) {
-      source.readFrames(
-          frame -> {
-            byte[] payload = frame.payload();
-            switch (frame.type()) {
-              case STATES -> {
-                pool.submitTask(() -> storeDocuments(decodeBody(StateScan.DOCUMENTS, payload)));
-                progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
-              }
-              case OWNER_START -> {
-                Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
-                uploadsByOwner.put(
-                    owner.key(),
-                    new ChunkUploads(
-                        pool.submitTask(() -> findNeededChunks(owner)), new ArrayList<>()));
-              }
-              case CHUNK -> {
-                BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
-                ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.get(chunk.owner()));
-                long chunkId = Chunks.computeHash(chunk.owner(), chunk.bytes()).id();
-                uploads
-                    .requests()
-                    .add(
-                        pool.submitTask(
-                            () ->
-                                uploads.neededIds().join().contains(chunkId)
-                                    ? restore.sendRequest("chunk", payload)
-                                    : new byte[0]));
-              }
-              case OWNER_END -> {
-                Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
-                ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.remove(owner.key()));
-                pool.submitTask(
-                    () -> {
-                      uploads.requests().forEach(CompletableFuture::join);
-                      return storeDocuments(List.of(owner));
-                    });
-                progress.addCount(1);
-              }
-              case RULES, END_NUMBER -> {}
-              default -> throw new IOException("the backup has a second header");
-            }
-          });
-      pool.awaitTasks();
+    try (TaskPool readers = new TaskPool(MAX_READER_COUNT);
+        TaskPool requests = new TaskPool(MAX_REQUEST_COUNT)) {
+      for (FrameSource part : parts) {
+        readers.submitTask(
+            () -> {
+              submitRequests(part, requests, progress);
+              return true;
+            });
+      }
+      readers.awaitTasks();
+      requests.awaitTasks();
     }
     return progress.getCount();
+  }
+
+  private void submitRequests(FrameSource source, TaskPool pool, Progress progress)
+      throws IOException, InterruptedException {
+    Map<DocumentKey, ChunkUploads> uploadsByOwner = new HashMap<>();
+    source.readFrames(
+        frame -> {
+          byte[] payload = frame.payload();
+          switch (frame.type()) {
+            case STATES -> {
+              pool.submitTask(() -> storeDocuments(decodeBody(StateScan.DOCUMENTS, payload)));
+              progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
+            }
+            case OWNER_START -> {
+              Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+              uploadsByOwner.put(
+                  owner.key(),
+                  new ChunkUploads(
+                      pool.submitTask(() -> findNeededChunks(owner)), new ArrayList<>()));
+            }
+            case CHUNK -> {
+              BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
+              ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.get(chunk.owner()));
+              long chunkId = Chunks.computeHash(chunk.owner(), chunk.bytes()).id();
+              uploads
+                  .requests()
+                  .add(
+                      pool.submitTask(
+                          () ->
+                              uploads.neededIds().join().contains(chunkId)
+                                  ? restore.sendRequest("chunk", payload)
+                                  : new byte[0]));
+            }
+            case OWNER_END -> {
+              Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+              ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.remove(owner.key()));
+              pool.submitTask(
+                  () -> {
+                    uploads.requests().forEach(CompletableFuture::join);
+                    return storeDocuments(List.of(owner));
+                  });
+              progress.addCount(1);
+            }
+            case RULES, END_NUMBER -> {}
+            default -> throw new IOException("the backup has a second header");
+          }
+        });
   }
 
   private boolean storeDocuments(List<Document> states) throws IOException, InterruptedException {

@@ -28,6 +28,9 @@ import picocli.CommandLine.Parameters;
 /** Adds the changes of a database to a repository, and destroys the keys of what was purged. */
 @Command(name = "backup", description = "Add a backup, and apply the purges to all earlier ones.")
 final class RepositoryBackupCommand implements Callable<Integer> {
+  private static final int MAX_CONCURRENT_SHARD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 8, 24);
+
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin RepositoryOptions options = new RepositoryOptions();
 
@@ -104,7 +107,7 @@ final class RepositoryBackupCommand implements Callable<Integer> {
     byte[] hashKey = scanner.getHeader().hashKey();
     long ruleDigest = new RuleSet(hashKey, rules).getRuleDigest();
     List<CompletableFuture<ShardUpdate.Result>> tasks = new ArrayList<>();
-    try (TaskPool pool = new TaskPool()) {
+    try (TaskPool pool = new TaskPool(MAX_CONCURRENT_SHARD_COUNT)) {
       for (int index = 0; index < scanner.getHeader().shardCount(); index++) {
         int shardIndex = index;
         tasks.add(

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,8 +35,8 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = "Restore a backup without the documents that were purged since.")
 final class RepositoryRestoreCommand implements Callable<Integer> {
-  private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_BATCH_COUNT = 512;
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCH_COUNT = 256;
 
   @Mixin RepositoryOptions options = new RepositoryOptions();
   @Mixin RestoreUpload upload = new RestoreUpload();
@@ -69,13 +70,15 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
       upload.restoreDatabase(
           header.withRestrictionsOf(latestHeader),
           List.of(consumer -> readRegistry(repository, consumer)),
-          consumer -> {
-            FrameBuilder frames = new FrameBuilder(consumer, isSelectedId);
-            for (int shardIndex = 0; shardIndex < header.shardCount(); shardIndex++) {
-              ShardReader.readStates(repository, shardIndex, backup.number(), frames);
-              frames.flushStates();
-            }
-          },
+          IntStream.range(0, header.shardCount())
+              .<FrameSource>mapToObj(
+                  shardIndex ->
+                      consumer -> {
+                        FrameBuilder frames = new FrameBuilder(consumer, isSelectedId);
+                        ShardReader.readStates(repository, shardIndex, backup.number(), frames);
+                        frames.flushStates();
+                      })
+              .toList(),
           partitionName == null ? backup.documentCount() : 0);
       return 0;
     }

@@ -58,7 +58,7 @@ final class RestoreCommand implements Callable<Integer> {
           registry == null || path.equals(registryPath)
               ? List.of(backup)
               : List.of(registry, backup),
-          secondPass,
+          List.of(secondPass),
           0);
       return 0;
     }

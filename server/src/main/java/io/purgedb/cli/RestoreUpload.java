@@ -55,7 +55,7 @@ final class RestoreUpload {
   void restoreDatabase(
       BackupProtocol.Header header,
       List<FrameSource> registries,
-      FrameSource documents,
+      List<FrameSource> documents,
       long expectedCount)
       throws IOException, InterruptedException {
     Set<String> keepIds = keepPath == null ? Set.of() : RestoreReport.readIds(keepPath);

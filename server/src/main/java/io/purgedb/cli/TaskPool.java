@@ -9,20 +9,30 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a bounded number of tasks at once, for one submitting thread. A task may wait for the future
- * of an earlier one. The first failure is thrown by the next call.
+ * Runs a bounded number of tasks at once. Several threads may submit tasks. A task may wait for the
+ * future of an earlier one. The first failure is thrown by the next call.
  */
 final class TaskPool implements AutoCloseable {
-  private static final int MAX_TASK_COUNT = 8;
+  private static final int DEFAULT_TASK_COUNT = 8;
 
-  private final Semaphore permits = new Semaphore(MAX_TASK_COUNT);
-  private final ExecutorService executor = Executors.newFixedThreadPool(MAX_TASK_COUNT);
+  private final int maxTaskCount;
+  private final Semaphore permits;
+  private final ExecutorService executor;
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+  TaskPool() {
+    this(DEFAULT_TASK_COUNT);
+  }
+
+  TaskPool(int maxTaskCount) {
+    this.maxTaskCount = maxTaskCount;
+    permits = new Semaphore(maxTaskCount, true);
+    executor = Executors.newFixedThreadPool(maxTaskCount);
+  }
 
   <T> CompletableFuture<T> submitTask(Retries.Operation<T> task)
       throws IOException, InterruptedException {
-    permits.acquire();
-    throwFailure();
+    acquirePermit();
     CompletableFuture<T> result = new CompletableFuture<>();
     executor.execute(
         () -> {
@@ -39,11 +49,10 @@ final class TaskPool implements AutoCloseable {
   }
 
   void awaitTasks() throws IOException, InterruptedException {
-    for (int count = 0; count < MAX_TASK_COUNT; count++) {
-      permits.acquire();
-      throwFailure();
+    for (int count = 0; count < maxTaskCount; count++) {
+      acquirePermit();
     }
-    permits.release(MAX_TASK_COUNT);
+    permits.release(maxTaskCount);
   }
 
   @Override
@@ -51,13 +60,16 @@ final class TaskPool implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private void throwFailure() throws IOException {
+  private void acquirePermit() throws IOException, InterruptedException {
+    permits.acquire();
     Throwable failure = firstFailure.get();
+    if (failure == null) {
+      return;
+    }
+    permits.release();
     if (failure instanceof IOException expected) {
       throw expected;
     }
-    if (failure != null) {
-      throw new IllegalStateException("a task failed", failure);
-    }
+    throw new IllegalStateException("a task failed", failure);
   }
 }

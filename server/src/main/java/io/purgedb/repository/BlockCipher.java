@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -20,11 +21,13 @@ final class BlockCipher implements AutoCloseable {
 
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
+  private static final int RANDOM_BUFFER_BYTES = 2048;
 
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
   private final SecureRandom random;
   private final Cipher cipher;
+  private ByteBuffer randomBytes = ByteBuffer.allocate(0);
 
   BlockCipher() {
     try {
@@ -37,16 +40,25 @@ final class BlockCipher implements AutoCloseable {
   }
 
   byte[] createKey() {
-    byte[] key = new byte[KEY_BYTES];
-    random.nextBytes(key);
-    return key;
+    return takeRandomBytes(KEY_BYTES);
+  }
+
+  /** Each call of the generator costs several hashes besides those of its output. */
+  private byte[] takeRandomBytes(int count) {
+    if (randomBytes.remaining() < count) {
+      byte[] next = new byte[RANDOM_BUFFER_BYTES];
+      random.nextBytes(next);
+      randomBytes = ByteBuffer.wrap(next);
+    }
+    byte[] bytes = new byte[count];
+    randomBytes.get(bytes);
+    return bytes;
   }
 
   byte[] encryptBlock(byte[] key, byte[] content) {
     byte[] frame = compressor.compress(content);
-    byte[] nonce = new byte[NONCE_BYTES];
-    random.nextBytes(nonce);
-    byte[] block = Arrays.copyOf(nonce, NONCE_BYTES + frame.length + TAG_BYTES);
+    byte[] block =
+        Arrays.copyOf(takeRandomBytes(NONCE_BYTES), NONCE_BYTES + frame.length + TAG_BYTES);
     try {
       initializeCipher(Cipher.ENCRYPT_MODE, key, block);
       cipher.doFinal(frame, 0, frame.length, block, NONCE_BYTES);

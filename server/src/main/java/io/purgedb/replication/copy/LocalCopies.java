@@ -24,14 +24,17 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +80,7 @@ public final class LocalCopies {
   private final Map<Long, RuleIndex> ruleIndexesByDatabaseId = new HashMap<>();
   private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
+  private Map<List<Integer>, SequencedSet<ShardId>> shardsByNodeIds = new LinkedHashMap<>();
   private List<Integer> lostNodeIds = List.of();
   private @Nullable String clusterId;
   private long continuityId;
@@ -156,10 +160,9 @@ public final class LocalCopies {
         return Optional.of(createRefusal(copy.getShard()).getReason());
       }
     }
-    return replicaSets.values().stream()
-        .filter(replicaSet -> !replicaSet.hasReachableQuorum())
+    return streamGroupsWithoutQuorum()
         .findFirst()
-        .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no reachable quorum.")
+        .map(shards -> "Shard " + shards.getFirst() + " has no reachable quorum.")
         .or(this::findUnconfirmedCopyReason)
         .or(this::findNoServingPeerReason);
   }
@@ -184,7 +187,21 @@ public final class LocalCopies {
   }
 
   public int countShardsWithoutQuorum() {
-    return (int) replicaSets.values().stream().filter(each -> !each.hasReachableQuorum()).count();
+    return streamGroupsWithoutQuorum().mapToInt(Collection::size).sum();
+  }
+
+  private Stream<SequencedSet<ShardId>> streamGroupsWithoutQuorum() {
+    return shardsByNodeIds.values().stream()
+        .filter(
+            shards ->
+                !Objects.requireNonNull(findReplicaSet(shards.getFirst())).hasReachableQuorum());
+  }
+
+  /** Returns whether each shard of this node has two other, reachable nodes. */
+  public boolean hasReachablePeerPairs() {
+    return shardsByNodeIds.keySet().stream()
+        .filter(nodeIds -> nodeIds.contains(rpc.getLocalNodeId()))
+        .allMatch(nodeIds -> nodeIds.stream().filter(rpc::isReachable).count() > 2);
   }
 
   public boolean hasHorizon() {
@@ -268,6 +285,7 @@ public final class LocalCopies {
             .toList();
     Map<ShardId, ShardCopy> nextCopies = new LinkedHashMap<>();
     Map<ShardId, ReplicaSet> nextReplicaSets = new HashMap<>();
+    Map<List<Integer>, SequencedSet<ShardId>> nextShardsByNodeIds = new LinkedHashMap<>();
     SharedInput input =
         new SharedInput(
             metadata.nodes(),
@@ -301,6 +319,7 @@ public final class LocalCopies {
           nextCopies.put(shard, copy);
         }
         ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
+        nextShardsByNodeIds.computeIfAbsent(nodeIds, _ -> new LinkedHashSet<>()).add(shard);
         nextReplicaSets.put(
             shard,
             new ReplicaSet(shard, nodeIds, metadata.nodes(), heldCopy, rpc, loop.getNanos()));
@@ -311,12 +330,16 @@ public final class LocalCopies {
           shard -> !nextCopies.containsKey(shard) && shard.databaseId() <= metadata.version());
       copies = nextCopies;
       replicaSets = nextReplicaSets;
+      shardsByNodeIds = nextShardsByNodeIds;
       ruleIndexesByDatabaseId
           .keySet()
           .retainAll(copies.keySet().stream().map(ShardId::databaseId).collect(Collectors.toSet()));
     } else {
       copies.putAll(nextCopies);
       replicaSets.putAll(nextReplicaSets);
+      nextShardsByNodeIds.forEach(
+          (nodeIds, shards) ->
+              shardsByNodeIds.computeIfAbsent(nodeIds, _ -> new LinkedHashSet<>()).addAll(shards));
     }
     if (isRolledBack) {
       copies.values().forEach(ShardCopy::recordLoss);

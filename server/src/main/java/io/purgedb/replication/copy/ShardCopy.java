@@ -461,7 +461,8 @@ public final class ShardCopy {
         && !isDirty
         && !role.hasMove()
         && !rules.hasOutdatedPendingLeaf
-        && links.stream().allMatch(link -> link.getState() == PeerLink.State.IDLE)
+        && links.stream().allMatch(PeerLink::isSuspended)
+        && !isStale
         && store.getPurgeLog().getRecordCount(0) == 0;
   }
 

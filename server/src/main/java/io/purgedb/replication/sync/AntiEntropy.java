@@ -79,6 +79,12 @@ public final class AntiEntropy {
     }
   }
 
+  /** Returns whether every peer node was reachable in the last period. */
+  public boolean hasReachedAllPeers() {
+    return sessions.values().stream()
+        .allMatch(session -> session.links.isEmpty() || session.isReachable());
+  }
+
   PeerSession getSession(PeerLink link) {
     return sessions.computeIfAbsent(
         link.getNodeId(), nodeId -> new PeerSession(nodeId, loop, target, this::startCatchUp));
@@ -87,9 +93,7 @@ public final class AntiEntropy {
   /** Starts rounds for the links that are not idle. */
   void requestRounds() {
     for (PeerSession session : sessions.values()) {
-      if (!context.rpc().isReachable(session.nodeId)) {
-        session.handleFailure();
-      }
+      session.setReachable(context.rpc().isReachable(session.nodeId));
     }
     for (ShardCopy copy : copies.activity.listBusyCopies()) {
       for (PeerLink link : copy.role.getPulledLinks()) {

@@ -88,6 +88,20 @@ class AntiEntropyTest {
     assertThat(hasMarker(scenario.third, revision)).isTrue();
   }
 
+  @SeededTest
+  void copyStaysIdleWhileOnePeerIsDown(long seed) {
+    scenario = new Scenario(seed);
+    scenario.third.crashProcess();
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(20);
+
+    assertThat(scenario.first.getWorkers())
+        .flatMap(worker -> worker.getReplication().listBusyShards())
+        .isEmpty();
+    scenario.startNode(scenario.third);
+    scenario.assertConvergesTo(revision);
+  }
+
   private long measureIdleBytes() {
     scenario.runForSeconds(10);
     LongAdder byteCount = new LongAdder();
