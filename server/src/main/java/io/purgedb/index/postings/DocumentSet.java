@@ -294,7 +294,16 @@ public final class DocumentSet {
       }
     }
 
-    /** The builder must not be used afterwards. */
+    /** As {@link #build}, with only the members of {@code other}. */
+    public DocumentSet buildIntersection(DocumentSet other) {
+      long[] bitmap = words;
+      long[] otherWords = other.words;
+      if (bitmap == null || otherWords == null) { return build().intersectWith(other); }
+      for (int index = 0; index < bitmap.length; index++) { bitmap[index] &= otherWords[index]; }
+      return build();
+    }
+
+/** The builder must not be used afterwards. */
     public DocumentSet build() {
       if (words != null) {
         return createBitmap(start, end, words);

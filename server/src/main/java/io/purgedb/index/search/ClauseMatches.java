@@ -130,18 +130,19 @@ final class ClauseMatches {
       reader.visitTerms(lastWord, phrase);
       phrase.addPendingMatches();
     }
-    for (List<TermPostings> postings : fields) {
-      if (postings.size() == 1) {
-        postings.getFirst().addDocumentsTo(union);
-      } else {
-        union.addSet(intersectLists(postings, scope));
-      }
-    }
-    DocumentSet documents = searchScope.restrictSet(union.build());
-    return documents.isEmpty() ? NONE : new ClauseMatches(documents, fields);
+    DocumentSet documents = searchScope.restrictSet(
+   fields.size() == 1 ? intersectLists(fields.getFirst(), scope) : uniteFields(fields, scope, union));
+return documents.isEmpty() ? NONE : new ClauseMatches(documents, fields);
   }
 
-  /** Verifies a phrase at once, because its prefix may stand for too many words to keep cursors. */
+  private static DocumentSet uniteFields(List<List<TermPostings>> fields, DocumentSet scope, DocumentSet.Builder union) throws IOException {
+    for (List<TermPostings> postings : fields) {
+      if (postings.size() == 1) { postings.getFirst().addDocumentsTo(union); } else { union.addSet(intersectLists(postings, scope)); }
+    }
+    return union.buildIntersection(scope);
+  }
+
+/** Verifies a phrase at once, because its prefix may stand for too many words to keep cursors. */
   private static final class PrefixPhrase implements PartReader.TermVisitor {
     private final Long2ObjectMap<List<TermPostings>> leadingPostings;
     private DocumentSet candidates;
@@ -241,7 +242,7 @@ final class ClauseMatches {
       } else {
         DocumentSet.Builder documents = scope.createBuilder();
         list.addDocumentsTo(documents);
-        common = documents.build().intersectWith(common);
+        common = documents.buildIntersection(common);
       }
     }
     return common;

@@ -30,15 +30,14 @@ final class SearchScope {
     return documents;
   }
 
-  /** Returns the covered members of {@code set}. */
+  /** Returns the covered members of {@code set}, which is a subset of {@link #getBound}. */
   DocumentSet restrictSet(DocumentSet set) throws IOException {
     IntPredicate shardTest = isSearched;
-    if (shardTest == null || set.getSize() > part.documentCount / DOCUMENTS_PER_LOOKUP) {
+    if (shardTest == null) { return set; } if (set.getSize() > part.documentCount / DOCUMENTS_PER_LOOKUP) {
       return set.intersectWith(getDocuments());
     }
     IntUnaryOperator getShard = part.createShardLookup();
-    return set.intersectWith(documents)
-        .selectMembers(number -> shardTest.test(getShard.applyAsInt(number)));
+    return set.selectMembers(number -> shardTest.test(getShard.applyAsInt(number)));
   }
 
   DocumentSet getDocuments() throws IOException {

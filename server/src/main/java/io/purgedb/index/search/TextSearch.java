@@ -41,7 +41,10 @@ public final class TextSearch {
   /** The documents, times the words of the query, that one event loop task may rank. */
   private static final int MAX_INLINE_VISIT_COUNT = 20_000;
 
-  private final SearchRequest request;
+  /** The posting lists that a search keeps in memory between its passes. */
+private static final int MAX_RETAINED_BYTES = 3 << 20;
+
+private final SearchRequest request;
   private final List<Query> scoredClauses;
   private final List<TermQuery> words;
   private final SegmentIndex index;
@@ -198,7 +201,7 @@ public final class TextSearch {
                     request,
                     scoredClauses,
                     segment,
-                    new SegmentReader(segment, reader),
+                    new SegmentReader(segment, reader, MAX_RETAINED_BYTES / liveCounts.length),
                     new SearchScope(
                         segment,
                         DocumentSet.wrapBitmap(

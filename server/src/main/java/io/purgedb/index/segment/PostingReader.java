@@ -22,12 +22,13 @@ final class PostingReader implements PostingCursor {
   private final RegionWindow positionWindow;
 
   @SuppressWarnings("NullAway.Init") // Every use follows openList.
-  private StoredPostings list;
+  private StoredPostings.Entry list;
 
-  /** Is empty for a list of one page. */
+  /** Holds the table from {@link #tableStart} on, if the list has several pages. */
   private byte[] table = NO_BYTES;
 
-  private int pageCount;
+  private int tableStart;
+private int pageCount;
 
   /** The file offsets at which the two windows stop reading ahead. */
   private long documentLimit;
@@ -65,27 +66,36 @@ final class PostingReader implements PostingCursor {
     this.positionWindow = new RegionWindow(segment, reader, minReadBytes);
   }
 
-  /** Moves before the first posting of {@code newList}. */
-  void openList(StoredPostings newList, boolean readsLaterLists) throws IOException {
+  /** Moves before the first posting of {@code newList}.
+ *
+ * @param content its document parts and table, if they have been read
+ */
+  void openList(StoredPostings.Entry newList, byte @Nullable [] content, boolean readsLaterLists) throws IOException {
     list = newList;
     pageCount = Math.max(1, list.pageCount());
     long tableOffset = getDocumentOffset() + list.documentBytes();
-    table =
-        pageCount == 1
-            ? NO_BYTES
-            : reader.read(segment, tableOffset, pageCount * PostingWriter.TABLE_ENTRY_BYTES);
-    documentLimit = readsLaterLists ? segment.sizeBytes : tableOffset;
+    if (content != null) { documentWindow.shareContent(content, getDocumentOffset()); }
+    if (pageCount > 1 && content != null) {
+      long endOffset = tableOffset + list.getTableBytes() + Integer.BYTES;
+      tableStart = documentWindow.loadRegion(tableOffset, endOffset, endOffset);
+      table = content;
+    } else if (pageCount > 1) {
+      table = reader.read(segment, tableOffset, list.getTableBytes());
+    }
+documentLimit = readsLaterLists ? segment.sizeBytes : tableOffset;
     positionLimit = readsLaterLists ? segment.sizeBytes : getDocumentOffset();
     page = -1;
     lastNumber = -1;
   }
 
   private long getDocumentOffset() {
-    return list.offset() + list.positionBytes();
+    return list.getDocumentOffset(); }
+
+private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TABLE_ENTRY_BYTES * tablePage;
   }
 
   private int getLastNumber(int tablePage) {
-    return tablePage < 0 ? -1 : Bytes.getInt(table, tablePage * PostingWriter.TABLE_ENTRY_BYTES);
+    return tablePage < 0 ? -1 : Bytes.getInt(table, getEntryOffset(tablePage));
   }
 
   private long getDocumentEnd(int tablePage) {
@@ -93,14 +103,14 @@ final class PostingReader implements PostingCursor {
       return getDocumentOffset() + (tablePage < 0 ? 0 : list.documentBytes());
     }
     return getDocumentOffset()
-        + Bytes.getInt(table, tablePage * PostingWriter.TABLE_ENTRY_BYTES + 4);
+        + Bytes.getInt(table, getEntryOffset(tablePage) + 4);
   }
 
   private long getPositionEnd(int tablePage) {
     if (tablePage < 0 || pageCount == 1) {
       return list.offset() + (tablePage < 0 ? 0 : list.positionBytes());
     }
-    return list.offset() + Bytes.getLong(table, tablePage * PostingWriter.TABLE_ENTRY_BYTES + 8);
+    return list.offset() + Bytes.getLong(table, getEntryOffset(tablePage) + 8);
   }
 
   /** Returns the first later page that ends at or after {@code number}, or else the last page. */

@@ -103,7 +103,7 @@ public final class SegmentCursor extends TermIterator {
       postingsValue = readVarLong();
     }
     if (copiedPostings != null) {
-      copiedPostings.openList(getPostings(RegionReader.BLOCKING), true);
+      copiedPostings.openList(getListEntry(), null, true);
       nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
     } else if (newNumbers.length > 0) {
       nextNumber = newNumbers[(int) postingsValue];
@@ -124,12 +124,9 @@ public final class SegmentCursor extends TermIterator {
   }
 
   /** Returns the list of the current term of a text index. */
-  StoredPostings getPostings(RegionReader listReader) {
-    return new StoredPostings(
-        segment, listReader, block, pageCount, documentBytes, positionBytes, postingsValue);
-  }
+  StoredPostings.Entry getListEntry() { return new StoredPostings.Entry(block, pageCount, documentBytes, positionBytes, postingsValue); }
 
-  @Override
+@Override
   public void copyPostings(int endNumber, PostingSink sink) throws IOException {
     if (copiedPostings == null) {
       super.copyPostings(endNumber, sink);

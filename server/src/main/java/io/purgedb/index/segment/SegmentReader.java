@@ -19,12 +19,17 @@ public final class SegmentReader implements PartReader, RegionReader {
   private final Segment segment;
   private RegionReader delegate;
 
-  public SegmentReader(Segment segment, RegionReader delegate) {
+  private long retainableBytes;
+
+/** The search may keep {@code retainableBytes} of posting lists in memory. */
+public SegmentReader(Segment segment, RegionReader delegate, long retainableBytes) { this.retainableBytes = retainableBytes;
     this.segment = segment;
     this.delegate = delegate;
   }
 
-  public boolean mayBlock() {
+  boolean tryRetainBytes(int length) { boolean fits = length <= retainableBytes; retainableBytes -= fits ? length : 0; return fits; }
+
+public boolean mayBlock() {
     return delegate.equals(RegionReader.BLOCKING);
   }
 
@@ -54,7 +59,7 @@ public final class SegmentReader implements PartReader, RegionReader {
     while (hasTerm && query.hasLeadingBytes(cursor.term, 0, cursor.termLength)) {
       if (matcher.matchesTerm(cursor.term, 0, cursor.termLength)) {
         visitor.visitTerm(
-            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), cursor.getPostings(this));
+            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), new StoredPostings(segment, this, cursor.getListEntry()));
       }
       hasTerm = skipPrefix(cursor, matcher.getRejectedPrefixLength());
     }

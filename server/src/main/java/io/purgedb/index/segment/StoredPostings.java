@@ -1,42 +1,68 @@
 package io.purgedb.index.segment;
 
+import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.TermPostings;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The entry of a posting list; see {@link PostingWriter}.
- *
- * @param block the term block
- * @param offset that of the list in {@code block} if {@code pageCount} is 0, and else in the file
- */
-record StoredPostings(
-    Segment segment,
-    RegionReader reader,
-    byte[] block,
-    int pageCount,
-    int documentBytes,
-    long positionBytes,
-    long offset)
-    implements TermPostings {
+/** One search's access to a posting list. Its passes share one read of the document parts. */
+final class StoredPostings implements TermPostings {
+  /**
+   * The entry of a posting list; see {@link PostingWriter}.
+   *
+   * @param block the term block
+   * @param offset that of the list in {@code block} if {@code pageCount} is 0, and else in the file
+   */
+  record Entry(byte[] block, int pageCount, int documentBytes, long positionBytes, long offset) {
+    long getDocumentOffset() { return offset + positionBytes; }
+
+    int getTableBytes() { return pageCount > 1 ? pageCount * PostingWriter.TABLE_ENTRY_BYTES : 0; }
+  }
+
+  /** Reading this many bytes costs little more than reading one page. */
+  private static final int MAX_SHORT_LIST_BYTES = 8 << 10;
+
+  private final Segment segment;
+  private final SegmentReader reader;
+  private final Entry entry;
+
+  /** The unverified document parts and table, once a pass has read all of them. */
+  private byte @Nullable [] content;
+
+  StoredPostings(Segment segment, SegmentReader reader, Entry entry) {
+    this.segment = segment;
+    this.reader = reader;
+    this.entry = entry;
+  }
 
   @Override
   public int estimateCount() {
-    return pageCount > 1 ? pageCount * PostingWriter.PAGE_LENGTH : documentBytes / 2;
+    return entry.pageCount > 1 ? entry.pageCount * PostingWriter.PAGE_LENGTH : entry.documentBytes / 2;
   }
 
   @Override
   public void addDocumentsTo(DocumentSet.Builder documents) throws IOException {
-    PostingReader postings = new PostingReader(segment, reader, RegionWindow.MAX_READ_BYTES);
-    postings.openList(this, false);
-    postings.addDocumentsTo(documents);
+    int length = entry.documentBytes + (entry.pageCount > 1 ? entry.getTableBytes() + Integer.BYTES : 0);
+    if (content == null && entry.pageCount > 0
+        && (length <= MAX_SHORT_LIST_BYTES || documents.end - documents.start > segment.documentCount / 2)
+        && reader.tryRetainBytes(length)) {
+      byte[] bytes = new byte[length + Bytes.PADDING];
+      reader.readUnverified(segment, entry.getDocumentOffset(), bytes, length);
+      content = bytes;
+    }
+    openReader(RegionWindow.MAX_READ_BYTES).addDocumentsTo(documents);
   }
 
   @Override
   public PostingCursor openCursor() throws IOException {
-    PostingReader postings = new PostingReader(segment, reader, 0);
-    postings.openList(this, false);
+    return openReader(0);
+  }
+
+  private PostingReader openReader(int minReadBytes) throws IOException {
+    PostingReader postings = new PostingReader(segment, reader, minReadBytes);
+    postings.openList(entry, content, false);
     return postings;
   }
 }
