@@ -298,12 +298,16 @@ public final class DocumentSet {
     public DocumentSet buildIntersection(DocumentSet other) {
       long[] bitmap = words;
       long[] otherWords = other.words;
-      if (bitmap == null || otherWords == null) { return build().intersectWith(other); }
-      for (int index = 0; index < bitmap.length; index++) { bitmap[index] &= otherWords[index]; }
+      if (bitmap == null || otherWords == null) {
+        return build().intersectWith(other);
+      }
+      for (int index = 0; index < bitmap.length; index++) {
+        bitmap[index] &= otherWords[index];
+      }
       return build();
     }
 
-/** The builder must not be used afterwards. */
+    /** The builder must not be used afterwards. */
     public DocumentSet build() {
       if (words != null) {
         return createBitmap(start, end, words);

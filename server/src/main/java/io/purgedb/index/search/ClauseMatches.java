@@ -48,10 +48,14 @@ final class ClauseMatches {
       }
     }
 
-    /** Returns the lowest frequency of the words in document {@code target}. */
-    int readFrequency(int target) throws IOException {
+    /**
+     * Returns the lowest frequency of the rarest {@code maxWordCount} words in document {@code
+     * target}.
+     */
+    int readFrequency(int target, int maxWordCount) throws IOException {
       int frequency = Integer.MAX_VALUE;
-      for (PostingCursor word : words) {
+      for (int index = 0; index < Math.min(maxWordCount, words.length); index++) {
+        PostingCursor word = words[index];
         if (word.advanceTo(target) != target) {
           return 0;
         }
@@ -130,19 +134,28 @@ final class ClauseMatches {
       reader.visitTerms(lastWord, phrase);
       phrase.addPendingMatches();
     }
-    DocumentSet documents = searchScope.restrictSet(
-   fields.size() == 1 ? intersectLists(fields.getFirst(), scope) : uniteFields(fields, scope, union));
-return documents.isEmpty() ? NONE : new ClauseMatches(documents, fields);
+    DocumentSet documents =
+        searchScope.restrictSet(
+            fields.size() == 1
+                ? intersectLists(fields.getFirst(), scope)
+                : uniteFields(fields, scope, union));
+    return documents.isEmpty() ? NONE : new ClauseMatches(documents, fields);
   }
 
-  private static DocumentSet uniteFields(List<List<TermPostings>> fields, DocumentSet scope, DocumentSet.Builder union) throws IOException {
+  private static DocumentSet uniteFields(
+      List<List<TermPostings>> fields, DocumentSet scope, DocumentSet.Builder union)
+      throws IOException {
     for (List<TermPostings> postings : fields) {
-      if (postings.size() == 1) { postings.getFirst().addDocumentsTo(union); } else { union.addSet(intersectLists(postings, scope)); }
+      if (postings.size() == 1) {
+        postings.getFirst().addDocumentsTo(union);
+      } else {
+        union.addSet(intersectLists(postings, scope));
+      }
     }
     return union.buildIntersection(scope);
   }
 
-/** Verifies a phrase at once, because its prefix may stand for too many words to keep cursors. */
+  /** Verifies a phrase at once, because its prefix may stand for too many words to keep cursors. */
   private static final class PrefixPhrase implements PartReader.TermVisitor {
     private final Long2ObjectMap<List<TermPostings>> leadingPostings;
     private DocumentSet candidates;
@@ -267,13 +280,22 @@ return documents.isEmpty() ? NONE : new ClauseMatches(documents, fields);
 
   /** A phrase counts, in each field, as often as the least frequent of its words. */
   int readFrequency(int number) throws IOException {
+    return sumFrequencies(number, Integer.MAX_VALUE);
+  }
+
+  /** Returns at least {@link #readFrequency}, from the shortest lists only. */
+  int readFrequencyBound(int number) throws IOException {
+    return sumFrequencies(number, 1);
+  }
+
+  private int sumFrequencies(int number, int maxWordCount) throws IOException {
     if (fields.isEmpty()) {
       return documents.contains(number) ? 1 : 0;
     }
     selectFields(number);
     int frequency = 0;
     for (int index = 0; index < currentFields.size(); index++) {
-      frequency += currentFields.get(index).readFrequency(number);
+      frequency += currentFields.get(index).readFrequency(number, maxWordCount);
     }
     return frequency;
   }

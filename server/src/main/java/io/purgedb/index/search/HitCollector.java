@@ -2,8 +2,10 @@ package io.purgedb.index.search;
 
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.model.DocumentKey;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class HitCollector {
   private final FacetCounts facets;
   private final long countLimit;
   private final int[] frequencies;
+  private final int[] clausesByRarity;
   private final byte[] @Nullable [] noValues;
   private final boolean usesValues;
 
@@ -69,6 +72,9 @@ final class HitCollector {
     this.order = request.order();
     this.parts = parts;
     frequencies = new int[statistics.documentFrequencies().length];
+    clausesByRarity = new int[frequencies.length];
+    Arrays.setAll(clausesByRarity, clause -> clause);
+    LongArrays.quickSortIndirect(clausesByRarity, statistics.documentFrequencies());
     long possibleCount = 0;
     for (PartMatches part : parts) {
 
@@ -165,12 +171,31 @@ final class HitCollector {
     if (request.limit() == 0) {
       return;
     }
-    for (int clause = 0; clause < frequencies.length; clause++) {
-      frequencies[clause] = part.scoredMatches[clause].readFrequency(number);
-    }
-    if (isCompetitive(part, number) && (isMatch || part.verifyMatch(number))) {
+    if (readFrequencies(part, number) && (isMatch || part.verifyMatch(number))) {
       offerMatch(part, number);
     }
+  }
+
+  /**
+   * Lowers the bounds in {@link #frequencies}, from the shortest lists on, while the document is
+   * competitive.
+   */
+  private boolean readFrequencies(PartMatches part, int number) throws IOException {
+    Arrays.fill(frequencies, Integer.MAX_VALUE);
+    for (int clause : clausesByRarity) {
+      ClauseMatches matches = part.scoredMatches[clause];
+      if (matches.needsPositions()) {
+        frequencies[clause] = matches.readFrequencyBound(number);
+        if (!isCompetitive(part, number)) {
+          return false;
+        }
+      }
+      frequencies[clause] = matches.readFrequency(number);
+      if (!isCompetitive(part, number)) {
+        return false;
+      }
+    }
+    return frequencies.length > 0 || isCompetitive(part, number);
   }
 
   /** The score is an upper bound here, because it assumes that each phrase matches. */

@@ -33,7 +33,10 @@ final class SearchScope {
   /** Returns the covered members of {@code set}, which is a subset of {@link #getBound}. */
   DocumentSet restrictSet(DocumentSet set) throws IOException {
     IntPredicate shardTest = isSearched;
-    if (shardTest == null) { return set; } if (set.getSize() > part.documentCount / DOCUMENTS_PER_LOOKUP) {
+    if (shardTest == null) {
+      return set;
+    }
+    if (set.getSize() > part.documentCount / DOCUMENTS_PER_LOOKUP) {
       return set.intersectWith(getDocuments());
     }
     IntUnaryOperator getShard = part.createShardLookup();

@@ -42,9 +42,9 @@ public final class TextSearch {
   private static final int MAX_INLINE_VISIT_COUNT = 20_000;
 
   /** The posting lists that a search keeps in memory between its passes. */
-private static final int MAX_RETAINED_BYTES = 3 << 20;
+  private static final int MAX_RETAINED_BYTES = 3 << 20;
 
-private final SearchRequest request;
+  private final SearchRequest request;
   private final List<Query> scoredClauses;
   private final List<TermQuery> words;
   private final SegmentIndex index;

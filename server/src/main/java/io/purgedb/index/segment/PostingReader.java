@@ -27,8 +27,11 @@ final class PostingReader implements PostingCursor {
   /** Holds the table from {@link #tableStart} on, if the list has several pages. */
   private byte[] table = NO_BYTES;
 
+  /** Whether {@link #table} begins with the document parts. */
+  private boolean hasContent;
+
   private int tableStart;
-private int pageCount;
+  private int pageCount;
 
   /** The file offsets at which the two windows stop reading ahead. */
   private long documentLimit;
@@ -45,16 +48,30 @@ private int pageCount;
   private int frequencyWidth;
   private long frequencyBitOffset;
   private int[] numbers = {};
+
+  /** A cursor decodes {@link #numbers} from a bitmap only to read all frequencies. */
+  private boolean isDecoded;
+
   private int lastNumber;
 
   /** The current posting of the page. */
   private int index;
+
+  private int currentNumber;
+
+  // In a bitmap, the number of its first bit, and the postings before the word at countedOffset.
+  private int bitmapStart;
+  private int countedOffset;
+  private int countedPostings;
 
   /** Is empty until a position of the page is needed. */
   private byte[] positionPart = NO_BYTES;
 
   /** The positions of posting {@link #positionIndex} start at {@link #positionBitOffset}. */
   private int positionIndex;
+
+  /** Posting {@link #positionIndex} is the first from this number on. */
+  private int positionNumber;
 
   private long positionBitOffset;
 
@@ -66,32 +83,35 @@ private int pageCount;
     this.positionWindow = new RegionWindow(segment, reader, minReadBytes);
   }
 
-  /** Moves before the first posting of {@code newList}.
- *
- * @param content its document parts and table, if they have been read
- */
-  void openList(StoredPostings.Entry newList, byte @Nullable [] content, boolean readsLaterLists) throws IOException {
+  /**
+   * Moves before the first posting of {@code newList}.
+   *
+   * @param content its verified document parts and table, if they have been read
+   */
+  void openList(StoredPostings.Entry newList, byte @Nullable [] content, boolean readsLaterLists)
+      throws IOException {
     list = newList;
     pageCount = Math.max(1, list.pageCount());
     long tableOffset = getDocumentOffset() + list.documentBytes();
-    if (content != null) { documentWindow.shareContent(content, getDocumentOffset()); }
-    if (pageCount > 1 && content != null) {
-      long endOffset = tableOffset + list.getTableBytes() + Integer.BYTES;
-      tableStart = documentWindow.loadRegion(tableOffset, endOffset, endOffset);
+    hasContent = content != null;
+    tableStart = hasContent ? list.documentBytes() : 0;
+    if (content != null) {
       table = content;
     } else if (pageCount > 1) {
       table = reader.read(segment, tableOffset, list.getTableBytes());
     }
-documentLimit = readsLaterLists ? segment.sizeBytes : tableOffset;
+    documentLimit = readsLaterLists ? segment.sizeBytes : tableOffset;
     positionLimit = readsLaterLists ? segment.sizeBytes : getDocumentOffset();
     page = -1;
     lastNumber = -1;
   }
 
   private long getDocumentOffset() {
-    return list.getDocumentOffset(); }
+    return list.getDocumentOffset();
+  }
 
-private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TABLE_ENTRY_BYTES * tablePage;
+  private int getEntryOffset(int tablePage) {
+    return tableStart + PostingWriter.TABLE_ENTRY_BYTES * tablePage;
   }
 
   private int getLastNumber(int tablePage) {
@@ -102,8 +122,7 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
     if (tablePage < 0 || pageCount == 1) {
       return getDocumentOffset() + (tablePage < 0 ? 0 : list.documentBytes());
     }
-    return getDocumentOffset()
-        + Bytes.getInt(table, getEntryOffset(tablePage) + 4);
+    return getDocumentOffset() + Bytes.getInt(table, getEntryOffset(tablePage) + 4);
   }
 
   private long getPositionEnd(int tablePage) {
@@ -141,8 +160,11 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
     } else {
       long offset = getDocumentEnd(page - 1);
       long endOffset = getDocumentEnd(page);
-      start = documentWindow.loadRegion(offset, endOffset, documentLimit);
-      documentPart = documentWindow.bytes;
+      start =
+          hasContent
+              ? (int) (offset - getDocumentOffset())
+              : documentWindow.loadRegion(offset, endOffset, documentLimit);
+      documentPart = hasContent ? table : documentWindow.bytes;
       documentPartEnd = start + (int) (endOffset - offset) - Integer.BYTES;
     }
     count = Byte.toUnsignedInt(documentPart[start]) + 1;
@@ -152,6 +174,8 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
     gapOffset = start + PostingWriter.HEADER_BYTES + ((count * frequencyWidth + 7) >>> 3);
     index = 0;
     positionPart = NO_BYTES;
+    isDecoded = false;
+    bitmapStart = (getLastNumber(page - 1) + 1) & -Long.SIZE;
   }
 
   private void decodeNumbers() {
@@ -162,7 +186,7 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
     byte[] bytes = documentPart;
     int number = getLastNumber(page - 1);
     if (gapWidth == PostingWriter.BITMAP) {
-      int base = (number + 1) & -Long.SIZE;
+      int base = bitmapStart;
       int position = 0;
       for (int offset = gapOffset; offset < documentPartEnd; offset += Long.BYTES) {
         for (long word = Bytes.getLong(bytes, offset); word != 0; word &= word - 1) {
@@ -179,6 +203,7 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
       }
     }
     lastNumber = target[count - 1];
+    isDecoded = true;
   }
 
   /** Adds the postings of a newly opened list. */
@@ -189,10 +214,7 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
       loadPage(next);
       if (gapWidth == PostingWriter.BITMAP) {
         documents.addBitmap(
-            documentPart,
-            gapOffset,
-            (documentPartEnd - gapOffset) / Long.BYTES,
-            (getLastNumber(page - 1) + 1) & -Long.SIZE);
+            documentPart, gapOffset, (documentPartEnd - gapOffset) / Long.BYTES, bitmapStart);
       } else {
         decodeNumbers();
         documents.addNumbers(numbers, count);
@@ -205,19 +227,56 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
     if (target > lastNumber && !advancePage(target)) {
       return END;
     }
+    if (!isDecoded) {
+      return advanceInBitmap(Math.max(target, currentNumber));
+    }
     int position = index;
     while (numbers[position] < target) {
       position++;
     }
     index = position;
-    return numbers[position];
+    currentNumber = numbers[position];
+    return currentNumber;
+  }
+
+  private int getWordOffset(int number) {
+    return gapOffset + ((number - bitmapStart) >>> 6) * Long.BYTES;
+  }
+
+  private int advanceInBitmap(int target) {
+    byte[] bytes = documentPart;
+    int offset = getWordOffset(target);
+    long laterBits = Bytes.getLong(bytes, offset) & -1L << target;
+    while (laterBits == 0) {
+      offset += Long.BYTES;
+      laterBits = Bytes.getLong(bytes, offset);
+    }
+    for (; countedOffset < offset; countedOffset += Long.BYTES) {
+      countedPostings += Long.bitCount(Bytes.getLong(bytes, countedOffset));
+    }
+    index = countedPostings + Long.bitCount(Bytes.getLong(bytes, offset) ^ laterBits);
+    currentNumber =
+        bitmapStart + (offset - gapOffset) * Byte.SIZE + Long.numberOfTrailingZeros(laterBits);
+    return currentNumber;
   }
 
   /** Moves to the page with the first posting from {@code target} on, or returns false. */
   private boolean advancePage(int target) throws IOException {
     if (page + 1 < pageCount) {
       loadPage(findPage(target));
-      decodeNumbers();
+      if (gapWidth == PostingWriter.BITMAP) {
+        currentNumber = bitmapStart;
+        countedOffset = gapOffset;
+        countedPostings = 0;
+        lastNumber =
+            bitmapStart
+                + (documentPartEnd - gapOffset) * Byte.SIZE
+                - 1
+                - Long.numberOfLeadingZeros(
+                    Bytes.getLong(documentPart, documentPartEnd - Long.BYTES));
+      } else {
+        decodeNumbers();
+      }
     }
     return target <= lastNumber;
   }
@@ -230,6 +289,9 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
   @Override
   public void addFrequencies(int start, int end, int[] sums) throws IOException {
     for (int next = start; next < end && advanceTo(next) < end; next = lastNumber + 1) {
+      if (!isDecoded) {
+        decodeNumbers();
+      }
       int[] pageNumbers = numbers;
       byte[] bytes = documentPart;
       int width = frequencyWidth;
@@ -248,8 +310,8 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
     return 1 + (int) BitWriter.readBits(documentPart, bitOffset, frequencyWidth);
   }
 
-  private int getPositionWidth(int position) {
-    return LengthCodes.getPositionWidth(lengthCodes[numbers[position]]);
+  private int getPositionWidth(int number) {
+    return LengthCodes.getPositionWidth(lengthCodes[number]);
   }
 
   /** Returns the bit offset of the current posting's positions in {@link #positionPart}. */
@@ -264,20 +326,43 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
       positionPart = list.pageCount() > 0 ? positionWindow.bytes : documentPart;
       positionBitOffset = (long) Byte.SIZE * start;
       positionIndex = 0;
+      positionNumber = bitmapStart;
     }
-    long bitOffset = positionBitOffset;
-    for (int position = positionIndex; position < index; position++) {
-      bitOffset += (long) readFrequency(position) * getPositionWidth(position);
-    }
+    positionBitOffset += isDecoded ? countSkippedBits() : countSkippedBitsInBitmap();
     positionIndex = index;
-    positionBitOffset = bitOffset;
-    return bitOffset;
+    positionNumber = currentNumber;
+    return positionBitOffset;
+  }
+
+  /** Returns the size of the positions from {@link #positionIndex} up to the current posting. */
+  private long countSkippedBits() {
+    long bitCount = 0;
+    for (int position = positionIndex; position < index; position++) {
+      bitCount += (long) readFrequency(position) * getPositionWidth(numbers[position]);
+    }
+    return bitCount;
+  }
+
+  private long countSkippedBitsInBitmap() {
+    long bitCount = 0;
+    int position = positionIndex;
+    for (int start = positionNumber; position < index; start = (start | 63) + 1) {
+      int base = start & -Long.SIZE;
+      long word = Bytes.getLong(documentPart, getWordOffset(start)) & -1L << start;
+      word &= currentNumber - base < Long.SIZE ? ~(-1L << currentNumber) : -1;
+      for (; word != 0; word &= word - 1) {
+        bitCount +=
+            (long) readFrequency(position++)
+                * getPositionWidth(base + Long.numberOfTrailingZeros(word));
+      }
+    }
+    return bitCount;
   }
 
   @Override
   public void readPositions(IntArrayList positions) throws IOException {
     long bitOffset = seekPositions();
-    int width = getPositionWidth(index);
+    int width = getPositionWidth(currentNumber);
     positions.clear();
     for (int remaining = getFrequency(); remaining > 0; remaining--, bitOffset += width) {
       positions.add((int) BitWriter.readBits(positionPart, bitOffset, width));
@@ -287,7 +372,7 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
   @Override
   public void retainPositions(IntArrayList positions, int distance) throws IOException {
     long bitOffset = seekPositions();
-    int width = getPositionWidth(index);
+    int width = getPositionWidth(currentNumber);
     long endOffset = bitOffset + (long) getFrequency() * width;
     int[] elements = positions.elements();
     int keptCount = 0;
@@ -341,7 +426,7 @@ private int getEntryOffset(int tablePage) { return tableStart + PostingWriter.TA
       int frequency = readFrequency(position);
       targetNumbers[target] = newNumbers[numbers[position]];
       targetFrequencies[target++] = frequency;
-      endOffset += (long) frequency * getPositionWidth(position);
+      endOffset += (long) frequency * getPositionWidth(numbers[position]);
     }
     index = position;
     positionIndex = position;

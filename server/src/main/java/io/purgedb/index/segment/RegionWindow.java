@@ -25,9 +25,6 @@ final class RegionWindow {
     this.minReadBytes = minReadBytes;
   }
 
-  /** Takes the padded {@code content} at {@code offset}. No later region may lie outside it. */
- void shareContent(byte[] content, long offset) { bytes = content; startOffset = offset; length = content.length - Bytes.PADDING; }
-
   /**
    * Verifies the region from {@code offset} up to {@code endOffset}, which includes its checksum,
    * and returns its index in {@link #bytes}. It reads nothing from {@code limitOffset} on.

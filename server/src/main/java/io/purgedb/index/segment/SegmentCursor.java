@@ -124,9 +124,11 @@ public final class SegmentCursor extends TermIterator {
   }
 
   /** Returns the list of the current term of a text index. */
-  StoredPostings.Entry getListEntry() { return new StoredPostings.Entry(block, pageCount, documentBytes, positionBytes, postingsValue); }
+  StoredPostings.Entry getListEntry() {
+    return new StoredPostings.Entry(block, pageCount, documentBytes, positionBytes, postingsValue);
+  }
 
-@Override
+  @Override
   public void copyPostings(int endNumber, PostingSink sink) throws IOException {
     if (copiedPostings == null) {
       super.copyPostings(endNumber, sink);

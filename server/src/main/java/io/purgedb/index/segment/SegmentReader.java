@@ -21,15 +21,20 @@ public final class SegmentReader implements PartReader, RegionReader {
 
   private long retainableBytes;
 
-/** The search may keep {@code retainableBytes} of posting lists in memory. */
-public SegmentReader(Segment segment, RegionReader delegate, long retainableBytes) { this.retainableBytes = retainableBytes;
+  /** The search may keep {@code retainableBytes} of posting lists in memory. */
+  public SegmentReader(Segment segment, RegionReader delegate, long retainableBytes) {
+    this.retainableBytes = retainableBytes;
     this.segment = segment;
     this.delegate = delegate;
   }
 
-  boolean tryRetainBytes(int length) { boolean fits = length <= retainableBytes; retainableBytes -= fits ? length : 0; return fits; }
+  boolean tryRetainBytes(int length) {
+    boolean fits = length <= retainableBytes;
+    retainableBytes -= fits ? length : 0;
+    return fits;
+  }
 
-public boolean mayBlock() {
+  public boolean mayBlock() {
     return delegate.equals(RegionReader.BLOCKING);
   }
 
@@ -59,7 +64,8 @@ public boolean mayBlock() {
     while (hasTerm && query.hasLeadingBytes(cursor.term, 0, cursor.termLength)) {
       if (matcher.matchesTerm(cursor.term, 0, cursor.termLength)) {
         visitor.visitTerm(
-            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), new StoredPostings(segment, this, cursor.getListEntry()));
+            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength),
+            new StoredPostings(segment, this, cursor.getListEntry()));
       }
       hasTerm = skipPrefix(cursor, matcher.getRejectedPrefixLength());
     }

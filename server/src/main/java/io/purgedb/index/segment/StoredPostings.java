@@ -16,9 +16,13 @@ final class StoredPostings implements TermPostings {
    * @param offset that of the list in {@code block} if {@code pageCount} is 0, and else in the file
    */
   record Entry(byte[] block, int pageCount, int documentBytes, long positionBytes, long offset) {
-    long getDocumentOffset() { return offset + positionBytes; }
+    long getDocumentOffset() {
+      return offset + positionBytes;
+    }
 
-    int getTableBytes() { return pageCount > 1 ? pageCount * PostingWriter.TABLE_ENTRY_BYTES : 0; }
+    int getTableBytes() {
+      return pageCount > 1 ? pageCount * PostingWriter.TABLE_ENTRY_BYTES : 0;
+    }
   }
 
   /** Reading this many bytes costs little more than reading one page. */
@@ -28,7 +32,7 @@ final class StoredPostings implements TermPostings {
   private final SegmentReader reader;
   private final Entry entry;
 
-  /** The unverified document parts and table, once a pass has read all of them. */
+  /** The verified document parts and table, once a pass has read all of them. */
   private byte @Nullable [] content;
 
   StoredPostings(Segment segment, SegmentReader reader, Entry entry) {
@@ -39,20 +43,46 @@ final class StoredPostings implements TermPostings {
 
   @Override
   public int estimateCount() {
-    return entry.pageCount > 1 ? entry.pageCount * PostingWriter.PAGE_LENGTH : entry.documentBytes / 2;
+    return entry.pageCount > 1
+        ? entry.pageCount * PostingWriter.PAGE_LENGTH
+        : entry.documentBytes / 2;
   }
 
   @Override
   public void addDocumentsTo(DocumentSet.Builder documents) throws IOException {
-    int length = entry.documentBytes + (entry.pageCount > 1 ? entry.getTableBytes() + Integer.BYTES : 0);
-    if (content == null && entry.pageCount > 0
-        && (length <= MAX_SHORT_LIST_BYTES || documents.end - documents.start > segment.documentCount / 2)
+    int length =
+        entry.documentBytes + (entry.pageCount > 1 ? entry.getTableBytes() + Integer.BYTES : 0);
+    if (content == null
+        && entry.pageCount > 0
+        && (length <= MAX_SHORT_LIST_BYTES
+            || documents.end - documents.start > segment.documentCount / 2)
         && reader.tryRetainBytes(length)) {
       byte[] bytes = new byte[length + Bytes.PADDING];
       reader.readUnverified(segment, entry.getDocumentOffset(), bytes, length);
+      verifyContent(bytes);
       content = bytes;
     }
     openReader(RegionWindow.MAX_READ_BYTES).addDocumentsTo(documents);
+  }
+
+  private void verifyContent(byte[] bytes) throws CorruptIndexException {
+    if (entry.pageCount > 1) {
+      verifyRegion(bytes, entry.documentBytes, bytes.length - Bytes.PADDING);
+    }
+    int start = 0;
+    for (int page = 0; page < entry.pageCount - 1; page++) {
+      int end =
+          Bytes.getInt(
+              bytes, entry.documentBytes + page * PostingWriter.TABLE_ENTRY_BYTES + Integer.BYTES);
+      verifyRegion(bytes, start, end);
+      start = end;
+    }
+    verifyRegion(bytes, start, entry.documentBytes);
+  }
+
+  private void verifyRegion(byte[] bytes, int start, int end) throws CorruptIndexException {
+    RegionReader.verifyRegion(
+        segment.path, bytes, start, end - start - Integer.BYTES, entry.getDocumentOffset() + start);
   }
 
   @Override
