@@ -22,7 +22,12 @@ final class RouteClasses {
           "/{db}/_bulk_get",
           "/{db}/_revs_diff",
           "/{db}/_purge_diff",
-          "/{db}/_changes");
+          "/{db}/_changes",
+          "/{db}/_backup/states");
+
+  /** These carry the documents of a restore, which must not delay reads. */
+  private static final Set<String> RESTORE_PATTERNS =
+      Set.of("/_restores/documents", "/_restores/chunk");
 
   private static final int DOCUMENT_EXPANSION_FACTOR = 2;
 
@@ -34,7 +39,7 @@ final class RouteClasses {
   /** Administration and purges are exempt from the limits of an overload. */
   static boolean isSheddable(String pattern, Access access, WorkClass workClass) {
     boolean isAdminQuery =
-        workClass == WorkClass.QUERY
+        (workClass == WorkClass.QUERY || workClass == WorkClass.BULK)
             && (access == Access.DATABASE_ADMIN
                 || access == Access.BACKUP
                 || access == Access.SERVER_ADMIN);
@@ -44,6 +49,7 @@ final class RouteClasses {
   /** Documents are copied once. Any other body becomes a tree of objects. */
   static int getBodyExpansionFactor(String pattern, WorkClass workClass) {
     return pattern.endsWith("/_bulk_docs")
+            || RESTORE_PATTERNS.contains(pattern)
             || (workClass == WorkClass.WRITE && !PURGE_PATTERNS.contains(pattern))
         ? DOCUMENT_EXPANSION_FACTOR
         : TREE_EXPANSION_FACTOR;
@@ -63,6 +69,7 @@ final class RouteClasses {
   static boolean loadsBatches(String pattern, WorkClass workClass) {
     return (workClass == WorkClass.QUERY || workClass == WorkClass.BULK)
         && !pattern.endsWith("/_bulk_docs")
+        && !RESTORE_PATTERNS.contains(pattern)
         && !pattern.endsWith("/_verify");
   }
 
@@ -76,6 +83,9 @@ final class RouteClasses {
   static WorkClass classifyRoute(HttpMethod method, String routePattern) {
     String pattern = PartitionPaths.toDatabasePattern(routePattern);
     boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    if (RESTORE_PATTERNS.contains(pattern)) {
+      return WorkClass.BULK;
+    }
     if (!(pattern.startsWith("/{db}") || pattern.equals("/_dbs_info"))
         || pattern.equals("/{db}/_security")
         || (pattern.equals("/{db}")

@@ -100,7 +100,7 @@ public final class IndexManager {
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
   private final Map<ShardStore, List<IndexDefinition>> definitionsByCopy = new HashMap<>();
-  private final Map<Long, FieldAnalyzer> fieldAnalyzersByDatabaseId = new HashMap<>();
+  private final Map<ShardStore, FieldAnalyzer> fieldAnalyzersByCopy = new HashMap<>();
   private @Nullable CopyLookup lastLookup;
   private @Nullable CatchUp lastCatchUp;
 
@@ -126,25 +126,18 @@ public final class IndexManager {
   }
 
   /**
-   * Sets the field indexes that the next update of {@code copies} opens or builds, and erases their
-   * others.
+   * Sets the field index that the next update of {@code copy} opens or builds. With null, it erases
+   * that index.
    */
-  public void setFieldAnalyzers(
-      Set<ShardStore> copies, Map<Long, FieldAnalyzer> analyzersByDatabaseId) {
-    for (ShardStore copy : copies) {
-      FieldAnalyzer analyzer =
-          fieldAnalyzersByDatabaseId.compute(
-              copy.getShard().databaseId(), (id, _) -> analyzersByDatabaseId.get(id));
-      FedCopy fed = findCopy(copy, FIELD_INDEX);
-      if (fed != null
-          && (analyzer == null
-              || analyzer.getTermVersion() != fed.index().analyzer.getTermVersion())) {
-        removeCopy(fed);
-        definitionsByCopy.remove(copy);
-      } else if (fed == null && analyzer != null) {
-        definitionsByCopy.remove(copy);
-      }
+  public void setFieldAnalyzer(ShardStore copy, @Nullable FieldAnalyzer analyzer) {
+    fieldAnalyzersByCopy.compute(copy, (_, _) -> analyzer);
+    if (hasIndex(copy, FIELD_INDEX) != (analyzer != null)) {
+      definitionsByCopy.remove(copy);
     }
+  }
+
+  public boolean hasIndex(ShardStore copy, long indexId) {
+    return findCopy(copy, indexId) != null;
   }
 
   /**
@@ -183,12 +176,7 @@ public final class IndexManager {
       }
     }
     definitionsByCopy.keySet().retainAll(copies.keySet());
-    fieldAnalyzersByDatabaseId
-        .keySet()
-        .retainAll(
-            copies.keySet().stream()
-                .map(copy -> copy.getShard().databaseId())
-                .collect(Collectors.toSet()));
+    fieldAnalyzersByCopy.keySet().retainAll(copies.keySet());
     updateCopies(copies, isFirstCopy);
   }
 
@@ -216,7 +204,7 @@ public final class IndexManager {
       ShardStore copy, List<IndexDefinition> definitions, boolean isFirstCopy) {
     Map<Long, Analyzer> analyzers = new LinkedHashMap<>();
     analyzers.put(ID_INDEX, IdAnalyzer.INSTANCE);
-    FieldAnalyzer fieldAnalyzer = fieldAnalyzersByDatabaseId.get(copy.getShard().databaseId());
+    FieldAnalyzer fieldAnalyzer = fieldAnalyzersByCopy.get(copy);
     if (fieldAnalyzer != null) {
       analyzers.put(FIELD_INDEX, fieldAnalyzer);
     }

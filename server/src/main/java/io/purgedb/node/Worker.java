@@ -17,6 +17,7 @@ import io.purgedb.coordinator.feed.FeedSource;
 import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.FieldAnalyzer;
+import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyUpdate;
@@ -26,6 +27,8 @@ import io.purgedb.replication.copy.WitnessFile;
 import io.purgedb.rule.FieldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
@@ -80,6 +83,17 @@ public final class Worker {
   /** Why a node that has yet to be added, has been removed or was declared lost is unavailable. */
   public static final String NOT_A_MEMBER = "The node is not a member of the cluster.";
 
+  /**
+   * Three small nodes scan a database of this size in half a second. See journal/field-index.md.
+   */
+  private static final long MAX_SCAN_BYTES = 256 << 20;
+
+  /** A scan spends as much time on a key as on this many bytes of content. */
+  private static final long SCAN_BYTES_PER_KEY = 2048;
+
+  private static final String FIELD_INDEX_CONSUMER =
+      PurgeCheckpoint.INDEX_PREFIX + IndexCheckpoint.formatIndexId(IndexManager.FIELD_INDEX);
+
   private final EventLoop loop;
   private final FileSystem fileSystem;
   private final Path indexDirectory;
@@ -95,6 +109,7 @@ public final class Worker {
   private final ErasureWorker erasureWorker;
   private final StoreRegistration registration;
   private final Map<ShardStore, ConsumerInput> consumerInputs = new HashMap<>();
+  private @Nullable ClusterMetadata appliedMetadata;
 
   /** Opens the worker's files in {@code directory} and starts it. Blocks; call it on the loop. */
   public Worker(
@@ -139,6 +154,9 @@ public final class Worker {
             new StoreIdentity(
                 rpc.getLocalNodeId(), workerIndex, ReplacedDirectory.computeInstanceId(store)));
     replication.start(witnessFile, this::updateCopies);
+    loop.runAs(
+        WorkClass.MAINTENANCE,
+        () -> loop.scheduleRepeatedly(config.index().pollIntervalNanos(), this::addFieldIndexes));
   }
 
   /** While the store opens, the state of the peers is unknown, and their existence suffices. */
@@ -216,9 +234,38 @@ public final class Worker {
     return indexManager.close().thenCompose(_ -> store.close());
   }
 
+  /** Returns whether {@code copy} is, or once was, too large for the scan of a first order. */
+  private static boolean needsFieldIndex(DatabaseInfo database, ShardStore copy) {
+    long scanBytes = copy.getStatistics().liveBytes() + SCAN_BYTES_PER_KEY * copy.getOrdinalCount();
+    return scanBytes * database.getShardCount() > MAX_SCAN_BYTES
+        || copy.getPurgeLog().findCheckpoint(FIELD_INDEX_CONSUMER) != null;
+  }
+
+  /** Adds the field index to the copies that have grown. Only busy ones can have. */
+  private void addFieldIndexes() {
+    ClusterMetadata metadata = appliedMetadata;
+    if (metadata == null || !store.hasSpaceForWrites()) {
+      return;
+    }
+
+    List<ShardCopy> grownCopies =
+        replication.listBusyShards().stream()
+            .map(replication::findCopy)
+            .filter(Objects::nonNull)
+            .filter(copy -> !indexManager.hasIndex(copy.store, IndexManager.FIELD_INDEX))
+            .filter(
+                copy ->
+                    needsFieldIndex(metadata.getDatabase(copy.getShard().databaseId()), copy.store))
+            .toList();
+    if (!grownCopies.isEmpty()) {
+      updateCopies(new CopyUpdate(metadata, grownCopies, false));
+    }
+  }
+
   /** Updates the consumers and indexes of the copies in {@code update}. */
   private void updateCopies(CopyUpdate update) {
     ClusterMetadata metadata = update.metadata();
+    appliedMetadata = metadata;
     Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();
     Set<ShardStore> firstCopies = new HashSet<>();
     Map<Long, FieldAnalyzer> fieldAnalyzers = new HashMap<>();
@@ -229,9 +276,13 @@ public final class Worker {
       FieldSet fields = ErasureFields.listFields(database);
       if (!fields.pathHashes().isEmpty()) {
         updated.rules.getFieldHistory().trackIfEmpty(fields);
-        fieldAnalyzers.computeIfAbsent(
-            database.id(), _ -> new FieldAnalyzer(database.hashKey(), fields));
       }
+      indexManager.setFieldAnalyzer(
+          copy,
+          (!fields.pathHashes().isEmpty() || needsFieldIndex(database, copy))
+              ? fieldAnalyzers.computeIfAbsent(
+                  database.id(), _ -> new FieldAnalyzer(database.hashKey()))
+              : null);
       if (!input.equals(consumerInputs.put(copy, input))) {
         ConsumerCheckpoints.updateCopy(copy, database);
       }
@@ -246,7 +297,6 @@ public final class Worker {
       }
     }
 
-    indexManager.setFieldAnalyzers(copies.keySet(), fieldAnalyzers);
     if (update.isComplete()) {
       consumerInputs.keySet().retainAll(copies.keySet());
       indexManager.setCopies(copies, firstCopies::contains);

@@ -326,7 +326,9 @@ public final class Replication implements ChangeCursors {
   /** Returns whether two reachable peers of each local copy serve. */
   public boolean hasIntactPeers() {
     return appliedVersion > 0
-        && copies.getCopies().stream()
+        && antiEntropy.hasReachedAllPeers()
+        && copies.hasReachablePeerPairs()
+        && copies.activity.listBusyCopies().stream()
             .allMatch(
                 copy ->
                     copy.links.stream()

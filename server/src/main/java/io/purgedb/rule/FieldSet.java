@@ -55,11 +55,6 @@ public record FieldSet(List<Long> pathHashes, List<Long> namePrefixes) {
     return pathHashes.contains(pathHash);
   }
 
-  /** An index of these fields also has the partition of each document. */
-  public boolean isIndexedPath(long pathHash) {
-    return pathHash == Term.PARTITION_PATH || containsPath(pathHash);
-  }
-
   public FieldSet unionWith(FieldSet other) {
     return new FieldSet(
         Stream.concat(pathHashes.stream(), other.pathHashes.stream()).toList(),

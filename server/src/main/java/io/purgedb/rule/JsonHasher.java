@@ -65,6 +65,11 @@ public record JsonHasher(byte[] hashKey) {
     return DocumentKey.compute(hashKey, input).high() | 1;
   }
 
+  /** Returns the {@link Term#pathHash} of the top-level member {@code name}. */
+  public long hashTopLevelPath(String name) {
+    return Term.extendPath(0, hashName(name));
+  }
+
   /** Hashes those top-level members of {@code revision} whose hashed name is included. */
   public JsonNode hashRevision(IncomingRevision revision, Predicate<String> isIncluded) {
     return hashValue(

@@ -34,6 +34,11 @@ public record Term(long pathHash, String value) {
     return new Term(PARTITION_PATH, Long.toHexString(partitionHash));
   }
 
+  /** Returns the term that replaces a value which the field index omits. */
+  public static Term createForOmittedValue(long pathHash) {
+    return new Term(pathHash, "*");
+  }
+
   /** Returns a hash of this term, which index files hold. A collision only adds a candidate. */
   public long computeKey() {
     long key = pathHash;

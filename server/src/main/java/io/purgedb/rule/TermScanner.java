@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.LongNode;
+import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.StringNode;
 
 /**
@@ -29,6 +32,9 @@ public final class TermScanner {
   private record Result(Content content, List<Term> terms) {}
 
   private static final int NAME_CACHE_SIZE = 1024;
+  private static final int MAX_INDEXED_STRING_BYTES = 128;
+  private static final int MAX_INDEXED_ELEMENT_COUNT = 32;
+  private static final int MAX_INTEGER_LENGTH = 18;
   private static final int MAX_CACHED_CONTENT_BYTES = 16 << 10;
 
   private static final List<String> RESERVED_NAMES =
@@ -38,6 +44,7 @@ public final class TermScanner {
   private final LongSet namePrefixes = new LongOpenHashSet();
   private final LongSet pathHashes = new LongOpenHashSet();
   private final long fingerprintSeed;
+  private final long idPathHash;
 
   /** Direct-mapped. Threads may race for a slot. */
   private @Nullable HashedName[] nameCache = new HashedName[1];
@@ -47,6 +54,7 @@ public final class TermScanner {
 
   TermScanner(JsonHasher hasher) {
     this.hasher = hasher;
+    idPathHash = hasher.hashTopLevelPath("_id");
     fingerprintSeed = JsonHasher.decodePrefix(hasher.hashName(""));
   }
 
@@ -54,6 +62,13 @@ public final class TermScanner {
   public TermScanner(JsonHasher hasher, FieldSet fields) {
     this(hasher);
     addFields(fields);
+  }
+
+  /** Creates a scanner for {@link #visitAllTerms}, which any threads may use. */
+  public static TermScanner createForAllPaths(JsonHasher hasher) {
+    TermScanner scanner = new TermScanner(hasher);
+    scanner.nameCache = new HashedName[NAME_CACHE_SIZE];
+    return scanner;
   }
 
   /** No other thread may use the scanner meanwhile. */
@@ -94,55 +109,103 @@ public final class TermScanner {
 
   /** Also visits the terms of a member that a later one with the same name replaces. */
   public void visitTerms(IncomingRevision revision, Consumer<Term> visitor) {
-    Content content = revision.content();
-    new Pass(content.body(), visitor).visitDocument();
+    new Pass(revision.content().body(), visitor, false).visitDocument();
     if (readsReservedMember) {
-      Content withoutBody =
-          new Content(content.isDeleted(), Content.TOMBSTONE.body(), content.attachments());
-      JsonNode tree =
-          RevisionTrees.createTree(revision.id(), revision.revision(), withoutBody, _ -> true);
-      new Pass(JsonMapper.shared().writeValueAsBytes(tree), visitor).visitDocument();
+      new Pass(formatReservedMembers(revision), visitor, false).visitDocument();
     }
+  }
+
+  /**
+   * Visits the terms at every path but {@code _rev} and {@code _deleted}. A value that is unlikely
+   * to identify a person yields {@link Term#createForOmittedValue} instead: a long string, a number
+   * other than a plain integer, and any in the later elements of an array.
+   */
+  public void visitAllTerms(IncomingRevision revision, Consumer<Term> visitor) {
+    visitor.accept(
+        new Term(
+            idPathHash,
+            hasher.hashScalar(StringNode.valueOf(new String(revision.id(), UTF_8))).asString()));
+    new Pass(revision.content().body(), visitor, true).visitDocument();
+    if (revision.content().hasAttachments()) {
+      new Pass(formatReservedMembers(revision), visitor, true).visitDocument();
+    }
+  }
+
+  private static byte[] formatReservedMembers(IncomingRevision revision) {
+    Content content = revision.content();
+    Content withoutBody =
+        new Content(content.isDeleted(), Content.TOMBSTONE.body(), content.attachments());
+    return JsonMapper.shared()
+        .writeValueAsBytes(
+            RevisionTrees.createTree(revision.id(), revision.revision(), withoutBody, _ -> true));
   }
 
   private final class Pass {
     private final byte[] json;
     private final JsonOffsets offsets;
     private final Consumer<Term> visitor;
+    private final boolean includesAllPaths;
+    private @Nullable Term lastOmittedTerm;
 
-    Pass(byte[] json, Consumer<Term> visitor) {
+    Pass(byte[] json, Consumer<Term> visitor, boolean includesAllPaths) {
       this.json = json;
       this.visitor = visitor;
+      this.includesAllPaths = includesAllPaths;
       offsets = new JsonOffsets(json);
     }
 
     void visitDocument() {
-      visitValue(offsets.findNextStart(0), 0);
+      visitValue(offsets.findNextStart(0), 0, false);
     }
 
-    private void visitValue(int start, long pathHash) {
+    private void visitValue(int start, long pathHash, boolean isOmitted) {
       if (json[start] == '{') {
         for (int nameStart = offsets.findNextStart(start + 1); nameStart >= 0; ) {
           int nameEnd = offsets.findEnd(nameStart);
           int valueStart = offsets.findNextStart(nameEnd);
           HashedName name = hashName(nameStart, nameEnd);
           if (name.isArrayIndex) {
-            visitValue(valueStart, pathHash);
-          } else if (namePrefixes.contains(name.prefix)) {
-            visitValue(valueStart, Term.extendPath(pathHash, name.prefix));
+            visitValue(valueStart, pathHash, isOmitted);
+          } else if (includesAllPaths || namePrefixes.contains(name.prefix)) {
+            visitValue(valueStart, Term.extendPath(pathHash, name.prefix), isOmitted);
           }
           nameStart = offsets.findNextStart(offsets.findEnd(valueStart));
         }
       } else if (json[start] == '[') {
+        int elementCount = 0;
         for (int next = offsets.findNextStart(start + 1);
             next >= 0;
             next = offsets.findNextStart(offsets.findEnd(next))) {
-          visitValue(next, pathHash);
+          visitValue(next, pathHash, isOmitted || ++elementCount > MAX_INDEXED_ELEMENT_COUNT);
         }
-      } else if (pathHashes.contains(pathHash)) {
-        Term.visitTerms(
-            pathHash, hasher.hashScalar(parseScalar(start, offsets.findEnd(start))), visitor);
+      } else if (includesAllPaths || pathHashes.contains(pathHash)) {
+        visitScalar(start, offsets.findEnd(start), pathHash, isOmitted);
       }
+    }
+
+    private void visitScalar(int start, int end, long pathHash, boolean isOmitted) {
+      if (!includesAllPaths || (!isOmitted && isIndexedScalar(start, end))) {
+        Term.visitTerms(pathHash, hasher.hashScalar(parseScalar(start, end)), visitor);
+      } else if (lastOmittedTerm == null || lastOmittedTerm.pathHash() != pathHash) {
+        lastOmittedTerm = Term.createForOmittedValue(pathHash);
+        visitor.accept(lastOmittedTerm);
+      }
+    }
+
+    private boolean isIndexedScalar(int start, int end) {
+      return switch (json[start]) {
+        case '"' -> end - start - 2 <= MAX_INDEXED_STRING_BYTES;
+        case 't', 'f', 'n' -> true;
+        default -> isPlainInteger(start, end);
+      };
+    }
+
+    private boolean isPlainInteger(int start, int end) {
+      int offset = json[start] == '-' ? start + 1 : start;
+      while (offset < end && json[offset] >= '0' && json[offset] <= '9') {
+        offset++;
+      }
+      return offset == end && end - start <= MAX_INTEGER_LENGTH;
     }
 
     private HashedName hashName(int start, int end) {
@@ -163,12 +226,22 @@ public final class TermScanner {
       return name;
     }
 
-    /** A parser costs more than the whole pass, so a string without an escape avoids it. */
+    /** A parser costs more than the whole pass, so the usual values avoid it. */
     private JsonNode parseScalar(int start, int end) {
-      String text = json[start] == '"' ? new String(json, start + 1, end - start - 2, UTF_8) : null;
-      return text != null && text.indexOf('\\') < 0
-          ? StringNode.valueOf(text)
-          : JsonTrees.parse(Arrays.copyOfRange(json, start, end));
+      if (json[start] == '"') {
+        String text = new String(json, start + 1, end - start - 2, UTF_8);
+        if (text.indexOf('\\') < 0) {
+          return StringNode.valueOf(text);
+        }
+      }
+      return switch (json[start]) {
+        case 't', 'f' -> BooleanNode.valueOf(json[start] == 't');
+        case 'n' -> NullNode.getInstance();
+        default ->
+            isPlainInteger(start, end)
+                ? LongNode.valueOf(Long.parseLong(new String(json, start, end - start, UTF_8)))
+                : JsonTrees.parse(Arrays.copyOfRange(json, start, end));
+      };
     }
   }
 }

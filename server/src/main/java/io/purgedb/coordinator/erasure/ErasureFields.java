@@ -3,6 +3,7 @@ package io.purgedb.coordinator.erasure;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.FieldSet;
 import io.purgedb.rule.Rule;
@@ -10,8 +11,9 @@ import io.purgedb.rule.RuleSet;
 import java.util.List;
 
 /**
- * The fields of one database that its orders look up in an index. Each is a database property,
- * whose name has the hash of the path, and whose value lists the hashes of the names on it.
+ * The fields of one database that its orders have used, and whose history each copy tracks. Each is
+ * a database property, whose name has the hash of the path, and whose value lists the hashes of the
+ * names on it.
  */
 public final class ErasureFields {
   private static final String PROPERTY_PREFIX = "erasure_field/";
@@ -53,15 +55,12 @@ public final class ErasureFields {
    * {@code request}.
    */
   static boolean isIndexed(DatabaseInfo database, ScanRequest request) {
-    FieldSet fields = listFields(database);
-    if (fields.pathHashes().isEmpty()
-        || request.selector().length() > RuleSet.MAX_LOOKUP_SELECTOR_BYTES) {
+    if (request.selector().length() > RuleSet.MAX_LOOKUP_SELECTOR_BYTES) {
       return false;
     }
     Rule rule = request.createRule(RulePhase.BLOCKED);
-    return !new RuleSet(database.hashKey(), List.of(rule))
-        .getTermCondition(rule.id())
-        .restrictToPaths(fields::isIndexedPath)
-        .isUniversal();
+    return new FieldAnalyzer(database.hashKey())
+            .createQuery(new RuleSet(database.hashKey(), List.of(rule)).getTermCondition(rule.id()))
+        != null;
   }
 }

@@ -4,20 +4,19 @@ import io.purgedb.index.postings.Bytes;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Routing;
-import io.purgedb.rule.FieldSet;
 import io.purgedb.rule.IncomingRevision;
 import io.purgedb.rule.JsonHasher;
 import io.purgedb.rule.Term;
 import io.purgedb.rule.TermCondition;
 import io.purgedb.rule.TermScanner;
 import io.purgedb.storage.ShardStore;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The analyzer of the field index, in which orders look up their candidates. A document has one
- * word for each hashed {@link Term} of any of its leaves, and one for its partition.
+ * word for each term that {@link TermScanner#visitAllTerms} finds in any of its leaves, and one for
+ * its partition.
  */
 public final class FieldAnalyzer implements Analyzer {
   private static final long WORD_MASK = 0x7F7F7F7F7F7F7F7FL;
@@ -26,13 +25,14 @@ public final class FieldAnalyzer implements Analyzer {
   private static final long WORD_OFFSET = 0x4040404040404040L;
 
   private final JsonHasher hasher;
-  private final FieldSet fields;
+  private final List<Long> unindexedPathHashes;
   private final TermScanner scanner;
 
-  public FieldAnalyzer(byte[] hashKey, FieldSet fields) {
-    this.fields = fields;
+  public FieldAnalyzer(byte[] hashKey) {
     hasher = new JsonHasher(hashKey);
-    scanner = new TermScanner(hasher, fields);
+    scanner = TermScanner.createForAllPaths(hasher);
+    unindexedPathHashes =
+        List.of(hasher.hashTopLevelPath("_rev"), hasher.hashTopLevelPath("_deleted"));
   }
 
   /**
@@ -40,7 +40,7 @@ public final class FieldAnalyzer implements Analyzer {
    * all.
    */
   public @Nullable Query createQuery(TermCondition condition) {
-    TermCondition indexed = condition.restrictToPaths(fields::isIndexedPath);
+    TermCondition indexed = condition.restrictToPaths(path -> !unindexedPathHashes.contains(path));
     return indexed.isUniversal() ? null : convertCondition(indexed);
   }
 
@@ -50,13 +50,17 @@ public final class FieldAnalyzer implements Analyzer {
           new Query.And(operands.stream().map(FieldAnalyzer::convertCondition).toList());
       case TermCondition.AnyOf(List<TermCondition> operands) ->
           new Query.Or(operands.stream().map(FieldAnalyzer::convertCondition).toList());
-      case TermCondition.Has(Term term) -> {
-        TermList terms = new TermList();
-        appendWord(term, terms);
-        terms.expandWords();
-        yield new TermQuery(terms, 0, null, false);
-      }
+      case TermCondition.Has(Term term) ->
+          new Query.Or(
+              List.of(convertTerm(term), convertTerm(Term.createForOmittedValue(term.pathHash()))));
     };
+  }
+
+  private static Query convertTerm(Term term) {
+    TermList terms = new TermList();
+    appendWord(term, terms);
+    terms.expandWords();
+    return new TermQuery(terms, 0, null, false);
   }
 
   @Override
@@ -66,7 +70,7 @@ public final class FieldAnalyzer implements Analyzer {
     }
     int initialCount = terms.count;
     for (Leaf leaf : document.leaves()) {
-      scanner.visitTerms(new IncomingRevision(document, leaf), term -> appendWord(term, terms));
+      scanner.visitAllTerms(new IncomingRevision(document, leaf), term -> appendWord(term, terms));
     }
     if (Routing.isPartitioned(hasher.hashKey())) {
       appendWord(Term.createForPartition(hasher.hashPartition(document.id())), terms);
@@ -102,9 +106,9 @@ public final class FieldAnalyzer implements Analyzer {
     return WordTokenizer.FIELD_HASH_BYTES;
   }
 
-  /** Identifies the fields. */
+  /** An index of only some fields has a hash of those as its version. */
   @Override
   public long getTermVersion() {
-    return fields.pathHashes().stream().mapToLong(HashCommon::murmurHash3).sum();
+    return 1;
   }
 }

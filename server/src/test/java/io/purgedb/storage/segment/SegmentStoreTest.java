@@ -65,6 +65,27 @@ class SegmentStoreTest {
     assertThat(encode(fixture.load("a"))).isEqualTo(encode(last));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void survivesACrashBetweenTheCommitsOfTheStateOfManyCopies(int commitCount) {
+    createIdleShards();
+    fixture.store.compact();
+    for (int index = 0; index < commitCount; index++) {
+      fixture.write("purged" + index, "text");
+      fixture.purge("purged" + index);
+      fixture.store.dropShard(new ShardId(2 + 150L * index, 0));
+      fixture.sync();
+    }
+
+    fixture.kill();
+    fixture.open();
+
+    assertThat(fixture.store.getShards())
+        .filteredOn(shard -> shard.getAttribute("name") != null)
+        .hasSize(IDLE_SHARD_COUNT - commitCount);
+    assertThat(fixture.getShard().getStatistics().registryCount()).isEqualTo(commitCount);
+  }
+
   private void createIdleShards() {
     for (int index = 0; index < IDLE_SHARD_COUNT; index++) {
       fixture.store.createShard(new ShardId(2 + index, 0)).setAttribute("name", new byte[1]);

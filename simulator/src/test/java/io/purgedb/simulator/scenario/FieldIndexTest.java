@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.erasure.ErasureFields;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -144,7 +145,7 @@ class FieldIndexTest {
         fixture.cluster.nodes.stream()
             .map(node -> fixture.steps.holdStep(node.id, OrderSteps.Step.AFTER_SCAN))
             .toList();
-    Receipt scanning = submitOrder(createScope("{\"unindexed\":1}"));
+    Receipt scanning = submitOrder(createScope("{\"unindexed\":{\"$exists\":true}}"));
 
     assertThat(eraseMatches(SELECTOR).purgedCount()).isOne();
 
@@ -156,6 +157,68 @@ class FieldIndexTest {
         .isEqualTo(Receipt.State.RUNNING);
     resumptions.forEach(resumption -> resumption.complete(null));
     awaitErasure(scanning);
+  }
+
+  @Test
+  void firstOrderReadsOnlyTheCandidatesOfALargeShard() {
+    // With 128 shards, a copy of 2 MiB is large.
+    fixture = new ErasureFixture(1, 128);
+    random = fixture.scheduler.createRandom();
+    DatabaseInfo database = fixture.getDatabase();
+    List<String> ids =
+        IntStream.range(0, 20_000)
+            .mapToObj(index -> "visit" + index)
+            .filter(id -> database.getShard(database.computeKey(id.getBytes(UTF_8))).index() == 0)
+            .limit(60)
+            .toList();
+    for (String id : ids) {
+      fixture.saveDocument(
+          id,
+          "{\"patient\":\"%s\",\"samples\":%s}"
+              .formatted(id, Arrays.toString(random.doubles(2500).toArray())));
+    }
+    fixture.runForSeconds(12);
+    long initialBytes = sumIoBytes().readBytes;
+
+    String selector = "{\"patient\":\"" + ids.getFirst() + "\"}";
+    assertThat(countMatches(selector)).isOne();
+    assertThat(sumIoBytes().readBytes - initialBytes).isLessThan(500_000);
+  }
+
+  @Test
+  void indexHasACandidateForEveryFormOfAValue() {
+    startWithCompleteField(1);
+    String longText = "x".repeat(200);
+    fixture.saveDocument(
+        "visit",
+        """
+      {"fraction":7.0,"integer":-8,"huge":12345678901234567890,"text":"%s","escaped":"\\u0041",
+       "flag":false,"none":null,"nested":[{"0":{"value":"v"}}],"many":%s}
+      """
+            .formatted(longText, Arrays.toString(IntStream.range(0, 50).toArray()))
+            .strip());
+
+    assertThat(
+            List.of(
+                "'fraction':7",
+                "'integer':-8.0",
+                "'huge':12345678901234567890",
+                "'text':'" + longText + "'",
+                "'escaped':'A'",
+                "'flag':false",
+                "'none':{'$eq':null}",
+                "'nested.0.0.value':'v'",
+                "'many':{'$all':[3,49]}",
+                "'_id':'visit'"))
+        .allSatisfy(
+            member -> assertThat(countMatches("{" + member.replace('\'', '"') + "}")).isOne());
+  }
+
+  private long countMatches(String selector) {
+    return fixture
+        .callErasures(
+            1, service -> service.previewOrder(fixture.getDatabase(), createScope(selector)))
+        .matchedCount();
   }
 
   @Test
