@@ -67,7 +67,7 @@ public final class IndexArbiter {
     this.rpc = rpc;
     this.metadata = metadata;
     this.reservations = new IndexReservations(metadata);
-    this.health = new PeerHealth(loop, HedgePolicy.createFixed(HEDGE_DELAY));
+    this.health = new PeerHealth(rpc, HedgePolicy.createFixed(HEDGE_DELAY));
     rpc.register(RESERVE, this::serveReservation);
     rpc.register(RELEASE, id -> CompletableFuture.completedFuture(releaseReservation(id)));
   }

@@ -11,6 +11,11 @@ final class FailureDetector {
 
   private static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A node that returns first serves its queued requests, and does not yet know that it is stale.
+   */
+  private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final IntConsumer pingSender;
 
   FailureDetector(IntConsumer pingSender) {
@@ -35,6 +40,10 @@ final class FailureDetector {
     expectMessage(peer, nowNanos);
   }
 
+  static boolean hasJustReturned(PeerState peer, long nowNanos) {
+    return peer.wasDown && !peer.isDown && nowNanos - peer.lastDownNanos < RETURN_NANOS;
+  }
+
   /** Updates the marks, and returns whether a message is expected from any of {@code peers}. */
   boolean checkPeers(Collection<PeerState> peers, long nowNanos) {
     boolean hasSilentPeer = false;
@@ -45,6 +54,10 @@ final class FailureDetector {
         // An unanswered ping, not a slow call or a pause of this node, marks the peer.
         long silenceNanos = nowNanos - peer.awaitingSinceNanos;
         peer.isDown |= peer.isUnreachable && silenceNanos >= 2 * UNREACHABLE_NANOS;
+        if (peer.isDown) {
+          peer.wasDown = true;
+          peer.lastDownNanos = nowNanos;
+        }
         peer.isUnreachable |= peer.isUnresponsive && silenceNanos >= UNREACHABLE_NANOS;
         peer.isUnresponsive |= peer.lastPingNanos != peer.awaitingSinceNanos;
         peer.lastPingNanos = nowNanos;

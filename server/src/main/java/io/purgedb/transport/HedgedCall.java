@@ -88,7 +88,7 @@ public final class HedgedCall<R> {
 
     @Override
     public void onHedgeDelay() {
-      if (!rpc.isResponsive(nodeId) || health.tryAcquireHedge()) {
+      if (health.shouldHedge(nodeId, rpc.loop.getNanos() - startNanos, true)) {
         startAttempt(nodeIndex + 1);
       } else {
         health.watch(this, rpc.loop.getNanos());

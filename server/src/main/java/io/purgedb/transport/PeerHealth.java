@@ -30,9 +30,15 @@ public final class PeerHealth {
     long sampleNanos;
     long requestNanos;
 
+    /** Until then the node counts as backlogged: it answers, but after the stall delay. */
+    long backlogEndNanos;
+
     /** The samples above the limit since both a sample and the average were within it. */
     int lateSampleCount;
   }
+
+  /** Exceeds every result of {@link #computeCost}. */
+  public static final long UNSUITABLE_COST = 4L << Integer.SIZE;
 
   /** Ticks are at multiples of this period, so that the timers of a loop share their wake-ups. */
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -62,10 +68,12 @@ public final class PeerHealth {
   /** Bounds a sample by this multiple of the limit, so that outliers mark no node as slow. */
   private static final int MAX_SAMPLE_FACTOR = 6;
 
+  private final Rpc rpc;
   private final EventLoop loop;
   private final long minDelayNanos;
   private final long targetDelayNanos;
   private final long maxDelayNanos;
+  private final long stallDelayNanos;
   private final int tokensPerHedge;
   private final int maxTokenCount;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -76,8 +84,10 @@ public final class PeerHealth {
   private int tokenCount;
   private boolean isTickScheduled;
 
-  public PeerHealth(EventLoop loop, HedgePolicy policy) {
-    this.loop = loop;
+  public PeerHealth(Rpc rpc, HedgePolicy policy) {
+    this.rpc = rpc;
+    loop = rpc.loop;
+    stallDelayNanos = policy.stallDelay().toNanos();
     minDelayNanos = policy.minDelay().toNanos();
     targetDelayNanos = policy.targetDelay().toNanos();
     maxDelayNanos = policy.maxDelay().toNanos();
@@ -102,12 +112,23 @@ public final class PeerHealth {
         && nowNanos - getEstimate(nodeId, nowNanos).requestNanos < PROBE_PERIOD_NANOS;
   }
 
+  /**
+   * Orders nodes for a call: silent ones last, and avoided ones before them. Among equal nodes the
+   * one that follows the local node is cheapest, so one message serves all copies.
+   */
+  public long computeCost(int nodeId, long nowNanos) {
+    boolean isAvoided = isAvoided(nodeId, nowNanos) || rpc.hasJustReturned(nodeId, nowNanos);
+    long penalty = !rpc.isResponsive(nodeId) ? 2 : isAvoided ? 1 : 0;
+    return (penalty << Integer.SIZE) + Integer.toUnsignedLong(nodeId - rpc.getLocalNodeId());
+  }
+
   public void recordRequest(int nodeId, long nowNanos) {
     getEstimate(nodeId, nowNanos).requestNanos = nowNanos;
   }
 
   /** Updates the average of {@code nodeId} and the hedge delay, and adds to the budget. */
   public void recordResponse(int nodeId, long latencyNanos, long nowNanos) {
+    recordBacklog(nodeId, latencyNanos, stallDelayNanos);
     double quantile = delayNanos > targetDelayNanos ? MIN_DELAY_QUANTILE : DELAY_QUANTILE;
     double direction = latencyNanos > delayNanos ? quantile : quantile - 1;
     long stepNanos = (long) (direction * DELAY_STEP * delayNanos);
@@ -129,6 +150,44 @@ public final class PeerHealth {
     } else if (latencyNanos > limitNanos && estimate.lateSampleCount < MIN_LATE_SAMPLE_COUNT) {
       estimate.lateSampleCount++;
     }
+  }
+
+  /** Marks {@code nodeId} as backlogged for one stall delay, if an answer took that long. */
+  public void recordBacklog(int nodeId, long latencyNanos, long callStallDelayNanos) {
+    if (latencyNanos >= callStallDelayNanos) {
+      long nowNanos = loop.getNanos();
+      getEstimate(nodeId, nowNanos).backlogEndNanos = nowNanos + callStallDelayNanos;
+    }
+  }
+
+  /** As the other overload, with the stall delay of the policy. */
+  public boolean shouldHedge(int nodeId, long ageNanos, boolean isWorthwhile) {
+    return shouldHedge(nodeId, ageNanos, isWorthwhile, stallDelayNanos);
+  }
+
+  /**
+   * The rule for all hedges. A call that waits for {@code nodeId} is repeated elsewhere:
+   *
+   * <ul>
+   *   <li>always, if the node is silent;
+   *   <li>always, if the call is stalled and the node has no backlog. If all nodes had one, hedges
+   *       would multiply it;
+   *   <li>within the budget, if the call is stalled or {@code isWorthwhile}.
+   * </ul>
+   *
+   * @param isWorthwhile whether another node would probably answer sooner
+   */
+  public boolean shouldHedge(
+      int nodeId, long ageNanos, boolean isWorthwhile, long callStallDelayNanos) {
+    boolean isStalled = ageNanos >= callStallDelayNanos;
+    return !rpc.isResponsive(nodeId)
+        || (isStalled && !hasBacklog(nodeId))
+        || ((isStalled || isWorthwhile) && tryAcquireHedge());
+  }
+
+  private boolean hasBacklog(int nodeId) {
+    long nowNanos = loop.getNanos();
+    return nowNanos - getEstimate(nodeId, nowNanos).backlogEndNanos < 0;
   }
 
   /** Returns whether the budget allows a hedge. Without it, hedges would amplify an overload. */
@@ -154,6 +213,7 @@ public final class PeerHealth {
     if (estimate == null) {
       estimate = new Estimate();
       estimate.sampleNanos = nowNanos - PROBE_PERIOD_NANOS;
+      estimate.backlogEndNanos = nowNanos;
       estimatesByNode.put(nodeId, estimate);
     }
     return estimate;

@@ -36,6 +36,11 @@ final class PeerState {
   /** Whether it has been unreachable and silent for as long as a request would wait for it. */
   boolean isDown;
 
+  /** Whether {@link #isDown} was ever true, and when it last was. */
+  boolean wasDown;
+
+  long lastDownNanos;
+
   PeerState(int nodeId) {
     this.nodeId = nodeId;
   }

@@ -225,6 +225,11 @@ public final class Rpc implements Network.Listener {
     return nodeId != localNodeId && getPeer(nodeId).isDown;
   }
 
+  /** Returns whether {@code nodeId} was down so recently that other nodes should be preferred. */
+  public boolean hasJustReturned(int nodeId, long nowNanos) {
+    return nodeId != localNodeId && FailureDetector.hasJustReturned(getPeer(nodeId), nowNanos);
+  }
+
   @Override
   public void onMessage(int sourceNodeId, ByteBuf message) {
     PeerState peer = getPeer(sourceNodeId);

@@ -18,7 +18,7 @@ class HedgedCallTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedEventLoop loop = scheduler.createProcess("node").createLoop();
   private final Rpc rpc = new Rpc(loop, new SimulatedNetwork(scheduler).createEndpoint(0, 0, loop));
-  private final PeerHealth health = new PeerHealth(loop, POLICY);
+  private final PeerHealth health = new PeerHealth(rpc, POLICY);
   private final List<CompletableFuture<String>> attempts = new ArrayList<>();
 
   @Test

@@ -66,9 +66,6 @@ public final class ShardRouter {
   /** Queries differ in cost, so the latency of a call that is not late counts as 0. */
   private final PeerHealth health;
 
-  /** By node id, for one hedge delay after each answer that took longer than that. */
-  private final Map<Integer, Long> backlogEndNanos = new HashMap<>();
-
   /** By node id; see {@link #PREFERRED_COPY_GRACE_NANOS}. */
   private final Map<Integer, Long> graceEndNanos = new HashMap<>();
 
@@ -82,7 +79,7 @@ public final class ShardRouter {
     this.loop = loop;
     this.rpc = rpc;
     this.isInLocalZone = isInLocalZone;
-    health = new PeerHealth(loop, HedgePolicy.createFixed(CHECK_PERIOD));
+    health = new PeerHealth(rpc, HedgePolicy.createFixed(CHECK_PERIOD));
   }
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
@@ -136,6 +133,8 @@ public final class ShardRouter {
               rpc.getLocalNodeId(),
               nodeId ->
                   rpc.isResponsive(nodeId)
+                      && (affinity == CopyAffinity.STRONG
+                          || !rpc.hasJustReturned(nodeId, startNanos))
                       && !(isSlow(nodeId) && health.isAvoided(nodeId, startNanos)),
               isInLocalZone);
     }
@@ -227,12 +226,9 @@ public final class ShardRouter {
           graceEndNanos.put(nodeId, loop.getNanos() + PREFERRED_COPY_GRACE_NANOS);
         }
       }
-      long nowNanos = loop.getNanos();
-      long hedgeDelayNanos = query.method().hedgeDelayNanos();
-      if (response != null
-          && !response.answers().isEmpty()
-          && nowNanos - startNanos >= hedgeDelayNanos) {
-        backlogEndNanos.put(nodeId, nowNanos + hedgeDelayNanos);
+      if (response != null && !response.answers().isEmpty()) {
+        health.recordBacklog(
+            nodeId, loop.getNanos() - startNanos, query.method().hedgeDelayNanos());
       }
       if (isFinished()) {
         return;
@@ -280,7 +276,7 @@ public final class ShardRouter {
       health.watch(this, nowNanos);
       boolean isResponsive = rpc.isResponsive(nodeId);
       lastResponsiveNanos = isResponsive ? nowNanos : lastResponsiveNanos;
-      if (!hasFallback && (!isResponsive || tryAcquireHedge(nowNanos))) {
+      if (!hasFallback && shouldHedge(nowNanos)) {
         loop.runAs(attempt.workClass, this::startHedge);
       } else if (nowNanos - lastResponsiveNanos >= SILENCE_TIMEOUT_NANOS
           || nowNanos - startNanos >= CALL_TIMEOUT_NANOS) {
@@ -289,22 +285,15 @@ public final class ShardRouter {
       }
     }
 
-    /** A backlog gets only budgeted hedges: if all copies had one, the others would triple it. */
-    private boolean tryAcquireHedge(long nowNanos) {
+    private boolean shouldHedge(long nowNanos) {
       long ageNanos = nowNanos - startNanos;
-      boolean isOverdue = ageNanos >= query.method().hedgeDelayNanos();
-      if (attempt.isSlow(nodeId)) {
-        return true;
-      }
-      if (attempt.affinity != CopyAffinity.NONE) {
-        return isOverdue;
-      }
       boolean isLate =
-          ageNanos >= attempt.lateDelayNanos
+          attempt.affinity == CopyAffinity.NONE
+              && ageNanos >= attempt.lateDelayNanos
               && (query.getPreferredCopy().applyAsInt(shards.nextSetBit(0)) == ShardQuery.ANY_COPY
                   || nowNanos - graceEndNanos.getOrDefault(nodeId, nowNanos) >= 0);
-      return (isOverdue && nowNanos - backlogEndNanos.getOrDefault(nodeId, nowNanos) >= 0)
-          || ((isOverdue || isLate) && health.tryAcquireHedge());
+      return attempt.isSlow(nodeId)
+          || health.shouldHedge(nodeId, ageNanos, isLate, query.method().hedgeDelayNanos());
     }
 
     /** The node loses if its call is still pending when the hedge's latency makes it late. */

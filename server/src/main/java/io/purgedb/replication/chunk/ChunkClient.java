@@ -37,7 +37,7 @@ public final class ChunkClient {
 
   public ChunkClient(QuorumContext context) {
     this.context = context;
-    readHealth = new PeerHealth(context.loop(), HedgePolicy.createFixed(READ_HEDGE_DELAY));
+    readHealth = new PeerHealth(context.rpc(), HedgePolicy.createFixed(READ_HEDGE_DELAY));
   }
 
   /**

@@ -44,16 +44,15 @@ public final class QuorumContext {
     this.loop = loop;
     this.rpc = rpc;
     this.retryPolicy = retryPolicy;
-    quorumHealthByClass = createHealthByClass(loop, TARGET_QUORUM_DELAY);
-    forwardingHealthByClass = createHealthByClass(loop, TARGET_FORWARDING_DELAY);
+    quorumHealthByClass = createHealthByClass(rpc, TARGET_QUORUM_DELAY);
+    forwardingHealthByClass = createHealthByClass(rpc, TARGET_FORWARDING_DELAY);
   }
 
-  private static Map<WorkClass, PeerHealth> createHealthByClass(
-      EventLoop loop, Duration targetReadDelay) {
+  private static Map<WorkClass, PeerHealth> createHealthByClass(Rpc rpc, Duration targetReadDelay) {
     Map<WorkClass, PeerHealth> healthByClass = new EnumMap<>(WorkClass.class);
     for (WorkClass workClass : WorkClass.values()) {
       Duration targetDelay = workClass == WorkClass.READ ? targetReadDelay : TARGET_NON_READ_DELAY;
-      healthByClass.put(workClass, new PeerHealth(loop, HedgePolicy.createAdaptive(targetDelay)));
+      healthByClass.put(workClass, new PeerHealth(rpc, HedgePolicy.createAdaptive(targetDelay)));
     }
     return healthByClass;
   }

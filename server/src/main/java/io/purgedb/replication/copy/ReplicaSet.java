@@ -19,11 +19,6 @@ public final class ReplicaSet {
   /** How long a remote copy is avoided after it declined a request or reported catch-up. */
   private static final long AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /**
-   * A node that returns first serves its queued requests, and does not yet know that it is stale.
-   */
-  private static final long AVOIDANCE_AFTER_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private static final int RANK_PREFERRED = 0;
   private static final int RANK_AVOIDED = 1;
   private static final int RANK_UNRESPONSIVE = 2;
@@ -144,8 +139,7 @@ public final class ReplicaSet {
   }
 
   public void avoidCopy(int copyIndex, long nowNanos) {
-    avoidedUntilNanos[copyIndex] =
-        nowNanos + Math.max(AVOIDANCE_NANOS, avoidedUntilNanos[copyIndex] - nowNanos);
+    avoidedUntilNanos[copyIndex] = nowNanos + AVOIDANCE_NANOS;
   }
 
   public boolean isResponsive(int copyIndex) {
@@ -198,17 +192,21 @@ public final class ReplicaSet {
     return sorted;
   }
 
+  private boolean isPeerBehind(int copyIndex) {
+    PeerLink link = localCopy == null ? null : localCopy.findLink(copyIndex);
+    return link != null && !link.isPeerCurrent();
+  }
+
   private int getRank(int copyIndex, @Nullable PeerHealth health, long nowNanos) {
     if (localCopy != null && localCopy.getCopyIndex() == copyIndex) {
       if (!localCopy.isServing() || localCopy.isStale()) {
         return RANK_AVOIDED;
       }
     } else if (!isResponsive(copyIndex)) {
-      if (rpc.isDown(nodeIds[copyIndex])) {
-        avoidedUntilNanos[copyIndex] = nowNanos + AVOIDANCE_AFTER_OUTAGE_NANOS;
-      }
       return RANK_UNRESPONSIVE;
-    } else if (health != null && health.isAvoided(nodeIds[copyIndex], nowNanos)) {
+    } else if (rpc.hasJustReturned(nodeIds[copyIndex], nowNanos)
+        || isPeerBehind(copyIndex)
+        || (health != null && health.isAvoided(nodeIds[copyIndex], nowNanos))) {
       return RANK_AVOIDED;
     }
     return nowNanos - avoidedUntilNanos[copyIndex] < 0 ? RANK_AVOIDED : RANK_PREFERRED;

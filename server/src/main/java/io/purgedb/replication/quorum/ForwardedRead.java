@@ -113,10 +113,13 @@ final class ForwardedRead implements PeerHealth.Watcher, Callback<Document> {
   @Override
   public void onHedgeDelay() {
     boolean hasOtherQuorum = replicaSet.isResponsive(order[1]) && replicaSet.isResponsive(order[2]);
-    if (!replicaSet.isUsable(order[0]) || (hasOtherQuorum && health.tryAcquireHedge())) {
+    long nowNanos = context.loop().getNanos();
+    if (!replicaSet.isUsable(order[0])
+        || (hasOtherQuorum
+            && health.shouldHedge(replicaSet.getNodeId(order[0]), nowNanos - startNanos, true))) {
       readDirectly();
     } else {
-      health.watch(this, context.loop().getNanos());
+      health.watch(this, nowNanos);
     }
   }
 

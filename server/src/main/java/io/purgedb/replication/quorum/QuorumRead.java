@@ -13,6 +13,7 @@ import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
 import io.purgedb.runtime.Callback;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.SingleFlight;
+import io.purgedb.transport.HedgePolicy;
 import io.purgedb.transport.PeerHealth;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,9 @@ final class QuorumRead implements PeerHealth.Watcher {
   private int requestCount;
   private int pendingCount;
   private boolean isSecondRoundStarted;
+
+  /** Only a read that has outlasted the hedge delay times its local call. */
+  private boolean isLate;
 
   /** Whether the callback has run, or belongs to a repair. */
   private boolean isFinished;
@@ -112,17 +116,26 @@ final class QuorumRead implements PeerHealth.Watcher {
 
   @Override
   public void onHedgeDelay() {
+    isLate = true;
     long nowNanos = context.loop().getNanos();
     if (requestCount < order.length && replicaSet.isResponsive(order[requestCount])) {
-      if (!replicaSet.isResponsive(order[0])
-          || !replicaSet.isResponsive(order[1])
-          || health.tryAcquireHedge()) {
+      // A copy that has just returned would answer late and differ, and the read would wait for it.
+      boolean isWorthwhile = isPreferred(requestCount, nowNanos) || !isPreferred(1, nowNanos);
+      if (health.shouldHedge(getAwaitedNodeId(), nowNanos - startNanos, isWorthwhile)) {
         askNextCopy(nowNanos);
       }
     } else if (countResponses() >= 2 && !isAwaitingResponsiveCopy()) {
       startRepair();
     }
     health.watch(this, nowNanos);
+  }
+
+  /** Returns a silent one of the first two nodes, or else one that has not answered. */
+  private int getAwaitedNodeId() {
+    boolean awaitsFirst =
+        !replicaSet.isResponsive(order[0])
+            || (responses[0] == null && replicaSet.isResponsive(order[1]));
+    return replicaSet.getNodeId(order[awaitsFirst ? 0 : 1]);
   }
 
   private boolean isPreferred(int rank, long nowNanos) {
@@ -256,6 +269,11 @@ final class QuorumRead implements PeerHealth.Watcher {
       if (isTimed) {
         long nowNanos = context.loop().getNanos();
         health.recordResponse(replicaSet.getNodeId(copyIndex), nowNanos - requestNanos, nowNanos);
+      } else if (isLate) {
+        health.recordBacklog(
+            replicaSet.getNodeId(copyIndex),
+            context.loop().getNanos() - requestNanos,
+            HedgePolicy.ADAPTIVE_STALL_DELAY.toNanos());
       }
       if (response.isStale()) {
         replicaSet.avoidCopy(copyIndex, context.loop().getNanos());

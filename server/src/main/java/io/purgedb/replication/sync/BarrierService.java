@@ -6,6 +6,7 @@ import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.transport.HedgePolicy;
 import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
@@ -22,12 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class BarrierService implements Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long ROUND_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** From this age a barrier asks every peer for a round, whatever the hedge budget. */
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
-
-  /** Exceeds every result of {@link #computeCost}. */
-  static final long UNSUITABLE_COST = 4L << Integer.SIZE;
 
   private final QuorumContext context;
   private final LocalCopies copies;
@@ -74,14 +69,6 @@ public final class BarrierService implements Barrier {
     }
     lastWaiter = new Waiter(shards, acceptsNotices);
     return lastWaiter.start();
-  }
-
-  /**
-   * Among equal peers the node that follows this one is cheapest, so one message serves all copies.
-   */
-  static long computeCost(Rpc rpc, PeerHealth health, int nodeId, long nowNanos) {
-    long penalty = !rpc.isResponsive(nodeId) ? 2 : health.isAvoided(nodeId, nowNanos) ? 1 : 0;
-    return (penalty << Integer.SIZE) + Integer.toUnsignedLong(nodeId - rpc.getLocalNodeId());
   }
 
   /**
@@ -150,6 +137,9 @@ public final class BarrierService implements Barrier {
     private long nextCheckAgeNanos;
     private int queuedResultCount;
 
+    /** A hedge would then cost a round with a copy that catches up, or is out of service. */
+    private boolean hasUnsuitableLink;
+
     Waiter(List<ShardId> shards, boolean acceptsNotices) {
       this.shards = shards;
       this.acceptsNotices = acceptsNotices;
@@ -179,26 +169,26 @@ public final class BarrierService implements Barrier {
       long nowNanos = context.loop().getNanos();
       long ageNanos = nowNanos - startNanos;
       // Hundreds of barriers may wait for a catch-up, and each check visits all of their shards.
-      if (ageNanos >= nextCheckAgeNanos
-          && queuedResultCount == 0
-          && (ageNanos >= STALL_NANOS || !awaitsResponsiveNode() || health.tryAcquireHedge())) {
+      if (ageNanos >= nextCheckAgeNanos && queuedResultCount == 0 && shouldAskAllPeers(ageNanos)) {
         nextCheckAgeNanos = Math.min(ageNanos + ageNanos / 4, TIMEOUT_NANOS);
         for (ShardCopy copy : listOpenCopies()) {
           copy.links.stream()
               .filter(this::isReachable)
               .forEach(link -> getNode(link).links.add(link));
         }
-        startCalls(ageNanos >= STALL_NANOS);
+        startCalls(ageNanos >= HedgePolicy.ADAPTIVE_STALL_DELAY.toNanos());
         completeIfSettled();
       }
       health.watch(this, nowNanos);
     }
 
-    private boolean awaitsResponsiveNode() {
-      return nodes.stream()
-          .anyMatch(
-              node ->
-                  (node.awaitsPoll || node.awaitsRound) && context.rpc().isResponsive(node.nodeId));
+    private boolean shouldAskAllPeers(long ageNanos) {
+      for (NodeCalls node : nodes) {
+        if ((node.awaitsPoll || node.awaitsRound) && context.rpc().isResponsive(node.nodeId)) {
+          return health.shouldHedge(node.nodeId, ageNanos, !hasUnsuitableLink);
+        }
+      }
+      return true;
     }
 
     private List<ShardCopy> listOpenCopies() {
@@ -211,8 +201,9 @@ public final class BarrierService implements Barrier {
         long bestCost = Long.MAX_VALUE;
         for (PeerLink link : copy.links) {
           NodeCalls node = getNode(link);
-          long cost =
-              node.cost + (link.isPeerCurrent() && !link.needsCatchUp() ? 0 : UNSUITABLE_COST);
+          boolean isSuitable = link.isPeerCurrent() && !link.needsCatchUp();
+          hasUnsuitableLink |= !isSuitable;
+          long cost = node.cost + (isSuitable ? 0 : PeerHealth.UNSUITABLE_COST);
           if (cost < bestCost && node.wasReachable && !link.isReseeding()) {
             best = link;
             bestCost = cost;
@@ -236,7 +227,7 @@ public final class BarrierService implements Barrier {
           new NodeCalls(
               link.getNodeId(),
               rpc.isReachable(link.getNodeId()),
-              computeCost(rpc, health, link.getNodeId(), startNanos)));
+              health.computeCost(link.getNodeId(), startNanos)));
       return nodes.getLast();
     }
 

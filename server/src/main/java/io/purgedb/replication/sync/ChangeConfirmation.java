@@ -84,7 +84,7 @@ public final class ChangeConfirmation {
     this.context = context;
     this.copies = copies;
     this.notices = notices;
-    health = new PeerHealth(context.loop(), HEDGE_POLICY);
+    health = new PeerHealth(context.rpc(), HEDGE_POLICY);
   }
 
   /**
@@ -197,7 +197,8 @@ public final class ChangeConfirmation {
     @Override
     public void onHedgeDelay() {
       long nowNanos = context.loop().getNanos();
-      if (nowNanos - startNanos >= HEDGE_POLICY.maxDelay().toNanos() || health.tryAcquireHedge()) {
+      Page page = pages.stream().filter(each -> !each.result.isDone()).findFirst().orElseThrow();
+      if (health.shouldHedge(page.calledLinks.getLast().getNodeId(), nowNanos - startNanos, true)) {
         sendPages(pages);
       }
       health.watch(this, nowNanos);
@@ -364,8 +365,8 @@ public final class ChangeConfirmation {
     }
 
     private long computeCost(PeerLink link, long nowNanos) {
-      return BarrierService.computeCost(context.rpc(), health, link.getNodeId(), nowNanos)
-          + (link.isPeerCurrent() ? 0 : BarrierService.UNSUITABLE_COST);
+      return health.computeCost(link.getNodeId(), nowNanos)
+          + (link.isPeerCurrent() ? 0 : PeerHealth.UNSUITABLE_COST);
     }
 
     ConfirmationProtocol.Request createRequest() {

@@ -63,7 +63,7 @@ public final class NoticePoller {
     this.writer = writer;
     this.target = target;
     puller = new DocumentPuller(context, writer);
-    health = new PeerHealth(context.loop(), HedgePolicy.createAdaptive(Duration.ofMillis(20)));
+    health = new PeerHealth(context.rpc(), HedgePolicy.createAdaptive(Duration.ofMillis(20)));
   }
 
   /**

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.Placement;
-import io.purgedb.runtime.EventLoop;
 import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedEventLoop;
+import io.purgedb.testing.SimulatedNetwork;
 import io.purgedb.transport.HedgePolicy;
 import io.purgedb.transport.PeerHealth;
+import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -24,8 +26,10 @@ class CopyChoiceTest {
 
   private static final HedgePolicy POLICY = HedgePolicy.createAdaptive(Duration.ofMillis(24));
 
-  private final EventLoop loop = new Scheduler(1).createProcess("node").createLoop();
-  private final PeerHealth health = new PeerHealth(loop, POLICY);
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedEventLoop loop = scheduler.createProcess("node").createLoop();
+  private final Rpc rpc = new Rpc(loop, new SimulatedNetwork(scheduler).createEndpoint(0, 0, loop));
+  private final PeerHealth health = new PeerHealth(rpc, POLICY);
   private long nowNanos = loop.getNanos();
 
   @ParameterizedTest
@@ -68,6 +72,20 @@ class CopyChoiceTest {
       health.recordResponse(1, MILLISECOND, nowNanos);
     }
     assertThat(countAllowedHedges()).isEqualTo(3);
+  }
+
+  @Test
+  void stalledCallExceedsTheBudgetOnlyIfItsNodeHasNoBacklog() {
+    long stallNanos = POLICY.stallDelay().toNanos();
+    countAllowedHedges();
+    assertThat(health.shouldHedge(1, stallNanos - 1, true)).isFalse();
+    assertThat(health.shouldHedge(1, stallNanos, false)).isTrue();
+
+    health.recordResponse(1, stallNanos, nowNanos);
+    assertThat(health.shouldHedge(1, stallNanos, false)).isFalse();
+
+    scheduler.runFor(POLICY.stallDelay().multipliedBy(2));
+    assertThat(health.shouldHedge(1, stallNanos, false)).isTrue();
   }
 
   private long countAllowedHedges() {
