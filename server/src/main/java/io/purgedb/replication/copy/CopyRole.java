@@ -65,6 +65,9 @@ public final class CopyRole {
   private boolean hasSource;
   private boolean hasTarget;
 
+  /** Whether this process made the copy outgoing, and has served no pull since. */
+  private boolean isHandoverUnstarted;
+
   CopyRole(ShardCopy copy, int copyIndex, long nowNanos) {
     this.copy = copy;
     sourceLink = new PeerLink(copy, copyIndex, "source", nowNanos);
@@ -129,6 +132,19 @@ public final class CopyRole {
     return getKind() == Kind.HOLDER && link.equals(sourceLink) && link.isSyncRequired;
   }
 
+  /**
+   * Returns whether no disk of the target can have voted, because none has pulled from this
+   * outgoing copy.
+   */
+  public boolean provesUnstartedHandover() {
+    return isHandoverUnstarted && !copy.isRecovering();
+  }
+
+  /** Call it before a pull is answered. */
+  public void recordPull() {
+    isHandoverUnstarted = false;
+  }
+
   /** Returns the link through which {@code nodeId} may pull, or null. */
   public @Nullable PeerLink findPullingLink(int nodeId, int copyIndex, int generation) {
     if (generation != getGeneration()) {
@@ -165,6 +181,8 @@ public final class CopyRole {
     if (hasSource) {
       pulledLinks.add(sourceLink);
     }
+    isHandoverUnstarted |=
+        previous.kind() == Kind.HOLDER && next.kind() == Kind.OUTGOING && !copy.isRecovering();
     if (!next.equals(previous)) {
       copy.recordChange();
     }

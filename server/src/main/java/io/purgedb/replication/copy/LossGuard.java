@@ -83,7 +83,7 @@ public final class LossGuard {
     saveState(State.LOST);
   }
 
-  void recordRecovery() {
+  public void recordRecovery() {
     if (hasLostState()) {
       saveState(State.INTACT);
     }

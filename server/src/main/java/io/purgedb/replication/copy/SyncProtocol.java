@@ -176,18 +176,25 @@ public final class SyncProtocol {
               new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments))
           .withRouting(WorkerRouting.toOwner(FetchRequest::shard));
 
+  private static final Codec<IncarnationRequest> INCARNATION_REQUEST =
+      new Codec<>(
+          (buffer, request) -> {
+            writeShard(buffer, request.shard());
+            writeVarLong(buffer.writeByte(request.copyIndex()), request.generation());
+          },
+          buffer ->
+              new IncarnationRequest(readShard(buffer), buffer.readByte(), readVarInt(buffer)));
+
+  /** Returns {@link CopyRole#provesUnstartedHandover} of the source of a move. */
+  public static final Method<IncarnationRequest, Boolean> CHECK_UNSTARTED_HANDOVER =
+      new Method<>(197, INCARNATION_REQUEST, Codec.BOOLEAN)
+          .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
+
   /** Returns the latest incarnation that the peer knows of the asking copy. */
   public static final Method<IncarnationRequest, IncarnationResponse> GET_INCARNATION =
       new Method<IncarnationRequest, IncarnationResponse>(
               6,
-              new Codec<>(
-                  (buffer, request) -> {
-                    writeShard(buffer, request.shard());
-                    writeVarLong(buffer.writeByte(request.copyIndex()), request.generation());
-                  },
-                  buffer ->
-                      new IncarnationRequest(
-                          readShard(buffer), buffer.readByte(), readVarInt(buffer))),
+              INCARNATION_REQUEST,
               new Codec<>(
                   (buffer, response) -> {
                     CopyProgress.write(buffer, response.observed());

@@ -140,17 +140,52 @@ public final class CopyRecovery {
                     QuorumProtocol.TIMEOUT_NANOS));
       }
     }
+    checkUnstartedHandover(
+        copy,
+        request,
+        hasNeverVoted ->
+            context.handleOutcome(
+                Futures.collectAll(responses),
+                _ -> handleResponses(copy, request.generation(), responses, hasNeverVoted),
+                _ -> handleResponses(copy, request.generation(), responses, hasNeverVoted)));
+  }
+
+  /**
+   * Tells {@code onResult} whether the source of a move proves that {@code copy} lost no saved
+   * change.
+   */
+  private void checkUnstartedHandover(
+      ShardCopy copy, SyncProtocol.IncarnationRequest request, Consumer<Boolean> onResult) {
+    PeerLink source =
+        copy.role.getPulledLinks().stream()
+            .filter(copy.role::awaitsHandover)
+            .findFirst()
+            .orElse(null);
+    if (source == null
+        || !copy.lossGuard.hasLostState()
+        || !context.rpc().isResponsive(source.getNodeId())) {
+      onResult.accept(false);
+      return;
+    }
+
     context.handleOutcome(
-        Futures.collectAll(responses),
-        _ -> handleResponses(copy, request.generation(), responses),
-        _ -> handleResponses(copy, request.generation(), responses));
+        context
+            .rpc()
+            .call(
+                source.getNodeId(),
+                SyncProtocol.CHECK_UNSTARTED_HANDOVER,
+                request,
+                QuorumProtocol.TIMEOUT_NANOS),
+        onResult,
+        _ -> onResult.accept(false));
   }
 
   /** One peer's evidence of a loss is recorded even if the call to the other failed. */
   private void handleResponses(
       ShardCopy copy,
       int generation,
-      List<CompletableFuture<SyncProtocol.IncarnationResponse>> calls) {
+      List<CompletableFuture<SyncProtocol.IncarnationResponse>> calls,
+      boolean hasNeverVoted) {
     askingCopies.remove(copy);
     if (!copy.needsIncarnation() || copy.role.getGeneration() != generation) {
       return;
@@ -162,6 +197,10 @@ public final class CopyRecovery {
             .toList();
     boolean wasRefusing = copy.hasUnacceptedLoss();
     responses.forEach(response -> copy.checkObservedProgress(response.observed()));
+    // A source that was declared lost meanwhile passes that loss on.
+    if (hasNeverVoted && copy.role.getPulledLinks().stream().anyMatch(copy.role::awaitsHandover)) {
+      copy.lossGuard.recordRecovery();
+    }
     boolean hasLostPeer =
         copy.links.stream().anyMatch(link -> !link.isSyncRequired())
             || responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasLostState);

@@ -79,6 +79,15 @@ public final class SyncSource {
     rpc.register(SyncProtocol.FETCH, (nodeId, request, _) -> fetch(nodeId, request));
     RuleTransfer.registerMethods(rpc, copies);
     rpc.register(SyncProtocol.GET_INCARNATION, this::getIncarnation);
+    rpc.register(
+        SyncProtocol.CHECK_UNSTARTED_HANDOVER,
+        request -> {
+          ShardCopy copy = copies.findCopy(request.shard());
+          return completedFuture(
+              copy != null
+                  && copy.role.getGeneration() == request.generation()
+                  && copy.role.provesUnstartedHandover());
+        });
   }
 
   private CompletableFuture<SyncProtocol.IncarnationResponse> getIncarnation(
@@ -146,6 +155,7 @@ public final class SyncSource {
   private CompletableFuture<PullResult> readDurableResult(
       PeerLink link, Position position, PullRequest request) {
     ShardCopy copy = link.copy;
+    copy.role.recordPull();
     boolean isPeer = copy.links.contains(link);
     if (isPeer) {
       // From here on, every vote of this copy voids the votes of the target's former disk.

@@ -22,7 +22,6 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.Sequences;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -366,7 +365,7 @@ class MoveTest {
   }
 
   @SeededTest
-  void expectedFailureDiskLossJustBeforeTheCutOverIsNoLossOfTheTarget(long seed) {
+  void diskLossJustBeforeTheCutOverIsNoLossOfTheTarget(long seed) {
     createScenario(seed);
     scenario.saveUpdate(scenario.first, null);
     // Without the third copy, the target registers its directory but cannot cut over.
@@ -384,7 +383,7 @@ class MoveTest {
     Stream.of(target, scenario.second).forEach(SimulatedNode::start);
     scenario.runForSeconds(30);
 
-    KnownBugs.expectFailure("N412", () -> assertThat(scenario.tryRead(scenario.third)).isTrue());
+    assertThat(scenario.tryRead(scenario.third)).isTrue();
   }
 
   @SeededTest

@@ -7,8 +7,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,23 @@ public final class TestNode {
   public boolean isRunning() {
     ProcessHandle handle = process;
     return handle != null && handle.isAlive();
+  }
+
+  public Duration getCpuTime() {
+    return Objects.requireNonNull(process).info().totalCpuDuration().orElseThrow();
+  }
+
+  /** Returns the size of the live objects. It pauses the process. */
+  public long measureHeapBytes() {
+    Path logFile = getDirectory().resolve("heap.log");
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    Launcher.startProgram(
+            logFile,
+            List.of(jcmd, "" + Objects.requireNonNull(process).pid(), "GC.class_histogram"))
+        .onExit()
+        .join();
+    String histogram = Launcher.readFile(logFile).strip();
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   /** Sends SIGKILL and waits for the process to exit. */

@@ -10,6 +10,7 @@ import io.purgedb.system.clinics.LiveTraffic;
 import io.purgedb.system.clinics.LoadClient;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestNode;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,11 @@ final class ClinicsScenario extends ClusterScenario {
       names = "--phase-seconds",
       description = "The warm-up, the healthy phase, and the time after the kill.")
   private int phaseSeconds = 30;
+
+  @Option(
+      names = "--idle-seconds",
+      description = "Measures idle CPU and heap for this long, without and with the feeds.")
+  private int idleSeconds;
 
   @Option(names = "--report-only", description = "Sets no condition on latency or on throughput.")
   private boolean isReportOnly;
@@ -149,11 +155,17 @@ final class ClinicsScenario extends ClusterScenario {
 
   private void measureLiveFeeds(TestCluster cluster, LoadClient client, ClinicRecords records) {
     LiveTraffic traffic = new LiveTraffic(client, records, getLiveClinicCount(), feedsPerClinic);
+    printIdleResources("without feeds", cluster);
     traffic.openFeeds(longpollPercent);
     printProgress("Opened %,d feeds".formatted(getLiveClinicCount() * feedsPerClinic));
+    printIdleResources("with idle feeds", cluster);
     traffic.startRequests(writeRate, readRate);
     runPhase("warm-up", traffic, client);
+    double initialCpuSeconds = sumCpuSeconds(cluster);
     LiveTraffic.Phase healthy = runPhase("healthy", traffic, client);
+    printProgress(
+        "healthy: all nodes use %.2f cores"
+            .formatted((sumCpuSeconds(cluster) - initialCpuSeconds) / phaseSeconds));
     CompletableFuture<Void> kill =
         CompletableFuture.runAsync(
             cluster.getNode(LiveTraffic.FAILING_NODE_INDEX)::killProcess,
@@ -186,6 +198,27 @@ final class ClinicsScenario extends ClusterScenario {
             .formatted(
                 name, phase.echoes().getValueAtPercentile(99) / 1e6, client.takeRetryCounts()));
     return phase;
+  }
+
+  private void printIdleResources(String name, TestCluster cluster) {
+    if (idleSeconds == 0) {
+      return;
+    }
+
+    Polling.sleepFor(Duration.ofSeconds(idleSeconds));
+    double initialCpuSeconds = sumCpuSeconds(cluster);
+    Polling.sleepFor(Duration.ofSeconds(idleSeconds));
+    double coreCount = (sumCpuSeconds(cluster) - initialCpuSeconds) / idleSeconds;
+    printProgress(
+        "%s: all nodes use %.2f cores and %,d bytes of heap"
+            .formatted(
+                name,
+                coreCount,
+                cluster.getNodes().stream().mapToLong(TestNode::measureHeapBytes).sum()));
+  }
+
+  private static double sumCpuSeconds(TestCluster cluster) {
+    return cluster.getNodes().stream().mapToLong(node -> node.getCpuTime().toMillis()).sum() / 1e3;
   }
 
   private int getLiveClinicCount() {
