@@ -10,10 +10,12 @@ import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortKeys;
 import io.purgedb.storage.ShardStore;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +27,15 @@ import tools.jackson.databind.JsonNode;
  * value's {@link SortKeys sort key}. So the index finds equal values only, in the order of the
  * document keys, and a collision costs a query one read.
  */
-public final class ElementAnalyzer implements Analyzer {
+public final class ElementAnalyzer implements WordAnalyzer {
+  private interface ClauseFactory<T> {
+    /** Returns null if no query of at most {@code maxWordCount} words narrows {@code operand}. */
+    @Nullable Query createClause(T operand, int maxWordCount);
+  }
+
   private static final String EVERY_ELEMENT = "[]";
 
-  /** A condition with more alternatives does not use the index. */
+  /** A query omits the conditions that would add more words. */
   private static final int MAX_QUERY_WORD_COUNT = 1024;
 
   /** Each holds six bits of the hash. */
@@ -56,30 +63,64 @@ public final class ElementAnalyzer implements Analyzer {
 
   @Override
   public boolean analyze(Document document, TermList terms) {
+    return addTerms(document, terms, () -> {});
+  }
+
+  @Override
+  public boolean includesDocument(Document document) {
+    return JsonAnalyzer.findQueriedWinner(document) != null;
+  }
+
+  @Override
+  public void analyzeInChunks(Document document, TermList terms, Runnable consumer) {
+    terms.clear();
+    addTerms(
+        document,
+        terms,
+        () -> {
+          if (terms.count == CHUNK_TERM_COUNT) {
+            consumer.run();
+            terms.clear();
+          }
+        });
+    consumer.run();
+  }
+
+  /** Runs {@code wordListener} after it has added the word of a value. */
+  private boolean addTerms(Document document, TermList terms, Runnable wordListener) {
     Leaf winner = JsonAnalyzer.findQueriedWinner(document);
     if (winner == null) {
       return false;
     }
     JsonNode tree = Selector.createTree(document, winner, memberNames);
-    paths.forEach(path -> addValues(tree.get(path.getFirst()), path, 1, terms));
+    for (List<String> path : paths) {
+      visitValues(
+          tree.get(path.getFirst()),
+          path,
+          1,
+          value -> {
+            addWord(path, value, terms);
+            wordListener.run();
+          });
+    }
     PartitionTerms.appendTerm(document.id(), terms);
     return true;
   }
 
-  private static void addValues(
-      @Nullable JsonNode node, List<String> path, int depth, TermList terms) {
+  private static void visitValues(
+      @Nullable JsonNode node, List<String> path, int depth, Consumer<JsonNode> visitor) {
     if (node == null) {
       return;
     }
     if (depth == path.size() && node.isArray()) {
-      node.forEach(element -> addValues(element, path, depth, terms));
+      node.forEach(element -> visitValues(element, path, depth, visitor));
     } else if (depth == path.size()) {
-      addWord(path, node, terms);
+      visitor.accept(node);
     } else if (node.isArray() && path.get(depth).equals(EVERY_ELEMENT)) {
-      node.forEach(element -> addValues(element, path, depth + 1, terms));
+      node.forEach(element -> visitValues(element, path, depth + 1, visitor));
     } else {
-      addValues(
-          new FieldPath(path.subList(depth, depth + 1)).findValue(node), path, depth + 1, terms);
+      visitValues(
+          new FieldPath(path.subList(depth, depth + 1)).findValue(node), path, depth + 1, visitor);
     }
   }
 
@@ -99,26 +140,25 @@ public final class ElementAnalyzer implements Analyzer {
 
   /** Returns a query for at least the matches of {@code condition}, or null if that takes all. */
   public @Nullable Query createQuery(Condition condition) {
-    return createQuery(condition, List.of());
+    return createQuery(condition, List.of(), MAX_QUERY_WORD_COUNT);
   }
 
   /** {@code condition} tests the values at {@code path}. */
-  private @Nullable Query createQuery(Condition condition, List<String> path) {
+  private @Nullable Query createQuery(Condition condition, List<String> path, int maxWordCount) {
+    ClauseFactory<Condition> conditions = (each, limit) -> createQuery(each, path, limit);
+    ClauseFactory<JsonNode> values =
+        (value, limit) -> limit > 0 ? createEquality(path, value) : null;
     return switch (condition) {
-      case Condition.And and ->
-          requireAll(and.conditions().stream().map(each -> createQuery(each, path)));
-      case Condition.Or or ->
-          requireAny(or.conditions().stream().map(each -> createQuery(each, path)));
+      case Condition.And and -> requireAll(and.conditions(), conditions, maxWordCount);
+      case Condition.Or or -> requireAny(or.conditions(), conditions, maxWordCount);
       case Condition.Field field when !field.path().names().contains(EVERY_ELEMENT) ->
-          createQuery(field.condition(), extendPath(path, field.path().names()));
+          createQuery(field.condition(), extendPath(path, field.path().names()), maxWordCount);
       case Condition.ElementMatch match ->
-          createQuery(match.condition(), extendPath(path, List.of(EVERY_ELEMENT)));
+          createQuery(match.condition(), extendPath(path, List.of(EVERY_ELEMENT)), maxWordCount);
       case Condition.Comparison comparison when comparison.operator() == Condition.Operator.EQ ->
-          createEquality(path, comparison.operand());
-      case Condition.In in when in.operands().size() <= MAX_QUERY_WORD_COUNT ->
-          requireAny(in.operands().stream().map(operand -> createEquality(path, operand)));
-      case Condition.All all ->
-          requireAll(all.operands().stream().map(operand -> createEquality(path, operand)));
+          values.createClause(comparison.operand(), maxWordCount);
+      case Condition.In in -> requireAny(in.operands(), values, maxWordCount);
+      case Condition.All all -> requireAll(all.operands(), values, maxWordCount);
       default -> null;
     };
   }
@@ -133,15 +173,31 @@ public final class ElementAnalyzer implements Analyzer {
     return new TermQuery(terms, 0, null, false);
   }
 
-  private static @Nullable Query requireAll(Stream<@Nullable Query> clauses) {
-    List<Query> known = clauses.filter(Objects::nonNull).limit(MAX_QUERY_WORD_COUNT).toList();
-    return known.isEmpty() ? null : new Query.And(known);
+  private static <T> @Nullable Query requireAll(
+      Iterable<T> operands, ClauseFactory<T> factory, int maxWordCount) {
+    List<Query> clauses = createClauses(operands, factory, maxWordCount);
+    return clauses.isEmpty() ? null : new Query.And(clauses);
   }
 
-  private static @Nullable Query requireAny(Stream<@Nullable Query> clauses) {
-    List<@Nullable Query> all = clauses.limit(MAX_QUERY_WORD_COUNT + 1).toList();
-    List<Query> known = all.stream().filter(Objects::nonNull).limit(MAX_QUERY_WORD_COUNT).toList();
-    return known.size() < all.size() ? null : new Query.Or(known);
+  private static <T> @Nullable Query requireAny(
+      Collection<T> operands, ClauseFactory<T> factory, int maxWordCount) {
+    List<Query> clauses = createClauses(operands, factory, maxWordCount);
+    return clauses.size() < operands.size() ? null : new Query.Or(clauses);
+  }
+
+  /** Omits the operands that have no clause within the remaining words. */
+  private static <T> List<Query> createClauses(
+      Iterable<T> operands, ClauseFactory<T> factory, int maxWordCount) {
+    List<Query> clauses = new ArrayList<>();
+    int remainingCount = maxWordCount;
+    for (T operand : operands) {
+      Query clause = factory.createClause(operand, remainingCount);
+      if (clause != null) {
+        clauses.add(clause);
+        remainingCount -= clause.listWords().size();
+      }
+    }
+    return clauses;
   }
 
   private static List<String> extendPath(List<String> path, List<String> names) {

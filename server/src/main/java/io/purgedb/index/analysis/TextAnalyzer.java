@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * names from the root, arrays are transparent, and a selected path includes everything below it. A
  * selected path may also have the escape sequences and array indexes of a selector's path.
  */
-public final class TextAnalyzer implements Analyzer {
+public final class TextAnalyzer implements WordAnalyzer {
   /** The Java release that 0.1.0 ran on. */
   private static final int FIRST_JAVA_RELEASE = 25;
 
@@ -25,8 +25,6 @@ public final class TextAnalyzer implements Analyzer {
 
   /** Marks the term version of an index that needs a {@link PathMatcher}. */
   private static final long PATH_MATCHER_FLAG = 1L << 48;
-
-  private static final int CHUNK_TERM_COUNT = 1024;
 
   private final boolean selectsAll;
   private final long[] selectedHashes;
@@ -92,22 +90,12 @@ public final class TextAnalyzer implements Analyzer {
             || (end > 0 && selectsField(path.substring(0, end))));
   }
 
-  /** Returns the number of terms of {@code document}, or -1 if the index excludes it. */
-  public int countPositions(Document document) {
-    TermList terms = new TermList();
-    int[] count = {includesDocument(document) ? 0 : -1};
-    analyzeInChunks(document, terms, () -> count[0] += terms.count);
-    return count[0];
-  }
-
+  @Override
   public boolean includesDocument(Document document) {
     return openCursor(document) != null;
   }
 
-  /**
-   * As {@link #analyze}, in bounded memory: runs {@code consumer} after each refill of {@code
-   * terms}.
-   */
+  @Override
   public void analyzeInChunks(Document document, TermList terms, Runnable consumer) {
     StringValueCursor cursor = openCursor(document);
     if (cursor != null) {

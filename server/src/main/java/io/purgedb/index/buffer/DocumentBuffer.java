@@ -4,7 +4,7 @@ import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.PartReader;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TermList;
-import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.analysis.WordAnalyzer;
 import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.ValueCursor;
@@ -21,12 +21,12 @@ public final class DocumentBuffer extends PostingBuffer {
   private static final int BUDGET_WEIGHT = 8;
   private static final int FLUSH_BYTES_PER_BYTE = 20;
 
-  private final TextAnalyzer analyzer;
+  private final WordAnalyzer analyzer;
   private final long hashSeed;
   private final List<Document> documents = new ArrayList<>();
   private long contentBytes;
 
-  public DocumentBuffer(TextAnalyzer analyzer, long hashSeed) {
+  public DocumentBuffer(WordAnalyzer analyzer, long hashSeed) {
     this.analyzer = analyzer;
     this.hashSeed = hashSeed;
   }

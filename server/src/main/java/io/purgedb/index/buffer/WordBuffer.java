@@ -5,7 +5,7 @@ import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.analysis.TermMatcher;
 import io.purgedb.index.analysis.TermQuery;
-import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.analysis.WordAnalyzer;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.postings.TermIterator;
@@ -62,7 +62,7 @@ public final class WordBuffer extends PostingBuffer {
    * query} it keeps only the terms that the query needs, in much less memory.
    */
   public static WordBuffer analyzeDocuments(
-      TextAnalyzer analyzer, List<Document> documents, @Nullable Query query, long hashSeed) {
+      WordAnalyzer analyzer, List<Document> documents, @Nullable Query query, long hashSeed) {
     WordBuffer buffer = new WordBuffer(hashSeed);
     TermList terms = new TermList();
     List<TermMatcher> matchers =

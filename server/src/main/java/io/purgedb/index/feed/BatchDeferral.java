@@ -8,13 +8,13 @@ import io.purgedb.storage.ShardStore;
  * one batch cover more updates of a document, and makes the next query wait longer.
  */
 final class BatchDeferral {
-  /**
-   * A copy that rarely gets queries defers this many times as much, but not longer: it must catch
-   * up at once when the queried copy fails. See journal/latency.md.
-   */
+  /** A copy that rarely gets queries may lag this many times as much before it has a backlog. */
   private static final int UNQUERIED_FACTOR = 4;
 
   private static final long MAX_QUERIED_BYTES = 2 << 20;
+
+  /** Any copy must catch up at once when the queried one fails. See journal/search-latency.md. */
+  private static final long MAX_DEFERRED_BYTES = 256 << 10;
 
   /** A smaller document takes about as long to index as one of this size. */
   private static final long MIN_DOCUMENT_BYTES = 1024;
@@ -44,12 +44,18 @@ final class BatchDeferral {
     dueNanos = nowNanos + intervalNanos;
   }
 
-  /** Returns by how much the changes after {@code updateSequence} exceed the limit, or 0. */
+  boolean canDeferChanges(long updateSequence) {
+    return estimatePendingBytes(updateSequence) <= MAX_DEFERRED_BYTES;
+  }
+
+  /** Returns the backlog among the changes after {@code updateSequence}, or 0. */
   long estimateExcessBytes(long updateSequence) {
+    return Math.max(0, estimatePendingBytes(updateSequence) - maxBytes);
+  }
+
+  private long estimatePendingBytes(long updateSequence) {
     long meanBytes = copy.getStatistics().liveBytes() / Math.max(1, copy.getOrdinalCount());
-    long pendingBytes =
-        copy.estimateChangeCount(updateSequence) * Math.max(MIN_DOCUMENT_BYTES, meanBytes);
-    return Math.max(0, pendingBytes - maxBytes);
+    return copy.estimateChangeCount(updateSequence) * Math.max(MIN_DOCUMENT_BYTES, meanBytes);
   }
 
   /** Returns whether the excess is more than builds up between two polls. */

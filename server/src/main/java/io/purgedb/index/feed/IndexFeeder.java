@@ -174,7 +174,7 @@ public final class IndexFeeder {
     if (deferral.pollInterval(nowNanos)
         || state != State.READY
         || !waiters.isEmpty()
-        || (needsBatch() && deferral.estimateExcessBytes(position.updateSequence()) > 0)) {
+        || (needsBatch() && !deferral.canDeferChanges(position.updateSequence()))) {
       requestBatch();
     }
   }

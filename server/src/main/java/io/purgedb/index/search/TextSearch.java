@@ -35,6 +35,9 @@ public final class TextSearch {
   /** Adding a token to the postings of a buffer costs as much as reading this many. */
   private static final int POSTINGS_PER_TOKEN = 10;
 
+  /** This many exact words are taken to read one posting for each document. */
+  private static final int WORDS_PER_POSTING = 2;
+
   /** A prefix or a fuzzy term is taken to read this many postings for each document. */
   private static final int POSTINGS_PER_EXPANSION = 500;
 
@@ -113,11 +116,13 @@ public final class TextSearch {
 
   /** Searches one state of the parts: the present one, or that after the queued changes. */
   CompletableFuture<HitCollector> start() {
-    CompletableFuture<List<PartMatches>> parts =
-        estimateBufferPostings() <= MAX_INLINE_POSTING_COUNT
-            ? startInline()
-            : index.readLocked(this::startOffloaded).thenCompose(Function.identity());
-    return parts.thenCompose(this::collectHits);
+    return findMatches().thenCompose(this::collectHits);
+  }
+
+  private CompletableFuture<List<PartMatches>> findMatches() {
+    return estimateBufferPostings() <= MAX_INLINE_POSTING_COUNT
+        ? startInline()
+        : index.readLocked(this::startOffloaded).thenCompose(Function.identity());
   }
 
   private CompletableFuture<List<PartMatches>> startInline() {
@@ -129,6 +134,11 @@ public final class TextSearch {
 
   /** The outer future completes once the buffers may change again. */
   private CompletableFuture<CompletableFuture<List<PartMatches>>> startOffloaded() {
+    // An earlier search may have inverted the buffers meanwhile.
+    if (estimateBufferPostings() <= MAX_INLINE_POSTING_COUNT) {
+      return CompletableFuture.completedFuture(
+          CompletableFuture.completedFuture(null).thenComposeAsync(_ -> findMatches(), loop));
+    }
     List<PostingBuffer> buffers = List.copyOf(index.parts.buffers);
     IntPredicate isSearched = recordMembers();
     CompletableFuture<List<PartMatches>> bufferParts =
@@ -151,10 +161,12 @@ public final class TextSearch {
   }
 
   private long estimateBufferPostings() {
-    long postingsPerDocument = 1;
+    long expansionCount = 0;
     for (TermQuery word : words) {
-      postingsPerDocument += word.isExact() ? 1 : POSTINGS_PER_EXPANSION;
+      expansionCount += word.isExact() ? 0 : 1;
     }
+    long postingsPerDocument =
+        1 + words.size() / WORDS_PER_POSTING + POSTINGS_PER_EXPANSION * expansionCount;
     long count = 0;
     for (PostingBuffer buffer : index.parts.buffers) {
       count +=

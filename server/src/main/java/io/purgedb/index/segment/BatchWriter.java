@@ -2,7 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.TermList;
-import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.analysis.WordAnalyzer;
 import io.purgedb.index.buffer.DocumentBuffer;
 import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
@@ -69,7 +69,7 @@ final class BatchWriter {
     }
   }
 
-  /** Applies the batch without its terms, given each {@link TextAnalyzer#countPositions}. */
+  /** Applies the batch without its terms, given each {@link WordAnalyzer#countPositions}. */
   static void writeContent(
       int[] lengths, PartSet parts, DocumentBuffer buffer, IndexMember member, Batch batch) {
     for (int index = 0; index < batch.documents().size(); index++) {

@@ -14,6 +14,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -133,6 +134,12 @@ public final class IndexResources {
     } while (--remainingCount > 0 && !loop.shouldYield());
     queuedClasses.remove(workClass);
     queueTurn(workClass, starts);
+  }
+
+  /** Offloads a task that holds the lock of an index, for which queries may wait. */
+  <T> CompletableFuture<T> offloadUnderLock(Callable<T> task) {
+    return CompletableFuture.completedFuture(task)
+        .thenComposeAsync(loop::offload, start -> loop.runAs(WorkClass.BACKLOG, start));
   }
 
   /** Flushes the largest buffers until the others fit the budget. */

@@ -1,7 +1,7 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
-import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.analysis.WordAnalyzer;
 import io.purgedb.index.buffer.DocumentBuffer;
 import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.buffer.TermBuffer;
@@ -136,8 +136,12 @@ public final class SegmentIndex {
       maintenance.startWork();
       return true;
     }
+    // Frozen buffers may use what the active ones leave, because the flushes of two indexes
+    // overlap.
+    long budgetBytes = resources.config.bufferBudgetBytes();
     return maintenance.getFrozenCount() >= MAX_FROZEN_COUNT
-        || resources.frozenBufferBytes > resources.config.bufferBudgetBytes();
+        || resources.frozenBufferBytes
+            > Math.max(budgetBytes, 2 * budgetBytes - resources.activeBufferBytes);
   }
 
   CompletableFuture<Void> applyBatch(IndexMember member, Batch batch) {
@@ -163,7 +167,7 @@ public final class SegmentIndex {
     WordBuffer words = findGrowingBuffer();
     return words == null
         ? CompletableFuture.completedFuture(null)
-        : resources.loop.offload(words::prepareGrowth).thenAccept(Runnable::run);
+        : resources.offloadUnderLock(words::prepareGrowth).thenAccept(Runnable::run);
   }
 
   private boolean isInline(Batch batch) {
@@ -181,7 +185,7 @@ public final class SegmentIndex {
       member.position = batch.position();
       return CompletableFuture.completedFuture(null);
     }
-    if (analyzer instanceof TextAnalyzer text
+    if (analyzer instanceof WordAnalyzer text
         && batch.sizeBytes() > resources.config.bufferBudgetBytes() / MIN_BATCHES_PER_BUDGET) {
       Supplier<int[]> countPositions =
           () -> batch.documents().stream().mapToInt(text::countPositions).toArray();
@@ -202,7 +206,7 @@ public final class SegmentIndex {
   }
 
   private void addDocumentBuffer(
-      TextAnalyzer text, IndexMember member, Batch batch, int[] lengths) {
+      WordAnalyzer text, IndexMember member, Batch batch, int[] lengths) {
     freezeBuffer();
     DocumentBuffer documents = new DocumentBuffer(text, resources.loop.getRandom().nextLong());
     activateBuffer(documents);

@@ -9,6 +9,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.scheduler.WorkClass;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
@@ -85,7 +86,8 @@ final class SegmentMaintenance {
     recentQueryCount /= 2;
     frozenCount++;
     resources.frozenBufferBytes += parts.buffers.getLast().getHeapSizeBytes();
-    startWork();
+    // The batch that fills a buffer may run in the class of a query.
+    resources.loop.runAs(WorkClass.MAINTENANCE, this::startWork);
   }
 
   /**
@@ -240,8 +242,7 @@ final class SegmentMaintenance {
       return CompletableFuture.completedFuture(null);
     }
     return resources
-        .loop
-        .offload(
+        .offloadUnderLock(
             () -> {
               parts.transferLiveness(inputs, output);
               return output;
@@ -273,6 +274,7 @@ final class SegmentMaintenance {
 
   /** Runs {@code markIdle} and starts more work after {@code job}; later, if the job failed. */
   private void finishJob(CompletableFuture<Void> job, Runnable markIdle) {
+    WorkClass workClass = resources.loop.getWorkClass();
     Runnable resume =
         () -> {
           markIdle.run();
@@ -281,7 +283,7 @@ final class SegmentMaintenance {
     job.whenComplete(
         (ignored, failure) -> {
           if (failure == null) {
-            resources.loop.execute(resume);
+            resources.loop.execute(workClass, resume);
           } else if (DatabaseException.unwrap(failure) instanceof IOException cause) {
             resources.loop.schedule(resources.config.pollIntervalNanos(), resume);
             finishErasure(cause);
