@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
+import io.purgedb.model.Partition;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.selector.Selector;
@@ -107,6 +108,18 @@ public final class HoldSet {
   /** Returns whether any hold {@link LegalHold#blocksReads}. */
   public boolean blocksReads() {
     return blocksReads;
+  }
+
+  /** As {@link #blocksReads}, without the holds that are limited to another partition. */
+  public boolean mayBlockReadsIn(@Nullable Partition partition) {
+    if (!blocksReads || partition == null) {
+      return blocksReads;
+    }
+    long partitionHash = hasher.hashPartition(partition.getLowerBound());
+    return holdsByName.values().stream()
+        .filter(LegalHold::blocksReads)
+        .mapToLong(hold -> hold.scope().partitionHash())
+        .anyMatch(hash -> hash == Rule.ALL_PARTITIONS || hash == partitionHash);
   }
 
   /** Returns the holds, ordered by name. */

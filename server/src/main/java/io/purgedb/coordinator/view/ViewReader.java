@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.index.view.BuiltInReducer;
 import io.purgedb.index.view.Reducer;
@@ -14,6 +15,7 @@ import io.purgedb.index.view.ViewPage;
 import io.purgedb.index.view.ViewRange;
 import io.purgedb.index.view.ViewRequest;
 import io.purgedb.index.view.ViewRow;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptQueue;
@@ -78,6 +80,10 @@ public final class ViewReader {
     view = ViewDefinition.parseFields(index.fields());
     isReduced = options.checkView(view, database.isPartitioned());
     Partition partition = options.partition();
+    if (isReduced && database.getHolds().mayBlockReadsIn(partition)) {
+      throw DatabaseException.createForbidden(
+          "A legal hold blocks reads, and a reduction cannot omit its documents. Use `reduce=false` or `_aggregate`.");
+    }
     shards =
         partition == null
             ? ShardQuery.getAllShards(database)
@@ -172,8 +178,38 @@ public final class ViewReader {
     lastPosition = page.isComplete() ? null : page.rows().getLast().position();
     return (isReduced
             ? reduceGroups(applyLimits(splitGroups(page.rows())))
-            : completedFuture(applyLimits(page.rows())))
+            : omitBlockedRows(page.rows()).thenApply(this::applyLimits))
         .thenAccept(selected -> rows = selected);
+  }
+
+  /**
+   * The index has the rows of the documents whose reads a legal hold blocks, but a fetch omits
+   * those.
+   */
+  private CompletableFuture<List<ViewRow>> omitBlockedRows(List<ViewRow> scanned) {
+    return database.getHolds().mayBlockReadsIn(options.partition())
+        ? selectFetchedRows(
+            new DocumentFetcher(fanOut, database, false), scanned, new ArrayList<>())
+        : completedFuture(scanned);
+  }
+
+  private static CompletableFuture<List<ViewRow>> selectFetchedRows(
+      DocumentFetcher fetcher, List<ViewRow> remaining, List<ViewRow> selected) {
+    if (remaining.isEmpty()) {
+      return completedFuture(selected);
+    }
+    return fetcher
+        .fetchPrefix(remaining.stream().map(ViewRow::id))
+        .thenCompose(
+            documents -> {
+              for (int index = 0; index < documents.size(); index++) {
+                if (!documents.get(index).leaves().isEmpty()) {
+                  selected.add(remaining.get(index));
+                }
+              }
+              return selectFetchedRows(
+                  fetcher, remaining.subList(documents.size(), remaining.size()), selected);
+            });
   }
 
   private <T> List<T> applyLimits(List<T> scanned) {
