@@ -201,6 +201,10 @@ public final class PeerHealth {
 
   /** Notifies {@code watcher} one hedge delay after {@code nowNanos}. */
   public void watch(Watcher watcher, long nowNanos) {
+    // By the next tick, finished operations would have left the processor's cache.
+    while (!entries.isEmpty() && entries.peek().watcher().isFinished()) {
+      entries.remove();
+    }
     entries.add(new Entry(watcher, nowNanos));
     if (!isTickScheduled) {
       isTickScheduled = true;

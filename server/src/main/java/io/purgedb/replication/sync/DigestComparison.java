@@ -42,9 +42,11 @@ final class DigestComparison {
   }
 
   static List<DocumentKey> listKeys(long[] changes, BitSet indexes) {
-    return indexes.stream()
-        .mapToObj(index -> getKey(changes, index * SyncProtocol.WORDS_PER_CHANGE))
-        .toList();
+    return indexes.isEmpty()
+        ? List.of()
+        : indexes.stream()
+            .mapToObj(index -> getKey(changes, index * SyncProtocol.WORDS_PER_CHANGE))
+            .toList();
   }
 
   private static DocumentKey getKey(long[] changes, int offset) {
