@@ -1,9 +1,7 @@
 package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.purgedb.model.JsonTokenizer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -19,10 +17,6 @@ public final class JsonScanner {
 
   private static final int END = -1;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private int offset;
@@ -161,13 +155,13 @@ public final class JsonScanner {
       skipValue();
       return;
     }
-    JsonNesting nesting = new JsonNesting();
+    JsonTokenizer tokenizer = new JsonTokenizer();
     do {
       if (offset == bytes.length) {
         throw createError("unterminated value");
       }
-      nesting.addByte(bytes[offset++]);
-    } while (nesting.isInString() || nesting.getDepth() > 0);
+      offset = tokenizer.readToken(bytes, offset, bytes.length);
+    } while (tokenizer.isInString() || tokenizer.getDepth() > 0);
   }
 
   /** Returns the valid {@code json} without whitespace between tokens. Overwrites its argument. */
@@ -177,7 +171,7 @@ public final class JsonScanner {
     for (int next = scanner.peekByte(); next != END; next = scanner.peekByte()) {
       if (next == '"') {
         int start = scanner.offset;
-        scanner.skipString();
+        scanner.offset = JsonTokenizer.skipString(json, start + 1);
         System.arraycopy(json, start, json, size, scanner.offset - start);
         size += scanner.offset - start;
       } else {
@@ -234,7 +228,7 @@ public final class JsonScanner {
     expectByte('"');
     boolean hasEscape = false;
     while (true) {
-      skipPlainAscii();
+      offset = JsonTokenizer.skipPlainAscii(bytes, offset);
       int next = getByte(offset);
       if (next == '"') {
         offset++;
@@ -253,26 +247,6 @@ public final class JsonScanner {
         throw createError(next == END ? "unterminated string" : "control character in a string");
       }
     }
-  }
-
-  /** Skips eight bytes at a time, up to a quote, backslash, control or non-ASCII byte. */
-  private void skipPlainAscii() {
-    int index = offset;
-    while (index <= bytes.length - Long.BYTES) {
-      long word = (long) LONGS.get(bytes, index);
-      // A subtraction sets the high bit of an ASCII byte that is too small. A borrow affects only
-      // later bytes, so the lowest set bit is exact.
-      long quotes = (word ^ ('"' * LOW_BITS)) - LOW_BITS;
-      long backslashes = (word ^ ('\\' * LOW_BITS)) - LOW_BITS;
-      long controls = word - ' ' * LOW_BITS;
-      long matches = (word | quotes | backslashes | controls) & HIGH_BITS;
-      if (matches != 0) {
-        index += Long.numberOfTrailingZeros(matches) >>> 3;
-        break;
-      }
-      index += Long.BYTES;
-    }
-    offset = index;
   }
 
   private void skipEscape() {

@@ -1,19 +1,11 @@
 package io.purgedb.selector;
 
-import io.netty.util.internal.SWARUtil;
+import io.purgedb.model.JsonTokenizer;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /** Finds the byte offsets of the values in validated JSON. A member name counts as a value. */
 public final class JsonOffsets {
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
-  private static final long BACKSLASHES = SWARUtil.compilePattern((byte) '\\');
-
   private final byte[] json;
 
   /** Without these, a descent would scan the same bytes once for each level of nesting. */
@@ -41,7 +33,7 @@ public final class JsonOffsets {
       }
       end++;
     } else if (json[start] == '"') {
-      end = findClosingQuote(end) + 1;
+      end = JsonTokenizer.skipString(json, end);
     } else {
       while (!isSeparator(json[end]) && !isClosingBracket(json[end])) {
         end++;
@@ -51,19 +43,6 @@ public final class JsonOffsets {
       largeValueEnds.put(start, end);
     }
     return end;
-  }
-
-  private int findClosingQuote(int start) {
-    int offset = start;
-    while (json[offset] != '"') {
-      offset += json[offset] == '\\' ? 2 : 1;
-      for (long matches = 0; matches == 0 && offset + Long.BYTES <= json.length; ) {
-        long word = (long) LONG_VIEW.get(json, offset);
-        matches = SWARUtil.applyPattern(word, QUOTES) | SWARUtil.applyPattern(word, BACKSLASHES);
-        offset += matches == 0 ? Long.BYTES : SWARUtil.getIndex(matches, false);
-      }
-    }
-    return offset;
   }
 
   boolean isContainer(int start) {

@@ -1,8 +1,8 @@
 package io.purgedb.http.document;
 
-import io.purgedb.http.JsonNesting;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.JsonTokenizer;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ final class BulkBodySplitter {
 
   private final ByteArrayList envelope = new ByteArrayList();
   private final List<Group> groups = new ArrayList<>();
-  private final JsonNesting nesting = new JsonNesting();
+  private final JsonTokenizer tokenizer = new JsonTokenizer();
   private int firstGroupOffset;
   private int groupSizeBytes;
   private int elementSizeBytes;
@@ -34,8 +34,11 @@ final class BulkBodySplitter {
   private boolean isInDocs;
 
   void scanBytes(byte[] bytes, int length) {
-    for (int index = 0; index < length; index++) {
-      scanByte(bytes[index]);
+    for (int offset = 0; offset < length; ) {
+      boolean isStructural = !tokenizer.isInString();
+      int endOffset = tokenizer.readToken(bytes, offset, length);
+      addToken(bytes, offset, endOffset - offset, isStructural);
+      offset = endOffset;
     }
     if (envelope.size() > MAX_ENVELOPE_BYTES) {
       throw DatabaseException.createTooLarge(
@@ -56,20 +59,20 @@ final class BulkBodySplitter {
     return groups;
   }
 
-  private void scanByte(byte next) {
-    boolean isStructural = !nesting.isInString();
-    nesting.addByte(next);
-    int depth = nesting.getDepth();
+  /** {@code isStructural} is false for the continuation of a string. */
+  private void addToken(byte[] bytes, int offset, int sizeBytes, boolean isStructural) {
+    byte next = bytes[offset];
+    int depth = tokenizer.getDepth();
     if (isInDocs && depth > 1) {
-      countElementByte(isStructural && depth == 2 && next == ',');
+      countElementBytes(sizeBytes, isStructural && depth == 2 && next == ',');
       return;
     }
-    envelope.add(next);
+    envelope.addElements(envelope.size(), bytes, offset, sizeBytes);
     if (isInDocs) {
       isInDocs = false;
       finishGroup();
     } else if (isStructural && next == '"') {
-      nameOffset = envelope.size() - 1;
+      nameOffset = envelope.size() - sizeBytes;
     } else if (isStructural && next == '[' && depth == 2 && nameOffset >= 0 && groups.isEmpty()) {
       byte[] name = envelope.subList(nameOffset, envelope.size()).toByteArray();
       isInDocs = new JsonScanner(name).readString().equals("docs");
@@ -78,13 +81,13 @@ final class BulkBodySplitter {
     }
   }
 
-  private void countElementByte(boolean isSeparator) {
+  private void countElementBytes(int sizeBytes, boolean isSeparator) {
     if (isSeparator && groupSizeBytes >= GROUP_SIZE_BYTES) {
       finishGroup();
     } else {
-      groupSizeBytes++;
+      groupSizeBytes += sizeBytes;
     }
-    elementSizeBytes = isSeparator ? 0 : elementSizeBytes + 1;
+    elementSizeBytes = isSeparator ? 0 : elementSizeBytes + sizeBytes;
   }
 
   private void finishGroup() {

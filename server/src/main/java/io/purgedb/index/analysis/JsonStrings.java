@@ -33,15 +33,6 @@ public final class JsonStrings {
     return decoded & 15;
   }
 
-  /** Returns the offset after the closing quote of the string whose content starts at offset. */
-  static int skipString(byte[] json, int offset) {
-    int position = offset;
-    while (json[position] != '"') {
-      position += json[position] == '\\' ? 2 : 1;
-    }
-    return position + 1;
-  }
-
   /** Returns {@code text} as the content of a JSON string, followed by the closing quote. */
   public static byte[] encodeContent(String text) {
     return (text.replace("\\", "\\\\").replace("\"", "\\\"") + '"')

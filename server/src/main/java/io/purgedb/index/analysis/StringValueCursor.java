@@ -1,5 +1,6 @@
 package io.purgedb.index.analysis;
 
+import io.purgedb.model.JsonTokenizer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ public final class StringValueCursor {
 
   /** Skips the rest of the current value. Returns false if no selected value follows. */
   boolean advanceValue() {
-    int offset = isInsideValue ? JsonStrings.skipString(json, position) : position;
+    int offset = isInsideValue ? JsonTokenizer.skipString(json, position) : position;
     boolean expectsName = false;
     isInsideValue = false;
     while (!isInsideValue && offset < json.length) {
@@ -58,7 +59,7 @@ public final class StringValueCursor {
         expectsName = false;
       } else if (token == '"') {
         isInsideValue = isSelected;
-        offset = isSelected ? offset : JsonStrings.skipString(json, offset);
+        offset = isSelected ? offset : JsonTokenizer.skipString(json, offset);
       } else if (token == ',') {
         pathHash = stack[stackSize - 2];
         isSelected = (stack[stackSize - 1] & IS_SELECTED) != 0;
