@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * The settings of one worker's store. They may change between two runs on the same files.
  *
  * @param minSegmentBytes the capacity of a new segment file while the log is small
- * @param maxSegmentBytes the capacity of a new segment file once the log is 32 times as large
+ * @param maxSegmentBytes the capacity of a new segment file once the log is 64 times as large
  * @param commitIntervalNanos the least time between the starts of two commits under load
  * @param maintenancePeriodNanos the period of erasure, purge log truncation and the checks that
  *     start compaction and snapshots

@@ -1,77 +1,42 @@
 package io.purgedb.storage.compaction;
 
-import io.netty.buffer.ByteBuf;
-import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.CompactionReserve;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
-import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.LogSegmentFiles;
-import io.purgedb.storage.log.RecordType;
-import io.purgedb.storage.log.SegmentView;
+import io.purgedb.storage.log.SegmentRange;
 import io.purgedb.storage.log.SpaceTier;
-import io.purgedb.storage.state.DataRecords;
-import io.purgedb.storage.state.PayloadCompression;
 import io.purgedb.storage.state.ShardActivity;
-import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.state.StateRecords;
 import io.purgedb.storage.state.StoreState;
-import io.purgedb.storage.table.ArchiveTable;
-import io.purgedb.storage.table.KeyTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reclaims space by copying the live records at the start of the log to its end. A round covers the
- * first segments in small steps, and then moves the start past them. Because the oldest bytes
- * always go first, a record outlives every record that it supersedes. Commits overwrite the retired
- * bytes; only the end of a requested rewrite wipes them.
+ * Reclaims space by copying live records to the end of the log. A round covers the first segments
+ * and then moves the start past them, or it covers a later segment and then strips it to its
+ * headers. Either way, a record's header outlives those of the records that it supersedes. Commits
+ * overwrite the freed bytes; only the end of a requested rewrite wipes them.
  */
 public final class Compactor {
-  /** These two limits bound the time for which a step occupies the event loop. */
-  private static final int STEP_BYTES = 128 << 10;
-
-  private static final int MAX_STEP_RECORD_COUNT = 256;
-
-  /** On a full disk, larger steps bound the number of commits, whose padding uses ready space. */
-  private static final int FULL_DISK_STEP_BYTES = 16 * STEP_BYTES;
-
-  private static final int FULL_DISK_STEP_RECORD_COUNT = 16 * MAX_STEP_RECORD_COUNT;
-
-  /** At the highest pressure. At the lowest, a commit holds the copies of only one step. */
-  private static final int MAX_UNSYNCED_STEP_COUNT = 16;
-
-  /** The share of the configured scan rate at the lowest pressure. */
-  private static final double MIN_RATE_SHARE = 1.0 / 32;
-
-  /** Bounds the CPU time of compression, except in a requested rewrite. */
-  private static final long MAX_COMPRESSION_BYTES_PER_SECOND = 8 << 20;
-
   private static final int MIN_RECORD_BYTES = 28;
-  private static final int WINDOW_BYTES = 256 << 10;
-  private static final int STEP_OVERREAD_BYTES = 8 << 10;
-
-  /** Ratios of the size of all segment files to the live bytes. */
-  private static final double START_RATIO = 1.78;
-
-  private static final double UNTHROTTLED_RATIO = 1.87;
 
   /** A ratio of the size of the log alone to the live bytes. */
   private static final double FULL_DISK_RATIO = 1.05;
 
-  private interface TableUpdate {
-    void setLocation(long position, int sizeBytes);
-  }
+  /** A step scans this many positions of a stripped segment in the time for one of another. */
+  private static final int STRIPPED_SCAN_SPEEDUP = 4;
+
+  /** Moves the records that start in the range, and then strips {@code segment} or retires them. */
+  private record Round(long startPosition, long endPosition, @Nullable SegmentRange segment) {}
 
   /** The store whose log is compacted. */
   public interface Owner {
@@ -95,21 +60,14 @@ public final class Compactor {
   private final LogSegmentFiles files;
   private final CompactionReserve reserve;
   private final StoreConfig config;
+  private final RecordMover mover;
+  private final CompactionPacer pacer;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();
   private long wipedPosition;
 
   private long nextCheckPosition;
-  private long compressionSecond;
-  private long compressionBudgetBytes = MAX_COMPRESSION_BYTES_PER_SECOND;
-
   private boolean isRunning;
-
-  /** Whether the latest round ended at a live record for whose copy the disk had no space. */
-  private boolean isOutOfSpace;
-
-  /** From 0 at {@link #START_RATIO} to 1 at {@link #UNTHROTTLED_RATIO}. */
-  private double pressure;
 
   public Compactor(
       EventLoop loop,
@@ -126,6 +84,8 @@ public final class Compactor {
     this.files = log.getFiles();
     this.reserve = log.getCompactionReserve();
     this.config = config;
+    this.mover = new RecordMover(loop, log, state, store);
+    this.pacer = new CompactionPacer(config, loop.getNanos(), log.getEndPosition());
     this.wipedPosition = files.getStartPosition();
   }
 
@@ -192,7 +152,7 @@ public final class Compactor {
 
   /** Runs after each commit, because a maintenance period of writes may exceed the margin. */
   public void checkGrowth() {
-    if (log.getEndPosition() >= nextCheckPosition || (isReadySpaceLow() && !isOutOfSpace)) {
+    if (log.getEndPosition() >= nextCheckPosition || (isReadySpaceLow() && !mover.isOutOfSpace())) {
       nextCheckPosition = log.getEndPosition() + config.minSegmentBytes();
       startRound();
     }
@@ -206,7 +166,6 @@ public final class Compactor {
     if (store.isClosing()) {
       return;
     }
-    long startPosition = files.getStartPosition();
     ShardActivity.Totals totals = state.activity.computeTotals();
     long liveBytes = stateRecords.getFullCopySizeBytes() + totals.liveBytes();
     files.setMaxRecordBytes(totals.maxRecordBytes());
@@ -215,86 +174,106 @@ public final class Compactor {
     reserve.updateSize(
         liveBytes,
         recordCount,
-        liveBytes / FULL_DISK_STEP_BYTES + recordCount / FULL_DISK_STEP_RECORD_COUNT);
-    long sizeBytes = log.getEndPosition() - startPosition;
+        liveBytes / RecordMover.FULL_DISK_STEP_BYTES
+            + recordCount / RecordMover.FULL_DISK_STEP_RECORD_COUNT);
+    long sizeBytes = files.getStoredBytes(log.getEndPosition());
     long diskBytes =
         sizeBytes - 2L * config.minSegmentBytes() + files.estimateReadyBytes(log.getEndPosition());
+    pacer.updatePressure(diskBytes, liveBytes);
+    pacer.updateWriteRate(loop.getNanos(), log.getEndPosition() - mover.getCopiedBytes());
     boolean isOversized =
         files.hasFreeSpace()
-            ? diskBytes > liveBytes * START_RATIO
+            ? pacer.isInBurst()
             : sizeBytes - config.minSegmentBytes() / 2
                 > liveBytes * (isReadySpaceLow() ? 1 : FULL_DISK_RATIO);
-    pressure =
-        Math.clamp(
-            ((double) diskBytes / Math.max(1, liveBytes) - START_RATIO)
-                / (UNTHROTTLED_RATIO - START_RATIO),
-            0,
-            1);
     if (isRunning || (!isOversized && !isRewriting())) {
       return;
     }
     isRunning = true;
-    isOutOfSpace = false;
-    long endPosition =
-        Math.min(
-            Math.max(startPosition + 1, files.getReclaimEndPosition()),
-            isOversized
-                ? log.getEndPosition()
-                : Math.min(log.getEndPosition(), state.compactionTarget));
+    mover.beginRound(isRewriting());
+    SegmentSelector.Selection selection =
+        needsLogOrder()
+            ? new SegmentSelector.Prefix(isOversized ? Long.MAX_VALUE : state.compactionTarget)
+            : SegmentSelector.selectRound(
+                files.listSegments(log.getSyncedPosition()),
+                state.liveBytes,
+                log.getSyncedPosition());
     log.haltOnFailure(
-        log.awaitSync(endPosition).thenRun(() -> scheduleStep(startPosition, endPosition, 0)));
+        prepareRound(selection).thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
   }
 
-  private void runStep(long position, long roundEndPosition) {
+  /** See {@link RecordMover#reportInvalidRecord}. */
+  public void reportInvalidRecord(LogRecord record) {
+    mover.reportInvalidRecord(record);
+  }
+
+  /** A header file needs free space, and a rewrite must remove the headers too. */
+  private boolean needsLogOrder() {
+    return isRewriting() || !files.hasFreeSpace();
+  }
+
+  private CompletableFuture<Round> prepareRound(SegmentSelector.Selection selection) {
+    return switch (selection) {
+      case SegmentSelector.Single(SegmentRange segment) ->
+          mover
+              .findRecordStart(segment.basePosition())
+              .thenApply(position -> new Round(position, segment.endPosition(), segment));
+      case SegmentSelector.Prefix(long maxEndPosition) -> {
+        long startPosition = files.getStartPosition();
+        long endPosition =
+            Math.min(
+                Math.max(startPosition + 1, files.getReclaimEndPosition()),
+                Math.min(log.getEndPosition(), maxEndPosition));
+        yield log.awaitSync(endPosition)
+            .thenApply(_ -> new Round(startPosition, endPosition, null));
+      }
+    };
+  }
+
+  private void runStep(Round round, long position) {
     if (files.isClosed()) {
       return;
     }
-    if (isOutOfSpace && position == files.getStartPosition()) {
+    if (round.segment != null && (needsLogOrder() || mover.isOutOfSpace())) {
+      startNextRound();
+    } else if (mover.isOutOfSpace() && position == files.getStartPosition()) {
       reserve.setCompactionBlocked(true);
       // The next maintenance period starts another round.
       isRunning = false;
-      return;
+    } else if (position < round.endPosition && !mover.isOutOfSpace()) {
+      moveRecords(round, position);
+    } else if (round.segment != null) {
+      log.haltOnFailure(
+          log.stripSegment(round.segment, round.startPosition).thenRun(this::startNextRound));
+    } else {
+      retirePrefix(position);
     }
-    if (position >= roundEndPosition || isOutOfSpace) {
-      finishRound(position);
-      return;
-    }
-    long stepStartNanos = loop.getNanos();
-    CompletableFuture<Long> step = moveRecords(position, roundEndPosition);
-    log.haltOnFailure(
-        step.thenCompose(
-            nextPosition ->
-                awaitEarlierSteps()
-                    .thenRun(
-                        () ->
-                            scheduleStep(
-                                nextPosition,
-                                roundEndPosition,
-                                stepStartNanos
-                                    + computeStepNanos(nextPosition - position)
-                                    - loop.getNanos()))));
   }
 
-  /** Moves the records of one step, and returns the position at which the next step starts. */
-  private CompletableFuture<Long> moveRecords(long position, long roundEndPosition) {
-    if (files.isDiskFull()) {
-      // A cached scan would end the step at the first cache miss.
-      return moveUncachedRecords(
-          position,
-          Math.min(roundEndPosition, position + FULL_DISK_STEP_BYTES),
-          FULL_DISK_STEP_RECORD_COUNT);
-    }
-    long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
-    long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
-    return cachedEndPosition > position || isOutOfSpace
-        ? CompletableFuture.completedFuture(cachedEndPosition)
-        : moveUncachedRecords(position, stepEndPosition, MAX_STEP_RECORD_COUNT);
+  private void moveRecords(Round round, long position) {
+    long startNanos = loop.getNanos();
+    int speedup = files.getView().isStripped(position) ? STRIPPED_SCAN_SPEEDUP : 1;
+    log.haltOnFailure(
+        mover
+            .moveRecords(position, round.endPosition)
+            .thenCompose(
+                nextPosition -> {
+                  if (round.segment == null) {
+                    files.setCompactedPosition(nextPosition);
+                  }
+                  long endNanos =
+                      startNanos
+                          + pacer.computeStepNanos(
+                              (nextPosition - position) / speedup, needsLogOrder());
+                  return awaitEarlierSteps()
+                      .thenRun(() -> scheduleStep(round, nextPosition, endNanos - loop.getNanos()));
+                }));
   }
 
   /** At the highest pressure, compaction competes with the writers, which slows them. */
-  private void scheduleStep(long position, long roundEndPosition, long delayNanos) {
-    WorkClass workClass = pressure >= 1 ? WorkClass.WRITE : WorkClass.MAINTENANCE;
-    Runnable step = () -> runStep(position, roundEndPosition);
+  private void scheduleStep(Round round, long position, long delayNanos) {
+    WorkClass workClass = pacer.isUnthrottled() ? WorkClass.WRITE : WorkClass.MAINTENANCE;
+    Runnable step = () -> runStep(round, position);
     // A timer would allow only one step in each iteration of a busy loop.
     if (delayNanos > 0) {
       loop.schedule(workClass, delayNanos, step);
@@ -303,232 +282,19 @@ public final class Compactor {
     }
   }
 
-  /** Returns the position of the first record that is left for a later step. */
-  private long moveCachedRecords(long fromPosition, long toPosition) {
-    long position = fromPosition;
-    int recordCount = 0;
-    while (position < toPosition && recordCount < MAX_STEP_RECORD_COUNT) {
-      List<LogRecord> records =
-          log.scanCached(position, toPosition, MAX_STEP_RECORD_COUNT - recordCount);
-      if (records.isEmpty()) {
-        break;
-      }
-      prefetchEntries(records);
-      for (LogRecord record : records) {
-        if (!tryMoveIfLive(record)) {
-          return position;
-        }
-        position = record.endPosition();
-      }
-      recordCount += records.size();
-    }
-    return position;
-  }
-
-  /** Loads the key table entries of {@code records} in one loop, whose cache misses overlap. */
-  private void prefetchEntries(List<LogRecord> records) {
-    KeyTable[] tables = new KeyTable[records.size()];
-    int[] ordinals = new int[tables.length];
-    int count = 0;
-    for (LogRecord record : records) {
-      if (record.type() == RecordType.DOCUMENT || record.type() == RecordType.REGISTRY) {
-        ByteBuf metadata = record.getMetadata();
-        ShardState shard = state.shards.get(Encoding.readVarInt(metadata));
-        if (shard != null) {
-          tables[count] = shard.keys;
-          ordinals[count++] = Encoding.readVarInt(metadata);
-        }
-      }
-    }
-    for (int index = 0; index < count; index++) {
-      tables[index].prefetchEntry(ordinals[index]);
-    }
-  }
-
-  private CompletableFuture<Long> moveUncachedRecords(
-      long fromPosition, long toPosition, int maxCount) {
-    long limitPosition = log.getSyncedPosition();
-    return files
-        .call(view -> readRecords(view, fromPosition, toPosition, limitPosition, maxCount))
-        .thenApply(
-            records -> {
-              for (LogRecord record : records) {
-                moveIfLive(record);
-                if (isOutOfSpace) {
-                  return record.position();
-                }
-              }
-              return records.getLast().endPosition();
-            });
-  }
-
-  private static List<LogRecord> readRecords(
-      SegmentView view, long fromPosition, long toPosition, long limitPosition, int maxCount)
-      throws IOException {
-    LogScanner scanner =
-        new LogScanner(
-            view,
-            limitPosition,
-            (int) Math.min(WINDOW_BYTES, toPosition - fromPosition + STEP_OVERREAD_BYTES));
-    List<LogRecord> records = new ArrayList<>();
-    for (long position = fromPosition;
-        position < toPosition && records.size() < maxCount;
-        position = records.getLast().endPosition()) {
-      records.add(scanner.readRecord(position));
-    }
-    return records;
-  }
-
-  /** Reports {@code record}, which a blocking read found not intact, unless it is obsolete. */
-  public void reportInvalidRecord(LogRecord record) {
-    if (record.type() == RecordType.GAP) {
-      store.forgetRange(record);
-    } else if (!tryMoveIfLive(record)) {
-      store.forgetRecord(record);
-    }
-  }
-
-  /** Moves {@code record}, which a blocking read returned, or reports its damage. */
-  private void moveIfLive(LogRecord record) {
-    if (record.type() == RecordType.GAP || (!tryMoveIfLive(record) && !isOutOfSpace)) {
-      reportInvalidRecord(record);
-    }
-  }
-
-  /**
-   * Returns false, and changes nothing, if {@code record} is live and either is not intact or sets
-   * {@link #isOutOfSpace}.
-   */
-  private boolean tryMoveIfLive(LogRecord record) {
-    if (record.type() == RecordType.COMMIT || record.type() == RecordType.STATE) {
-      return true;
-    }
-    ByteBuf metadata = record.getMetadata();
-    ShardState shard = state.shards.get(Encoding.readVarInt(metadata));
-    if (shard == null) {
-      return true;
-    }
-    state.activity.markActive(shard);
-    if (record.type() == RecordType.PURGE) {
-      long sequence = DataRecords.readSequence(metadata);
-      return sequence <= shard.purgeFloor
-          || shard.purges.getPosition(sequence) != record.position()
-          || tryMove(
-              record,
-              record.position(),
-              (position, size) -> shard.purges.setEntry(sequence, position, size));
-    }
-    int ordinal = Encoding.readVarInt(metadata);
-    if (record.type() == RecordType.PAGE
-        && (shard.keys.isFree(ordinal)
-            || (shard.keys.getFlags(ordinal) & ShardStore.HAS_LEAVES) == 0)) {
-      // Damage may have removed the document record and left its pages in the table.
-      shard.pages.retainEntries(ordinal, new long[0]);
-      return true;
-    }
-    if (record.type() == RecordType.ARCHIVE || record.type() == RecordType.PAGE) {
-      ArchiveTable table = shard.getTable(record.type());
-      long id = metadata.readLong();
-      ArchiveTable.Entry entry = table.findEntry(ordinal, id);
-      return entry == null
-          || entry.position() != record.position()
-          || tryMove(
-              record,
-              record.type() == RecordType.PAGE ? shard.getChainHead(ordinal) : record.position(),
-              (position, size) -> table.setEntry(ordinal, id, position, size));
-    }
-    if (shard.keys.getPosition(ordinal) != record.position()) {
-      return true;
-    }
-    if (!tryReserveCompression(record, shard.keys.getFlags(ordinal))) {
-      return tryMove(
-          record,
-          shard.getChainHead(ordinal),
-          (position, size) -> shard.keys.moveEntry(ordinal, position, size));
-    }
-    if (!tryAdmitCopy(record)) {
-      return false;
-    }
-    DataRecords.appendCompressedCopy(log, shard, ordinal, record);
-    return true;
-  }
-
-  private boolean tryReserveCompression(LogRecord record, int flags) {
-    if (!log.isCompressionDue()
-        || record.type() != RecordType.DOCUMENT
-        || !PayloadCompression.isCompressible(record.getSizeBytes(), flags)) {
-      return false;
-    }
-    long second = TimeUnit.NANOSECONDS.toSeconds(loop.getNanos());
-    if (second != compressionSecond) {
-      compressionSecond = second;
-      compressionBudgetBytes = MAX_COMPRESSION_BYTES_PER_SECOND;
-    }
-    compressionBudgetBytes -= record.getSizeBytes();
-    return compressionBudgetBytes >= 0 || isRewriting();
-  }
-
-  private boolean tryMove(LogRecord record, long chainHead, TableUpdate tableUpdate) {
-    if (!tryAdmitCopy(record)) {
-      return false;
-    }
-    long position = appendCopy(record, chainHead);
-    tableUpdate.setLocation(position, log.getSizeBytesFrom(position));
-    return true;
-  }
-
-  /** If this returns true, the caller appends the copy of {@code record}. */
-  private boolean tryAdmitCopy(LogRecord record) {
-    if (!record.isIntact()) {
-      return false;
-    }
-    // A commit that waits for space would block the commits that free it.
-    long copyEndPosition = log.getEndPosition() + record.endPosition() - record.position();
-    isOutOfSpace =
-        !files.hasFreeSpace() && !files.hasReadySpace(SpaceTier.COMPACTION, copyEndPosition);
-    if (isOutOfSpace) {
-      return false;
-    }
-    files.setCompactedPosition(record.endPosition());
-    return true;
-  }
-
-  /**
-   * Appends a copy that links to {@code chainHead}, through which the eraser finds {@code record}.
-   */
-  private long appendCopy(LogRecord record, long chainHead) {
-    // A purge's registry record has neither content nor a chain, so its copy saves the link.
-    boolean needsLink =
-        record.type() != RecordType.REGISTRY || record.previousPosition() != LogRecord.NO_POSITION;
-    return log.append(
-        record.type(),
-        needsLink ? chainHead : LogRecord.NO_POSITION,
-        record.getMetadata(),
-        record.getPayload());
-  }
-
   /** Bounds the copies that a client's commit may have to include. */
   private CompletableFuture<Void> awaitEarlierSteps() {
     stepEndPositions.enqueue(log.getEndPosition());
     long requiredPosition = LogRecord.NO_POSITION;
-    double maxStepCount = files.isDiskFull() ? 0 : pressure * MAX_UNSYNCED_STEP_COUNT;
+    double maxStepCount = files.isDiskFull() ? 0 : pacer.getMaxUnsyncedStepCount();
     while (stepEndPositions.size() > maxStepCount + (isRewriting() ? 1 : 0)) {
       requiredPosition = stepEndPositions.dequeueLong();
     }
     return log.awaitSync(requiredPosition);
   }
 
-  /** Returns the least duration of a step, which falls as the pressure rises. */
-  private long computeStepNanos(long scannedBytes) {
-    double rateShare =
-        isRewriting() || !files.hasFreeSpace() ? 1 : Math.max(MIN_RATE_SHARE, pressure * pressure);
-    double stepSeconds =
-        pressure >= 1 ? 0 : scannedBytes / (rateShare * config.compactionBytesPerSecond());
-    return (long) (stepSeconds * TimeUnit.SECONDS.toNanos(1));
-  }
-
-  private void finishRound(long newStartPosition) {
-    reserve.setCompactionBlocked(isOutOfSpace);
+  private void retirePrefix(long newStartPosition) {
+    reserve.setCompactionBlocked(mover.isOutOfSpace());
     files.setCompactedPosition(newStartPosition);
     CompletableFuture<Void> fullCopy =
         stateRecords.getFullCopyPosition() < newStartPosition
@@ -541,10 +307,15 @@ public final class Compactor {
             .thenCompose(_ -> wipeIfAwaited(newStartPosition))
             .thenRun(
                 () -> {
-                  isRunning = false;
-                  completeWaiters();
-                  startRound();
+                  state.liveBytes.discardBefore(newStartPosition);
+                  startNextRound();
                 }));
+  }
+
+  private void startNextRound() {
+    isRunning = false;
+    completeWaiters();
+    startRound();
   }
 
   private CompletableFuture<Void> wipeIfAwaited(long startPosition) {

@@ -40,7 +40,10 @@ public final class CompactionReserve {
     if (segmentBytes == 0) {
       return;
     }
-    int linkBits = Long.SIZE - Long.numberOfLeadingZeros(files.getSizeBytes());
+    int linkBits =
+        Long.SIZE
+            - Long.numberOfLeadingZeros(
+                Math.max(files.getSizeBytes(), log.getEndPosition() - files.getStartPosition()));
     long linkGrowthBytes = recordCount * (Math.ceilDiv(linkBits, VARINT_BITS_PER_BYTE) - 1);
     long paddingBytes = blockBytes * (stepCount + COMMITS_PER_SEGMENT * liveBytes / segmentBytes);
     maxCompactedBytes = liveBytes + paddingBytes + segmentBytes / 2;
@@ -59,7 +62,7 @@ public final class CompactionReserve {
   public long getWithheldBytes() {
     return files.isDiskFull()
             && !isCompactionBlocked
-            && log.getEndPosition() - files.getCompactedPosition() > maxCompactedBytes
+            && files.getUncompactedBytes(log.getEndPosition()) > maxCompactedBytes
         ? files.getCompactionReserveBytes()
         : 0;
   }

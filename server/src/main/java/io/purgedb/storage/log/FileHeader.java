@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param salt a random number that identifies the log
  * @param startPosition in a manifest or snapshot, where replay starts; in a reused segment, its
- *     former base position; otherwise 0
- * @param durablePosition in a manifest or snapshot, a position that the log is known to reach; 0 in
- *     a segment
+ *     former base position; in a header file, its base position; otherwise 0
+ * @param durablePosition in a manifest or snapshot, a position that the log is known to reach; in a
+ *     header file, its end position; 0 in a segment
  */
 public record FileHeader(long salt, long startPosition, long durablePosition) {
   public static final int SIZE_BYTES = 36;

@@ -145,7 +145,7 @@ public final class Log {
 
   /** Returns whether the log is so large that new document records should be compressed. */
   public boolean isCompressionDue() {
-    return getEndPosition() - files.getStartPosition() >= config.compressionThresholdBytes();
+    return files.getStoredBytes(getEndPosition()) >= config.compressionThresholdBytes();
   }
 
   public boolean isOverloaded() {
@@ -311,14 +311,32 @@ public final class Log {
         .thenRun(this::adjustAllocation);
   }
 
+  /**
+   * Durably replaces {@code segment}, which no live record overlaps, by the headers of its records.
+   * A full disk leaves it unchanged. It must not overlap another call, or {@link #advanceStart}.
+   *
+   * @param firstPosition the start of the record that holds the first byte of {@code segment}
+   */
+  public CompletableFuture<Void> stripSegment(SegmentRange segment, long firstPosition) {
+    long durablePosition = getEndPosition();
+    return awaitSeal(durablePosition)
+        .thenCompose(
+            _ -> files.stripSegment(segment.basePosition(), firstPosition, durablePosition))
+        .thenRun(this::adjustAllocation);
+  }
+
   /** Completes when no file holds a byte of the log before its current start. */
   public CompletableFuture<Void> wipeRetiredRange() {
-    return files.wipeBefore(files.getStartPosition()).thenCompose(_ -> awaitOverwrites());
+    return files
+        .getWiper()
+        .wipeBefore(files.getStartPosition())
+        .thenCompose(_ -> awaitOverwrites());
   }
 
   /** Completes when the bytes before {@link SegmentView#getReachablePosition} are durably gone. */
   public CompletableFuture<Void> awaitOverwrites() {
     return files
+        .getWiper()
         .awaitWipes()
         .thenCompose(_ -> awaitSync(isAwaitingSpace ? syncedPosition : openBatch.position));
   }

@@ -92,6 +92,33 @@ public final class LogScanner {
     return limitPosition;
   }
 
+  /**
+   * Returns the start of the record or gap that holds {@code position}.
+   *
+   * @param startPosition a record boundary at or before {@code position}
+   */
+  public long findRecordStart(long position, long startPosition) throws IOException {
+    long boundary = startPosition;
+    for (long distance = windowBytes; position - distance > startPosition; distance *= 2) {
+      LogRecord record = findHeader(findNextRecord(position - distance));
+      // The successor excludes payload bytes that match a checksum by chance.
+      if (record != null
+          && record.position() <= position
+          && findHeader(record.endPosition()) != null) {
+        boundary = record.position();
+        break;
+      }
+    }
+    while (true) {
+      LogRecord record = findHeader(boundary);
+      long nextBoundary = record == null ? findNextRecord(boundary + 1) : record.endPosition();
+      if (nextBoundary > position) {
+        return boundary;
+      }
+      boundary = nextBoundary;
+    }
+  }
+
   /** Returns {@code record} as a view of a window that holds its first {@code length} bytes. */
   private LogRecord extendWindow(LogRecord record, int length) throws IOException {
     int offset = loadWindow(record.position(), length);

@@ -1,11 +1,10 @@
 package io.purgedb.storage.log;
 
 import io.purgedb.runtime.io.FileHandle;
-import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that holds one range of the log: a {@link FileHeader}, then the bytes from {@code
@@ -14,11 +13,16 @@ import java.util.regex.Pattern;
  *
  * @param formerBasePosition the base position before the last reuse, or {@link
  *     LogRecord#NO_POSITION}
+ * @param reuseFence guards the former records; null if there are none, as after recovery
+ * @param headers if not null, the segment is <em>stripped</em>, and {@code file} has that format
  */
-record LogSegment(long basePosition, long capacityBytes, FileHandle file, long formerBasePosition) {
-
-  private static final Pattern FILE_NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.segment");
-
+record LogSegment(
+    long basePosition,
+    long capacityBytes,
+    FileHandle file,
+    long formerBasePosition,
+    @Nullable OverwriteFence reuseFence,
+    @Nullable HeaderFile headers) {
   /**
    * Aligned writes of this size create page cache folios of this size. Each later write and sync
    * visits every block of its folio, so larger ones slow commits and erasure.
@@ -27,43 +31,40 @@ record LogSegment(long basePosition, long capacityBytes, FileHandle file, long f
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ZEROS_PER_WRITE_BYTES);
 
-  static boolean isSegmentFile(Path path) {
-    return FILE_NAME.matcher(path.getFileName().toString()).matches();
-  }
-
-  static LogSegment open(FileSystem fileSystem, Path path) throws IOException {
-    long basePosition = Long.parseLong(path.getFileName().toString(), 0, 16, 16);
-    long sizeBytes;
-    FileHeader header;
-    try (FileHandle file = fileSystem.open(path)) {
-      sizeBytes = file.getSize();
-      header = FileHeader.read(file, path, 0);
-    }
-    return new LogSegment(
-        basePosition,
-        Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
-        fileSystem.openMapped(path, sizeBytes),
-        header == null ? LogRecord.NO_POSITION : header.startPosition());
-  }
-
-  /** Durably reassigns this retired segment to the range from {@code newBasePosition}. */
-  LogSegment recycle(FileSystem fileSystem, Path directory, long salt, long newBasePosition)
-      throws IOException {
-    LogSegment recycled = new LogSegment(newBasePosition, capacityBytes, file, basePosition);
-    new FileHeader(salt, basePosition, 0).write(file, 0);
-    file.sync();
-    fileSystem.rename(getPath(directory), recycled.getPath(directory));
-    fileSystem.syncDirectory(directory);
-    return recycled;
-  }
-
-  void delete(FileSystem fileSystem, Path directory) throws IOException {
-    file.close();
-    fileSystem.delete(getPath(directory));
+  static Path getPath(Path directory, long basePosition, boolean isStripped) {
+    return directory.resolve(
+        "%016x.%s".formatted(basePosition, isStripped ? "headers" : "segment"));
   }
 
   Path getPath(Path directory) {
-    return directory.resolve("%016x.segment".formatted(basePosition));
+    return getPath(directory, basePosition, isStripped());
+  }
+
+  boolean isStripped() {
+    return headers != null;
+  }
+
+  long getStoredBytes() {
+    return headers == null ? capacityBytes : headers.getSizeBytes();
+  }
+
+  SegmentRange toRange() {
+    return new SegmentRange(basePosition, getEndPosition(), getStoredBytes(), isStripped());
+  }
+
+  /** Fills the heap buffer {@code target} from {@code position}. Blocks. */
+  void readRange(ByteBuffer target, long position) throws IOException {
+    if (headers == null) {
+      file.read(target, toOffset(position));
+    } else {
+      headers.readRange(target, position - basePosition);
+    }
+  }
+
+  boolean tryReadCached(byte[] target, int length, long position) {
+    return headers == null
+        ? file.tryReadCached(target, length, toOffset(position))
+        : headers.tryReadCached(target, length, position - basePosition);
   }
 
   long getEndPosition() {

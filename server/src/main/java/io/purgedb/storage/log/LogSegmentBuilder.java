@@ -46,7 +46,14 @@ final class LogSegmentBuilder {
     if (file == null) {
       file = fileSystem.openMapped(temporaryPath, FileHeader.SIZE_BYTES + capacityBytes);
     }
-    LogSegment segment = new LogSegment(basePosition, capacityBytes, file, LogRecord.NO_POSITION);
+    LogSegment segment =
+        new LogSegment(
+            basePosition,
+            capacityBytes,
+            file,
+            LogRecord.NO_POSITION,
+            /* reuseFence= */ null,
+            /* headers= */ null);
     try {
       if (filledBytes == 0) {
         new FileHeader(salt, 0, 0).write(file, 0);

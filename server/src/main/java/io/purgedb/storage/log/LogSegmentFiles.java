@@ -3,12 +3,11 @@ package io.purgedb.storage.log;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a log. It keeps written segments allocated beyond the end of the log, which are also
- * the reserve for a full disk. A segment before the start is <em>retired</em>. Its file is reused
- * without a wipe, and its records stay readable and erasable until commits overwrite them.
+ * the reserve for a full disk. A free file of the {@link SegmentList} is reused without a wipe, and
+ * its records stay readable and erasable until commits overwrite them.
  */
 public final class LogSegmentFiles {
-  private static final long FIRST_POSITION = 4096;
-  private static final int SEGMENTS_PER_LOG = 32;
+  public static final long FIRST_POSITION = 4096;
+  private static final int SEGMENTS_PER_LOG = 64;
   private static final int RESERVE_SEGMENT_COUNT = 3;
   private static final int ZEROS_PER_STEP_BYTES = 1 << 20;
 
@@ -37,6 +36,9 @@ public final class LogSegmentFiles {
    * only when the log shrinks, so they do not raise the peak of disk use.
    */
   private static final int SURPLUS_SEGMENT_COUNT = 4;
+
+  /** A larger surplus is kept too, because one burst of compaction frees about this share. */
+  private static final int LOG_BYTES_PER_SURPLUS_BYTE = 12;
 
   /** A smaller segment is replaced, which costs two passes of zeros. */
   private static final int MAX_REUSE_RATIO = 8;
@@ -60,22 +62,12 @@ public final class LogSegmentFiles {
   private final Manifest manifest;
   private final FileHeader headerAtOpen;
   private final boolean hasMissingSegment;
-  private final OverwriteFence fence = new OverwriteFence();
   private final TaskTracker tasks = new TaskTracker();
-  private final List<LogSegment> segments = new ArrayList<>();
-
-  /** The retired segments that may hold records, whether or not their files are reused. */
-  private final List<LogSegment> retiredSegments = new ArrayList<>();
-
-  /** The retired segments that await reuse or deletion, in log order. */
-  private final ArrayDeque<LogSegment> freeSegments = new ArrayDeque<>();
-
-  private SegmentView view;
-  private CompletableFuture<Void> lastWipe = CompletableFuture.completedFuture(null);
+  private final SegmentDirectory segmentDirectory;
+  private final SegmentList segments;
+  private final SegmentWiper wiper;
   private @Nullable LogSegmentBuilder builder;
-  private long startPosition;
   private long allocatedPosition;
-  private long largestCapacityBytes;
   private long maxRecordBytes;
   private long compactionReserveBytes;
   private long requestedPosition;
@@ -93,27 +85,24 @@ public final class LogSegmentFiles {
     this.directory = directory;
     this.config = config;
     fileSystem.createDirectories(directory);
-    fileSystem.delete(directory.resolve(LogSegmentBuilder.TEMPORARY_NAME));
+    segmentDirectory = new SegmentDirectory(fileSystem, directory);
     Path manifestPath = directory.resolve(Manifest.FILE_NAME);
     manifest = new Manifest(manifestPath, fileSystem.open(manifestPath));
     FileHeader header = manifest.read();
-    for (Path path : fileSystem.list(directory)) {
-      if (LogSegment.isSegmentFile(path)) {
-        LogSegment segment = LogSegment.open(fileSystem, path);
-        segments.add(segment);
-        FileHeader segmentHeader = FileHeader.read(segment.file(), path, 0);
-        if (header == null && segmentHeader != null) {
-          // Without a manifest, replay reports the retired start of the first segment as a gap.
-          header = new FileHeader(segmentHeader.salt(), segments.getFirst().basePosition(), 0);
-        }
+    List<LogSegment> openSegments = segmentDirectory.openSegments();
+    for (int index = 0; header == null && index < openSegments.size(); index++) {
+      LogSegment segment = openSegments.get(index);
+      FileHeader segmentHeader = FileHeader.read(segment.file(), segment.getPath(directory), 0);
+      if (segmentHeader != null) {
+        // Without a manifest, replay reports the retired start of the first segment as a gap.
+        header = new FileHeader(segmentHeader.salt(), openSegments.getFirst().basePosition(), 0);
       }
     }
     headerAtOpen =
         header != null ? header : new FileHeader(loop.getRandom().nextLong(), FIRST_POSITION, 0);
-    startPosition = headerAtOpen.startPosition();
-    hasMissingSegment = !hasContiguousSegments(manifest.readAllocatedPosition());
-    view = new SegmentView(segments, 0, fence, headerAtOpen.salt());
-    largestCapacityBytes = findLargestCapacity(segments);
+    segments = new SegmentList(openSegments, headerAtOpen.salt(), headerAtOpen.startPosition());
+    wiper = new SegmentWiper(this, segments, segmentDirectory, tasks);
+    hasMissingSegment = !segments.isContiguous(manifest.readAllocatedPosition());
     freeBytes = fileSystem.getFreeBytes(directory);
   }
 
@@ -129,8 +118,9 @@ public final class LogSegmentFiles {
    * it repeats unconfirmed writes, so those segments stay cached. Blocks.
    */
   public void dropUnprovenPages(long syncedPosition) throws IOException {
-    for (LogSegment segment : segments) {
-      if (segment.basePosition() < startPosition || segment.getEndPosition() > syncedPosition) {
+    for (LogSegment segment : getView().segments) {
+      if (segment.basePosition() < getStartPosition()
+          || segment.getEndPosition() > syncedPosition) {
         segment.file().syncAndDropCache();
       }
     }
@@ -138,32 +128,21 @@ public final class LogSegmentFiles {
 
   /** Returns the current segments. After start-up, blocking calls need {@link #call}. */
   public SegmentView getView() {
-    return view;
+    return segments.getView();
   }
 
   public long getSalt() {
-    return view.salt;
+    return headerAtOpen.salt();
   }
 
   /** Returns the position of the first record that replay reads. */
   public long getStartPosition() {
-    return startPosition;
+    return segments.getStartPosition();
   }
 
   /** Returns whether a segment file was missing or truncated when the log was opened. */
   public boolean hasMissingSegment() {
     return hasMissingSegment;
-  }
-
-  private boolean hasContiguousSegments(long minEndPosition) {
-    long position = startPosition;
-    for (LogSegment segment : segments) {
-      if (segment.basePosition() > position) {
-        return false;
-      }
-      position = Math.max(position, segment.getEndPosition());
-    }
-    return position >= minEndPosition;
   }
 
   /** Returns a position that the log had reached before it was opened. */
@@ -173,23 +152,25 @@ public final class LogSegmentFiles {
 
   /**
    * Returns the end of the first segment, or of as many small ones as equal the largest in size.
-   * The start must pass it to free them.
+   * Stripped segments count as empty. The start must pass it to free them.
    */
   public long getReclaimEndPosition() {
-    long endPosition = startPosition;
-    for (LogSegment segment : segments) {
-      if (endPosition > startPosition
-          && segment.getEndPosition() - startPosition > largestCapacityBytes) {
-        break;
-      }
-      endPosition = segment.getEndPosition();
-    }
-    return endPosition;
+    return segments.getReclaimEndPosition();
   }
 
-  /** Returns the total capacity of the segments. */
+  /** Returns the segments from the start of the log that end before {@code endPosition}. */
+  public List<SegmentRange> listSegments(long endPosition) {
+    return segments.listRanges(endPosition);
+  }
+
+  /** Returns the total size of the segments. */
   public long getSizeBytes() {
-    return segments.isEmpty() ? 0 : allocatedPosition - segments.getFirst().basePosition();
+    return segments.getSizeBytes();
+  }
+
+  /** Returns the space that the log takes from its start to its end at {@code endPosition}. */
+  public long getStoredBytes(long endPosition) {
+    return endPosition - getStartPosition() - segments.getStrippedBytes();
   }
 
   public long getFreeBytes() {
@@ -220,7 +201,7 @@ public final class LogSegmentFiles {
 
   /** Runs {@code task} on another thread. No segment of its view is reused or closed meanwhile. */
   public <T> CompletableFuture<T> call(Task<T> task) {
-    SegmentView taskView = view;
+    SegmentView taskView = getView();
     return startTask(() -> loop.offload(() -> task.run(taskView)));
   }
 
@@ -245,37 +226,31 @@ public final class LogSegmentFiles {
    * time.
    */
   CompletableFuture<Void> advanceStart(long newStartPosition, long durablePosition) {
-    FileHeader header = new FileHeader(view.salt, newStartPosition, durablePosition);
-    return run(_ -> manifest.write(header))
-        .thenRun(
-            () -> {
-              startPosition = newStartPosition;
-              retireSegments();
+    FileHeader header = new FileHeader(getSalt(), newStartPosition, durablePosition);
+    return run(_ -> manifest.write(header)).thenRun(() -> segments.retireBefore(newStartPosition));
+  }
+
+  /** See {@link Log#stripSegment}. {@code limitPosition} is sealed. */
+  CompletableFuture<Void> stripSegment(long basePosition, long firstPosition, long limitPosition) {
+    LogSegment segment = getView().getSegment(basePosition);
+    FileHeader header = new FileHeader(getSalt(), getStartPosition(), limitPosition);
+    return call(view -> {
+          // Makes a loss of the copies evident.
+          manifest.write(header);
+          return segmentDirectory.stripSegment(segment, view, firstPosition, limitPosition);
+        })
+        .thenAccept(
+            result -> {
+              if (result.isStripped()) {
+                segments.replaceSegment(segment, result);
+              } else {
+                isDiskFull = true;
+              }
             });
   }
 
-  /** Durably zeroes what no commit has reused before {@code endPosition}, at most the start. */
-  CompletableFuture<Void> wipeBefore(long endPosition) {
-    long fromPosition = fence.beginWipe(endPosition);
-    Action wipe =
-        taskView -> {
-          SegmentView.Writer writer = taskView.createWriter();
-          writer.writeZeros(fromPosition, endPosition);
-          writer.sync();
-        };
-    lastWipe =
-        lastWipe
-            .thenCompose(_ -> run(wipe))
-            .thenRun(
-                () -> {
-                  retiredSegments.removeIf(segment -> segment.getEndPosition() <= endPosition);
-                  rebuildView();
-                });
-    return lastWipe;
-  }
-
-  CompletableFuture<Void> awaitWipes() {
-    return lastWipe;
+  SegmentWiper getWiper() {
+    return wiper;
   }
 
   /** Zeroes what lies outside the recovered log, and makes all files durable. Blocks. */
@@ -286,28 +261,36 @@ public final class LogSegmentFiles {
     long durablePosition = hasMissingSegment ? endPosition + 1 : endPosition;
     manifest.write(
         new FileHeader(
-            view.salt, startPosition, Math.max(durablePosition, getDurablePositionAtOpen())));
+            getSalt(), getStartPosition(), Math.max(durablePosition, getDurablePositionAtOpen())));
+    SegmentView view = getView();
     SegmentView.Writer writer = view.createWriter();
-    writer.clearNonZero(0, startPosition);
+    writer.clearNonZero(0, getStartPosition());
     writer.clearNonZero(endPosition, view.getEndPosition());
-    for (LogSegment segment : segments) {
-      segment.file().sync();
+    for (LogSegment segment : view.segments) {
+      if (!segment.isStripped()) {
+        segment.file().sync();
+      }
     }
     deleteDetachedSegments(endPosition);
     manifest.writeAllocatedPosition(view.salt, allocatedPosition);
-    fence.beginWipe(startPosition);
-    retireSegments();
+    segments.retiredFence.beginWipe(getStartPosition());
+    segments.retireBefore(getStartPosition());
   }
 
   /** Deletes the unused segments that a lost or truncated file separates from the log's end. */
   private void deleteDetachedSegments(long endPosition) throws IOException {
     allocatedPosition = endPosition;
-    for (LogSegment segment : List.copyOf(segments)) {
-      if (segment.basePosition() <= allocatedPosition && segment.capacityBytes() > 0) {
+    for (LogSegment segment : getView().segments) {
+      // No commit can continue a log whose remains end in a header file.
+      boolean isUsable =
+          segment.isStripped()
+              ? segment.getEndPosition() <= endPosition
+              : segment.capacityBytes() > 0;
+      if (segment.basePosition() <= allocatedPosition && isUsable) {
         allocatedPosition = Math.max(allocatedPosition, segment.getEndPosition());
       } else {
-        segments.remove(segment);
-        segment.delete(fileSystem, directory);
+        segments.removeDetachedSegment(segment);
+        segmentDirectory.deleteSegments(List.of(segment));
         fileSystem.syncDirectory(directory);
       }
     }
@@ -323,7 +306,7 @@ public final class LogSegmentFiles {
     // The capacities of future segments are multiples of the block size.
     long fileOffset =
         position < allocatedPosition
-            ? view.getFileOffset(position)
+            ? getView().getSegment(position).toOffset(position)
             : position - allocatedPosition + FileHeader.SIZE_BYTES;
     return Math.floorMod(-fileOffset, getBlockBytes(config));
   }
@@ -347,8 +330,12 @@ public final class LogSegmentFiles {
     return compactionReserveBytes;
   }
 
+  public int getMinCapacityBytes() {
+    return config.minSegmentBytes();
+  }
+
   long getLargestCapacityBytes() {
-    return largestCapacityBytes;
+    return segments.getLargestCapacityBytes();
   }
 
   /** Makes allocation proceed at least as for a log that ends at {@code endPosition}. */
@@ -361,17 +348,14 @@ public final class LogSegmentFiles {
     compactedPosition = position;
   }
 
-  long getCompactedPosition() {
-    return Math.max(startPosition, compactedPosition);
+  /** Returns the space that the log takes from the position that compaction has reached. */
+  long getUncompactedBytes(long endPosition) {
+    return getStoredBytes(endPosition) - segments.getStoredBytesBefore(compactedPosition);
   }
 
   /** Returns the size of the compacted range that is not ready space yet, at most one segment. */
   long getReclaimableBytes() {
-    long basePosition =
-        freeSegments.isEmpty()
-            ? allocatedPosition - getSizeBytes()
-            : freeSegments.getFirst().basePosition();
-    return Math.clamp(compactedPosition - basePosition, 0, largestCapacityBytes);
+    return segments.getReclaimableBytes(compactedPosition);
   }
 
   public long getMaxRecordBytes() {
@@ -383,7 +367,7 @@ public final class LogSegmentFiles {
    * endPosition}.
    */
   public boolean hasReadySpace(SpaceTier tier, long endPosition) {
-    return allocatedPosition - endPosition >= tier.minReadySegmentCount * largestCapacityBytes;
+    return allocatedPosition - endPosition >= tier.minReadySegmentCount * getLargestCapacityBytes();
   }
 
   /** Returns whether {@link #hasReadySpace} is false, and no segment can be allocated. */
@@ -406,7 +390,7 @@ public final class LogSegmentFiles {
   private long computeSurplusBytes(long endPosition) {
     return allocatedPosition
         - Math.max(endPosition + getRewriteBytes() + compactionReserveBytes, requestedPosition)
-        - RESERVE_SEGMENT_COUNT * Math.max(computeCapacity(endPosition), largestCapacityBytes);
+        - RESERVE_SEGMENT_COUNT * Math.max(computeCapacity(endPosition), getLargestCapacityBytes());
   }
 
   /** Measures the free space, and permits another allocation after one that failed. */
@@ -415,7 +399,7 @@ public final class LogSegmentFiles {
         .thenAccept(
             measuredBytes -> {
               freeBytes = measuredBytes;
-              isDiskFull &= measuredBytes < 2 * largestCapacityBytes;
+              isDiskFull &= measuredBytes < 2 * getLargestCapacityBytes();
             });
   }
 
@@ -430,12 +414,18 @@ public final class LogSegmentFiles {
     }
     long capacityBytes = computeCapacity(endPosition);
     long surplusBytes = computeSurplusBytes(endPosition);
-    LogSegment retired = freeSegments.peek();
+    FencedSegment free = segments.findFirstFreeSegment();
+    long headersEndPosition = segments.findErasableHeadersEnd(!hasFreeSpace());
     CompletableFuture<Void> step;
-    if (retired != null) {
+    if (free != null) {
+      LogSegment retired = free.segment();
       // Near the disk reserve, a surplus would keep writes refused.
       long maxSurplusBytes =
-          freeBytes / 2 >= config.minFreeBytes() ? SURPLUS_SEGMENT_COUNT * capacityBytes : 0;
+          freeBytes / 2 >= config.minFreeBytes()
+              ? Math.max(
+                  SURPLUS_SEGMENT_COUNT * capacityBytes,
+                  getStoredBytes(endPosition) / LOG_BYTES_PER_SURPLUS_BYTE)
+              : 0;
       boolean isReusable =
           (retired.capacityBytes() <= capacityBytes
                   && retired.capacityBytes() >= capacityBytes / MAX_REUSE_RATIO)
@@ -445,8 +435,10 @@ public final class LogSegmentFiles {
       step =
           tasks
               .awaitRunningTasks()
-              .thenCompose(_ -> isReusable ? reuseSegment(retired) : deleteSegment(retired))
-              .thenRun(freeSegments::removeFirst);
+              .thenCompose(_ -> isReusable ? reuseSegment(free) : wiper.deleteSegment(free))
+              .thenRun(segments::removeFirstFreeSegment);
+    } else if (headersEndPosition > 0) {
+      step = wiper.wipeBefore(headersEndPosition);
     } else {
       step = continueSegment(capacityBytes, surplusBytes);
       if (step == null) {
@@ -467,7 +459,7 @@ public final class LogSegmentFiles {
     LogSegmentBuilder current =
         builder != null
             ? builder
-            : new LogSegmentBuilder(fileSystem, directory, view.salt, capacityBytes);
+            : new LogSegmentBuilder(fileSystem, directory, getSalt(), capacityBytes);
     if (current.getCapacityBytes() > capacityBytes) {
       builder = null;
       return run(_ -> current.deleteFile());
@@ -503,13 +495,12 @@ public final class LogSegmentFiles {
         .thenCompose(_ -> loop.delay(0))
         .thenCompose(
             _ -> {
-              List<LogSegment> openSegments = new ArrayList<>(segments);
-              openSegments.addAll(freeSegments);
+              List<FileHandle> openFiles = segments.listOpenFiles();
               LogSegmentBuilder unfinished = builder;
               return loop.offload(
                   () -> {
-                    for (LogSegment segment : openSegments) {
-                      segment.file().close();
+                    for (FileHandle file : openFiles) {
+                      file.close();
                     }
                     if (unfinished != null) {
                       unfinished.deleteFile();
@@ -527,7 +518,7 @@ public final class LogSegmentFiles {
 
   private long computeCapacity(long endPosition) {
     return Math.clamp(
-        Long.highestOneBit((endPosition - startPosition) / SEGMENTS_PER_LOG),
+        Long.highestOneBit(getStoredBytes(endPosition) / SEGMENTS_PER_LOG),
         config.minSegmentBytes(),
         config.maxSegmentBytes());
   }
@@ -551,43 +542,13 @@ public final class LogSegmentFiles {
   }
 
   private void addSegment(LogSegment segment) {
-    segments.add(segment);
-    rebuildView();
+    segments.addSegment(segment);
     allocatedPosition = segment.getEndPosition();
   }
 
-  private CompletableFuture<Void> reuseSegment(LogSegment segment) {
+  private CompletableFuture<Void> reuseSegment(FencedSegment free) {
     long basePosition = allocatedPosition;
-    return call(taskView ->
-            recordSegment(segment.recycle(fileSystem, directory, taskView.salt, basePosition)))
+    return call(view -> recordSegment(segmentDirectory.reuseSegment(free, view.salt, basePosition)))
         .thenAccept(this::addSegment);
-  }
-
-  /** The wipe includes all earlier records, to which the links through {@code segment} lead. */
-  private CompletableFuture<Void> deleteSegment(LogSegment segment) {
-    return wipeBefore(segment.getEndPosition())
-        .thenCompose(_ -> tasks.awaitRunningTasks())
-        .thenCompose(_ -> run(_ -> segment.delete(fileSystem, directory)));
-  }
-
-  private void retireSegments() {
-    while (!segments.isEmpty() && segments.getFirst().getEndPosition() <= startPosition) {
-      retiredSegments.add(segments.getFirst());
-      freeSegments.add(segments.removeFirst());
-    }
-    rebuildView();
-  }
-
-  private void rebuildView() {
-    long reusedPosition = fence.getReusedPosition();
-    retiredSegments.removeIf(segment -> segment.getEndPosition() <= reusedPosition);
-    List<LogSegment> allSegments = new ArrayList<>(retiredSegments);
-    allSegments.addAll(segments);
-    view = new SegmentView(allSegments, retiredSegments.size(), fence, view.salt);
-    largestCapacityBytes = findLargestCapacity(segments);
-  }
-
-  private static long findLargestCapacity(List<LogSegment> segments) {
-    return segments.stream().mapToLong(LogSegment::capacityBytes).max().orElse(0);
   }
 }

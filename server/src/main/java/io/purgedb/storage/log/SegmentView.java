@@ -4,8 +4,9 @@ import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +25,37 @@ public final class SegmentView {
 
   /** Overwrites ranges of the log and remembers which files need a sync. Not thread-safe. */
   public final class Writer {
-    private final BitSet dirtyIndexes = new BitSet();
+    private final Set<FileHandle> dirtyFiles = new LinkedHashSet<>();
 
+    /** Leaves the headers of stripped segments, and zeroes the segments that those replaced. */
     public void writeZeros(long fromPosition, long toPosition) throws IOException {
       forEachRange(
           fromPosition,
           toPosition,
           MAX_TRANSFER_BYTES,
           (index, from, to) -> {
-            if (index < retiredCount) {
-              fence.writeZeros(segments.get(index), from, to);
-            } else {
-              segments.get(index).writeZeros(from, to);
+            LogSegment segment = segments.get(index);
+            if (segment.isStripped()) {
+              zeroReplacedSegment(segment.basePosition(), from, to);
+              return;
             }
-            dirtyIndexes.set(index);
+            if (index < retiredCount) {
+              fence.writeZeros(segment, from, to);
+            } else {
+              segment.writeZeros(from, to);
+            }
+            dirtyFiles.add(segment.file());
           });
+    }
+
+    private void zeroReplacedSegment(long basePosition, long fromPosition, long toPosition)
+        throws IOException {
+      for (FencedSegment replaced : replacedSegments) {
+        if (replaced.segment().basePosition() == basePosition) {
+          replaced.fence().writeZeros(replaced.segment(), fromPosition, toPosition);
+          dirtyFiles.add(replaced.segment().file());
+        }
+      }
     }
 
     /** Like {@link #writeZeros}, for a range that is mostly zero already. */
@@ -48,28 +65,25 @@ public final class SegmentView {
           fromPosition,
           toPosition,
           zeros.length,
-          (_, from, to) -> {
+          (index, from, to) -> {
             int length = (int) (to - from);
-            if (!Arrays.equals(read(from, length), 0, length, zeros, 0, length)) {
+            if (!segments.get(index).isStripped()
+                && !Arrays.equals(read(from, length), 0, length, zeros, 0, length)) {
               writeZeros(from, to);
             }
           });
     }
 
-    private boolean hasWritten(LogSegment segment) {
-      int index = Arrays.binarySearch(basePositions, segment.basePosition());
-      return index >= 0 && dirtyIndexes.get(index);
-    }
-
     public void sync() throws IOException {
-      syncSegments(dirtyIndexes.stream().mapToObj(segments::get));
-      dirtyIndexes.clear();
+      syncFiles(List.copyOf(dirtyFiles));
+      dirtyFiles.clear();
     }
   }
 
   final List<LogSegment> segments;
   final long salt;
   private final int retiredCount;
+  private final List<FencedSegment> replacedSegments;
   private final OverwriteFence fence;
   private final long[] basePositions;
 
@@ -78,7 +92,13 @@ public final class SegmentView {
 
   private final int bucketBits;
 
-  SegmentView(List<LogSegment> segments, int retiredCount, OverwriteFence fence, long salt) {
+  SegmentView(
+      List<LogSegment> segments,
+      int retiredCount,
+      List<FencedSegment> replacedSegments,
+      OverwriteFence fence,
+      long salt) {
+    this.replacedSegments = List.copyOf(replacedSegments);
     this.retiredCount = retiredCount;
     this.fence = fence;
     this.segments = List.copyOf(segments);
@@ -103,13 +123,15 @@ public final class SegmentView {
    * that has left the view was wiped or reused as a whole.
    */
   public void syncWrites(List<Writer> writers) throws IOException {
-    syncSegments(
-        segments.stream()
-            .filter(segment -> writers.stream().anyMatch(writer -> writer.hasWritten(segment))));
+    syncFiles(
+        Stream.concat(segments.stream(), replacedSegments.stream().map(FencedSegment::segment))
+            .map(LogSegment::file)
+            .filter(file -> writers.stream().anyMatch(writer -> writer.dirtyFiles.contains(file)))
+            .distinct()
+            .toList());
   }
 
-  private static void syncSegments(Stream<LogSegment> dirtySegments) throws IOException {
-    List<FileHandle> files = dirtySegments.map(LogSegment::file).toList();
+  private static void syncFiles(List<FileHandle> files) throws IOException {
     if (!files.isEmpty()) {
       files.getFirst().syncWith(files.subList(1, files.size()));
     }
@@ -136,18 +158,24 @@ public final class SegmentView {
     return segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
   }
 
-  /** Returns the file offset of {@code position} in the segment that holds it. */
-  long getFileOffset(long position) {
-    return segments.get(findIndex(position)).toOffset(position);
+  public boolean isStripped(long position) {
+    int index = findIndex(position);
+    return index >= 0 && segments.get(index).isStripped();
+  }
+
+  /** Returns the segment that holds {@code position}. */
+  LogSegment getSegment(long position) {
+    return segments.get(findIndex(position));
   }
 
   /** Returns the segment to which a commit may write the whole range without waiting, or null. */
   @Nullable LogSegment tryReserveForCommit(long position, int length) {
     LogSegment segment = segments.get(findIndex(position));
     long endPosition = position + length;
+    OverwriteFence reuseFence = segment.reuseFence();
     return endPosition <= segment.getEndPosition()
-            && (!segment.isReused()
-                || fence.tryReserveForCommit(segment.toFormerPosition(endPosition)))
+            && (reuseFence == null
+                || reuseFence.tryReserveForCommit(segment.toFormerPosition(endPosition)))
         ? segment
         : null;
   }
@@ -161,8 +189,9 @@ public final class SegmentView {
         staging.capacity(),
         (index, from, to) -> {
           LogSegment segment = segments.get(index);
-          if (segment.isReused()) {
-            fence.reserveForCommit(segment.toFormerPosition(to));
+          OverwriteFence reuseFence = segment.reuseFence();
+          if (reuseFence != null) {
+            reuseFence.reserveForCommit(segment.toFormerPosition(to));
           }
           staging.clear().put(source, (int) (from - position), (int) (to - from)).flip();
           segment.file().writeDurably(staging, segment.toOffset(from));
@@ -178,7 +207,7 @@ public final class SegmentView {
         (index, from, to) -> {
           LogSegment segment = segments.get(index);
           ByteBuffer range = ByteBuffer.wrap(target, (int) (from - position), (int) (to - from));
-          segment.file().read(range, segment.toOffset(from));
+          segment.readRange(range, from);
         });
     return target;
   }
@@ -191,8 +220,7 @@ public final class SegmentView {
     }
     LogSegment segment = segments.get(index);
     int headBytes = Math.clamp(segment.getEndPosition() - position, 0, length);
-    if (headBytes == 0
-        || !segment.file().tryReadCached(target, headBytes, segment.toOffset(position))) {
+    if (headBytes == 0 || !segment.tryReadCached(target, headBytes, position)) {
       return false;
     }
     if (headBytes < length) {

@@ -16,6 +16,7 @@ import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.state.StateRecords;
 import io.purgedb.storage.state.StoreState;
 import io.purgedb.storage.table.KeyTable;
+import io.purgedb.storage.table.LiveByteMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a {@link StoreState} from the snapshot, if it is usable, and the log. Blocking. */
 final class StoreRecovery {
-  final StoreState state = new StoreState();
+  final StoreState state;
 
   /** The committed ranges that hold no valid record. */
   final List<LogRecord> gaps = new ArrayList<>();
@@ -44,7 +45,15 @@ final class StoreRecovery {
   long endPosition;
   long recordCount;
 
-  private StoreRecovery() {}
+  private StoreRecovery(LogSegmentFiles files) {
+    long startPosition = files.getStartPosition();
+    int bucketBytes = files.getMinCapacityBytes();
+    state =
+        new StoreState(
+            new LiveByteMap(
+                startPosition - (startPosition - LogSegmentFiles.FIRST_POSITION) % bucketBytes,
+                bucketBytes));
+  }
 
   /** Recovers the state; {@code syncedPosition} is the position that the marker names, or 0. */
   static StoreRecovery run(
@@ -82,7 +91,7 @@ final class StoreRecovery {
       }
       snapshot.eraseFile();
     }
-    StoreRecovery recovery = new StoreRecovery();
+    StoreRecovery recovery = new StoreRecovery(files);
     recovery.replayLog(files, files.getStartPosition(), syncedPosition);
     return recovery;
   }
@@ -90,7 +99,7 @@ final class StoreRecovery {
   private static @Nullable StoreRecovery tryFromSnapshot(
       FileHandle file, Path path, LogSegmentFiles files, long syncedPosition) throws IOException {
     FileHeader header = FileHeader.read(file, path, 0);
-    StoreRecovery recovery = new StoreRecovery();
+    StoreRecovery recovery = new StoreRecovery(files);
     if (header == null
         || files.hasMissingSegment()
         || header.salt() != files.getSalt()

@@ -7,6 +7,7 @@ import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
+import io.purgedb.storage.table.LiveByteMap;
 import io.purgedb.storage.table.PurgeIndex;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,10 +20,10 @@ public final class ShardState {
   /** The number by which records name this copy. A re-created shard has a new one. */
   public final int handle;
 
-  public final KeyTable keys = new KeyTable();
-  public final ArchiveTable archives = new ArchiveTable();
-  public final ArchiveTable pages = new ArchiveTable();
-  public final PurgeIndex purges = new PurgeIndex();
+  public final KeyTable keys;
+  public final ArchiveTable archives;
+  public final ArchiveTable pages;
+  public final PurgeIndex purges;
   public final Map<String, PurgeCheckpoint> checkpoints = new LinkedHashMap<>();
   public final TreeMap<String, byte[]> attributes = new TreeMap<>();
 
@@ -53,8 +54,12 @@ public final class ShardState {
   /** The size when the copy became idle, or null while it is active. */
   ShardActivity.@Nullable Totals idleTotals;
 
-  ShardState(int handle) {
+  ShardState(int handle, LiveByteMap liveBytes) {
     this.handle = handle;
+    keys = new KeyTable(liveBytes);
+    archives = new ArchiveTable(liveBytes);
+    pages = new ArchiveTable(liveBytes);
+    purges = new PurgeIndex(liveBytes);
   }
 
   /** Returns the table of the ARCHIVE or PAGE records. */

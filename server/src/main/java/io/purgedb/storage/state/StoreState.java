@@ -1,5 +1,6 @@
 package io.purgedb.storage.state;
 
+import io.purgedb.storage.table.LiveByteMap;
 import java.util.TreeMap;
 
 /** What the log says about a store. */
@@ -10,6 +11,7 @@ public final class StoreState {
   public final TreeMap<Integer, ShardState> shards = new TreeMap<>();
   public final TreeMap<String, byte[]> attributes = new TreeMap<>();
   public final ShardActivity activity = new ShardActivity();
+  public final LiveByteMap liveBytes;
 
   public long continuityId;
   public int lastHandle = STORE_HANDLE;
@@ -20,8 +22,12 @@ public final class StoreState {
   /** The log before this position holds damage, which may hide records from the eraser. */
   public long damagedPosition;
 
+  public StoreState(LiveByteMap liveBytes) {
+    this.liveBytes = liveBytes;
+  }
+
   public ShardState getOrCreateShard(int handle) {
     lastHandle = Math.max(lastHandle, handle);
-    return shards.computeIfAbsent(handle, ShardState::new);
+    return shards.computeIfAbsent(handle, _ -> new ShardState(handle, liveBytes));
   }
 }

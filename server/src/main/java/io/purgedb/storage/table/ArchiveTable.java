@@ -12,9 +12,14 @@ public final class ArchiveTable {
   public record Entry(long archiveId, long position, int sizeBytes, @Nullable Entry next) {}
 
   private final OrdinalMap<Entry> firstEntries = new OrdinalMap<>();
+  private final LiveByteMap liveBytes;
   private long recordCount;
   private long sizeBytes;
   private int maxRecordBytes;
+
+  public ArchiveTable(LiveByteMap liveBytes) {
+    this.liveBytes = liveBytes;
+  }
 
   public long getRecordCount() {
     return recordCount;
@@ -55,6 +60,7 @@ public final class ArchiveTable {
     firstEntries.setValue(
         ordinal, new Entry(archiveId, position, recordSizeBytes, findFirst(ordinal)));
     recordCount++;
+    liveBytes.addRecord(position, recordSizeBytes);
     sizeBytes += recordSizeBytes;
     maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
   }
@@ -76,6 +82,7 @@ public final class ArchiveTable {
     for (Entry entry : getEntries(ordinal)) {
       if (isRemoved.test(entry.archiveId)) {
         recordCount--;
+        liveBytes.removeRecord(entry.position, entry.sizeBytes);
         sizeBytes -= entry.sizeBytes;
       } else {
         first = new Entry(entry.archiveId, entry.position, entry.sizeBytes, first);

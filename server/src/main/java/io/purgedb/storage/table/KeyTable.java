@@ -39,6 +39,7 @@ public final class KeyTable {
   private int[] partitionCounts = {};
   private int partitionMask;
   private final KeyEntries entries = new KeyEntries();
+  private final LiveByteMap liveBytes;
 
   /** No lower ordinal is free. */
   private int lowestFreeOrdinal;
@@ -55,6 +56,10 @@ public final class KeyTable {
   private long registryCount;
   private long sizeBytes;
   private int maxRecordBytes;
+
+  public KeyTable(LiveByteMap liveBytes) {
+    this.liveBytes = liveBytes;
+  }
 
   /**
    * Enables {@link #findOrdinal}. One pass over presized partitions is faster than growing them.
@@ -205,6 +210,7 @@ public final class KeyTable {
     }
     countFlags(getFlags(ordinal), -1);
     sizeBytes -= getSizeBytes(ordinal);
+    liveBytes.removeRecord(getPosition(ordinal), getSizeBytes(ordinal));
     entries.removeEntry(ordinal);
     lowestFreeOrdinal = Math.min(lowestFreeOrdinal, ordinal);
   }
@@ -223,6 +229,8 @@ public final class KeyTable {
       int ordinal, long sequence, int flags, long position, int recordSizeBytes) {
     sizeBytes += recordSizeBytes - getSizeBytes(ordinal);
     maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
+    liveBytes.removeRecord(getPosition(ordinal), getSizeBytes(ordinal));
+    liveBytes.addRecord(position, recordSizeBytes);
     entries.setRecord(ordinal, sequence, flags, position, recordSizeBytes);
   }
 

@@ -28,9 +28,14 @@ public final class PurgeIndex {
   }
 
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
+  private final LiveByteMap liveBytes;
   private long recordCount;
   private long sizeBytes;
   private int maxRecordBytes;
+
+  public PurgeIndex(LiveByteMap liveBytes) {
+    this.liveBytes = liveBytes;
+  }
 
   public long getRecordCount() {
     return recordCount;
@@ -59,6 +64,8 @@ public final class PurgeIndex {
     recordCount += addedCount;
     chunk.sizeBytes += recordSizeBytes - chunk.sizes[slot];
     sizeBytes += recordSizeBytes - chunk.sizes[slot];
+    liveBytes.removeRecord(chunk.positions[slot], chunk.sizes[slot]);
+    liveBytes.addRecord(position, recordSizeBytes);
     chunk.positions[slot] = position;
     chunk.sizes[slot] = recordSizeBytes;
     maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
@@ -74,7 +81,13 @@ public final class PurgeIndex {
   /** Removes the entries at or below {@code sequence}. */
   public void removeThrough(long sequence) {
     Map<Long, Chunk> earlierChunks = chunks.headMap(sequence >> CHUNK_BITS);
-    earlierChunks.values().forEach(chunk -> sizeBytes -= chunk.sizeBytes);
+    for (Chunk chunk : earlierChunks.values()) {
+      recordCount -= chunk.recordCount;
+      sizeBytes -= chunk.sizeBytes;
+      for (int slot = 0; slot <= CHUNK_MASK; slot++) {
+        liveBytes.removeRecord(chunk.positions[slot], chunk.sizes[slot]);
+      }
+    }
     earlierChunks.clear();
     for (long each = sequence & ~(long) CHUNK_MASK; each <= sequence; each++) {
       if (getPosition(each) != 0) {

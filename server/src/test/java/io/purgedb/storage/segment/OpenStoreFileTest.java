@@ -30,7 +30,8 @@ class OpenStoreFileTest {
     fixture.runMaintenance();
 
     assertThat(fixture.load("id0").leaves()).hasSize(1);
-    assertThat(fixture.listSegments()).hasSizeGreaterThanOrEqualTo(FILE_COUNT);
+    assertThat(fixture.listSegments().size() + fixture.listHeaderFiles().size())
+        .isGreaterThanOrEqualTo(FILE_COUNT);
     assertFewOpenFiles(fixture);
   }
 

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * Measures one store on a real disk. Arguments: directory, document count, body bytes, and phases
  * from {@code insert load sample miss update purge retain churn compact heap}. It exits without
  * closing the store, as a killed process does, so the next run measures recovery. {@code -Drate}
- * bounds the operations per second.
+ * bounds the operations per second, and {@code -Dthreshold} sets that of compression.
  */
 public final class StoreBenchmark {
   private static final int SHARD_COUNT = 32;
@@ -64,7 +64,9 @@ public final class StoreBenchmark {
   private StoreBenchmark(Path directory, int documentCount, int bodyBytes) throws IOException {
     this.directory = directory;
     this.documentCount = documentCount;
-    this.content = StoreFixture.createContent("x".repeat(bodyBytes));
+    this.content =
+        StoreFixture.createContent(
+            new String(random.ints(bodyBytes, 'a', 'z').toArray(), 0, bodyBytes));
     Path markerDirectory = SharedMemoryMarker.getNodeDirectory(directory.toString(), 0);
     SharedMemoryMarker.createNodeDirectory(markerDirectory);
     long startNanos = System.nanoTime();
@@ -74,7 +76,8 @@ public final class StoreBenchmark {
                 loop,
                 new LinuxFileSystem(directory.getParent(), markerDirectory),
                 directory,
-                StoreConfig.DEFAULT);
+                StoreConfig.DEFAULT.withCompressionThreshold(
+                    Long.getLong("threshold", Long.MAX_VALUE)));
     System.out.printf("open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
     runOnLoop(
         () -> {

@@ -185,6 +185,12 @@ final class StoreFixture {
         .toList();
   }
 
+  List<Path> listHeaderFiles() {
+    return fileSystem.listAllFiles().stream()
+        .filter(path -> path.toString().endsWith(".headers"))
+        .toList();
+  }
+
   /** Flips a bit {@code distance} bytes after the first occurrence of {@code pattern}. */
   void flipBitAt(byte[] pattern, int distance) {
     for (Path path : listSegments()) {

@@ -20,7 +20,7 @@ class TablesTest {
 
   @Test
   void keyTableFindsEveryKeyAfterGrowth() {
-    KeyTable table = new KeyTable();
+    KeyTable table = new KeyTable(createLiveByteMap());
     int keyCount = 50_000;
     for (int ordinal = 0; ordinal < keyCount; ordinal++) {
       table.setEntry(ordinal, new DocumentKey(ordinal % 7, ordinal), 1, 1, 1, 1 + ordinal, 10);
@@ -37,7 +37,7 @@ class TablesTest {
 
   @Test
   void keyTableReusesTheLowestOrdinalAndFindsEveryKeyAfterRemovals() {
-    KeyTable table = new KeyTable();
+    KeyTable table = new KeyTable(createLiveByteMap());
     table.buildHashTable();
     List<DocumentKey> keys = new ArrayList<>();
     TreeSet<Integer> freeOrdinals = new TreeSet<>();
@@ -68,7 +68,7 @@ class TablesTest {
 
   @Test
   void keyTableRetainsValuesThatExceedItsPackedFields() {
-    KeyTable table = new KeyTable();
+    KeyTable table = new KeyTable(createLiveByteMap());
     Map<Integer, long[]> expected = new HashMap<>();
     for (int step = 0; step < 600_000; step++) {
       int ordinal = random.nextInt(200_000);
@@ -127,7 +127,7 @@ class TablesTest {
 
   @Test
   void purgeIndexAnswersRangeQueries() {
-    PurgeIndex index = new PurgeIndex();
+    PurgeIndex index = new PurgeIndex(createLiveByteMap());
     TreeMap<Long, Integer> expected = new TreeMap<>();
     for (int step = 1; step <= 20_000; step++) {
       long sequence = drawSequence();
@@ -159,5 +159,10 @@ class TablesTest {
 
   private long drawSequence() {
     return Sequences.getBase(random.nextInt(3)) + random.nextInt(1, 2000);
+  }
+
+  /** Returns a map that ignores every record. */
+  private static LiveByteMap createLiveByteMap() {
+    return new LiveByteMap(Long.MAX_VALUE, 1);
   }
 }

@@ -8,6 +8,7 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.segment.RegistryFiles;
+import io.purgedb.storage.segment.StrippedSegments;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ final class CoverageSampler implements Checker {
       CopyStatus.State state,
       long floor,
       boolean isCompacting,
+      long strippedBytes,
       RegistryFiles.Counts registry,
       List<String> expiredConsumers) {}
 
@@ -43,6 +45,7 @@ final class CoverageSampler implements Checker {
               copy.status().state(),
               log.getFloor(),
               copy.worker().getStore().isCompacting(),
+              StrippedSegments.getStrippedBytes(copy.worker().getStore()),
               RegistryFiles.getCounts(copy.store()),
               expiredConsumers);
       Sample previous = samples.put(copy.store(), sample);
@@ -73,6 +76,7 @@ final class CoverageSampler implements Checker {
     }
     recordIf(next.floor() > previous.floor(), Event.PURGE_LOG_TRUNCATION);
     recordIf(previous.isCompacting() && !next.isCompacting(), Event.SEGMENT_COMPACTION);
+    recordIf(next.strippedBytes() > previous.strippedBytes(), Event.SEGMENT_STRIPPING);
     RegistryFiles.Counts before = previous.registry();
     RegistryFiles.Counts after = next.registry();
     recordIf(after.entryCount() > before.entryCount(), Event.REGISTRY_FLUSH);
