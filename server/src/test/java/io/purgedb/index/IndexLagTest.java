@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -36,13 +36,16 @@ class IndexLagTest {
     fixture.setDefinitions(List.of(IndexFixture.DEFINITION, IndexFixture.createDefinition(8, "*")));
     fixture.waitUntilIdle();
     // Each buffer is frozen with a little over half of the budget.
-    List<Runnable> flushes = new ArrayList<>();
-    int documentCount = 0;
-    while (flushes.size() < 2) {
-      fixture.process.setOffloadInterceptor((_, task) -> task.run());
-      fixture.write("id" + documentCount++, "word ".repeat(550));
-      fixture.await(fixture.copy.awaitSync());
-      fixture.process.setOffloadInterceptor((_, task) -> flushes.add(task));
+    fixture.storeDisk.setCacheMissRate(0);
+    fixture.process.setOffloadInterceptor(
+        (workClass, task) -> {
+          if (workClass != WorkClass.MAINTENANCE) {
+            task.run();
+          }
+        });
+    int documentCount = 200;
+    for (int index = 0; index < documentCount; index++) {
+      fixture.write("id" + index, "word ".repeat(550));
       fixture.await(fixture.manager.awaitCurrent(fixture.copy, 8));
       fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     }
