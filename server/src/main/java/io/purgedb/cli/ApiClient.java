@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.node.HttpClients;
 import io.purgedb.selector.JsonTrees;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +17,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.Base64;
 import javax.net.ssl.SSLContext;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonFactory;
@@ -43,16 +43,9 @@ final class ApiClient implements AutoCloseable {
 
   ApiClient(URI baseUri, String user, String password, SSLContext tlsContext) {
     this.baseUri = baseUri;
-    client = createClientBuilder().connectTimeout(CONNECT_TIMEOUT).sslContext(tlsContext).build();
-    this.authorization =
-        "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
-  }
-
-  /** Returns the builder of a client that connects to nodes directly. */
-  static HttpClient.Builder createClientBuilder() {
-    return HttpClient.newBuilder()
-        .version(HttpClient.Version.HTTP_1_1)
-        .proxy(HttpClient.Builder.NO_PROXY);
+    client =
+        HttpClients.createBuilder().connectTimeout(CONNECT_TIMEOUT).sslContext(tlsContext).build();
+    this.authorization = HttpClients.formatAuthorization(user, password);
   }
 
   /** Percent-encodes one path segment or query value. */

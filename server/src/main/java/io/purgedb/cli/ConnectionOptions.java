@@ -1,15 +1,11 @@
 package io.purgedb.cli;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.purgedb.node.ConfigException;
+import io.purgedb.node.HttpClients;
 import io.purgedb.node.SecretFiles;
 import java.io.File;
 import java.net.URI;
 import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -61,17 +57,8 @@ final class ConnectionOptions {
     if (password == null) {
       throw new ConfigException("set " + PASSWORD_VARIABLE + " to the password of user " + user);
     }
-    return new ApiClient(baseUri, user, password, createTlsContext());
-  }
-
-  private SSLContext createTlsContext() {
-    try {
-      SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
-      return ((JdkSslContext) builder.trustManager(caFile).build()).context();
-    } catch (SSLException | IllegalArgumentException failure) {
-      throw new ConfigException(
-          "--ca-file is " + caFile + ", which is not a readable PEM file of certificates");
-    }
+    return new ApiClient(
+        baseUri, user, password, HttpClients.createTlsContext("--ca-file", caFile));
   }
 
   /** Returns the value of an environment variable, or null if it is unset or empty. */

@@ -5,6 +5,7 @@ import static io.purgedb.cli.ConnectionOptions.USER_VARIABLE;
 import static io.purgedb.cli.ConnectionOptions.findVariable;
 
 import io.purgedb.node.ConfigException;
+import io.purgedb.node.HttpClients;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfig.Admin;
 import io.purgedb.node.NodeConfig.Listen;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,6 +47,7 @@ final class DevCommand implements Callable<Integer> {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
   private static final int LOG_TAIL_LINE_COUNT = 10;
+  private static final int STANDBY_PORT_OFFSET = 100;
 
   @Option(names = "--nodes", paramLabel = "N", description = "1, or 3 to 500. Default: 3.")
   @Nullable Integer nodeCount;
@@ -68,6 +71,11 @@ final class DevCommand implements Callable<Integer> {
       description = "Event loops per node. Default: derived from the core and node counts.")
   @Nullable Integer workerCount;
 
+  @Option(
+      names = "--standby",
+      description = "Also run a peer cluster for standbys, in DIR/standby and from PORT + 100.")
+  boolean runsStandby;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     String launcher = System.getProperty("purgedb.launcher");
@@ -81,15 +89,49 @@ final class DevCommand implements Callable<Integer> {
         directory.planConfigs(
             new DevDirectory.Options(nodeCount, basePort, workerCount, findVariable(USER_VARIABLE)),
             password);
-    for (NodeConfig config : configs) {
+    DevDirectory peerDirectory =
+        new DevDirectory(rootDirectory.toAbsolutePath().resolve("standby"));
+    List<NodeConfig> peerConfigs = List.of();
+    if (runsStandby) {
+      NodeConfig.checkRange("--nodes", configs.size(), 1, STANDBY_PORT_OFFSET);
+      NodeConfig first = configs.getFirst();
+      int peerPort = first.http().port() - first.nodeId() + STANDBY_PORT_OFFSET;
+      DevDirectory.Options options =
+          new DevDirectory.Options(
+              first.cluster().nodes().size(),
+              peerPort,
+              first.cluster().workerCount(),
+              first.admin().user());
+      peerConfigs =
+          peerDirectory.addPeerCluster(
+              peerDirectory.planConfigs(options, password), configs, password);
+      configs = directory.addPeerCluster(configs, peerConfigs, password);
+    }
+    List<NodeConfig> allConfigs = Stream.concat(configs.stream(), peerConfigs.stream()).toList();
+    for (NodeConfig config : allConfigs) {
       checkPortIsFree(config.http());
       checkPortIsFree(config.cluster().listen());
     }
-    directory.writeConfigs(configs);
+    directory.writeConfigs(configs, allConfigs.size());
+    peerDirectory.writeConfigs(peerConfigs, allConfigs.size());
 
     NodeProcesses processes = new NodeProcesses(Path.of(launcher));
     Runtime.getRuntime().addShutdownHook(new Thread(processes::stopAll, "shutdown"));
-    System.out.printf("Starting %d node(s) in %s%n", configs.size(), rootDirectory);
+    System.out.printf("Starting %d node(s) in %s%n", allConfigs.size(), rootDirectory);
+    Map<Integer, Process> nodes = startNodes(processes, launcher, directory, configs);
+    Map<Integer, Process> peerNodes = startNodes(processes, launcher, peerDirectory, peerConfigs);
+    waitUntilUp(directory, configs, nodes);
+    waitUntilUp(peerDirectory, peerConfigs, peerNodes);
+    peerConfigs.forEach(
+        config -> System.out.printf("  standby/node%d  %s%n", config.nodeId(), getUrl(config)));
+    printUsage(configs, givenPassword == null ? password : null);
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private static Map<Integer, Process> startNodes(
+      NodeProcesses processes, String launcher, DevDirectory directory, List<NodeConfig> configs)
+      throws IOException {
     Map<Integer, Process> nodes = new TreeMap<>();
     for (NodeConfig config : configs) {
       int nodeId = config.nodeId();
@@ -111,10 +153,7 @@ final class DevCommand implements Callable<Integer> {
                 }
               });
     }
-    waitUntilUp(directory, configs, nodes);
-    printUsage(configs, givenPassword == null ? password : null);
-    Thread.currentThread().join();
-    return 0;
+    return nodes;
   }
 
   private static void checkPortIsFree(Listen address) {
@@ -132,7 +171,7 @@ final class DevCommand implements Callable<Integer> {
       DevDirectory directory, List<NodeConfig> configs, Map<Integer, Process> nodes)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(START_TIMEOUT);
-    try (HttpClient client = ApiClient.createClientBuilder().build()) {
+    try (HttpClient client = HttpClients.createBuilder().build()) {
       for (NodeConfig config : configs) {
         while (Objects.requireNonNull(nodes.get(config.nodeId())).isAlive()
             && !isUp(client, config)) {
@@ -198,7 +237,7 @@ final class DevCommand implements Callable<Integer> {
     return text.matches("[\\w.-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 
-  private static String getUrl(NodeConfig config) {
+  static String getUrl(NodeConfig config) {
     String host = config.http().host();
     return "http://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + config.http().port();
   }

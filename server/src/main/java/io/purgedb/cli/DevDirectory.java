@@ -9,6 +9,7 @@ import io.purgedb.node.NodeConfig.Cluster;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.node.NodeConfig.Member;
 import io.purgedb.node.NodeConfigFile;
+import io.purgedb.node.PeerClusterConfig;
 import io.purgedb.node.SecurityConfig;
 import io.purgedb.node.Tuning;
 import io.purgedb.runtime.io.AtomicFile;
@@ -32,6 +33,7 @@ final class DevDirectory {
   /** Node i serves other nodes on the base port + this offset + i, so this also bounds i. */
   private static final int CLUSTER_PORT_OFFSET = 500;
 
+  private static final String PEER_PASSWORD_FILE = "peer-password";
   private static final int SECRET_BYTES = 32;
   private static final int PASSWORD_BYTES = 12;
 
@@ -106,14 +108,15 @@ final class DevDirectory {
               admin,
               config.cluster(),
               config.security(),
+              config.peerCluster(),
               config.tuning()));
     }
     return configs;
   }
 
   /** Writes each file that is absent or has other settings, so that manual edits are retained. */
-  void writeConfigs(List<NodeConfig> configs) throws IOException {
-    String jvmOptions = MachineShare.measure(configs.size()).toJvmOptions();
+  void writeConfigs(List<NodeConfig> configs, int machineNodeCount) throws IOException {
+    String jvmOptions = MachineShare.measure(machineNodeCount).toJvmOptions();
     for (NodeConfig config : configs) {
       Path configFile = getConfigFile(config.nodeId());
       if (!Files.exists(configFile) || !NodeConfigFile.read(configFile).equals(config)) {
@@ -124,6 +127,19 @@ final class DevDirectory {
         writeFile(optionsFile, jvmOptions);
       }
     }
+  }
+
+  /** Returns {@code configs} with {@code peers} as their peer cluster, and writes its password. */
+  List<NodeConfig> addPeerCluster(List<NodeConfig> configs, List<NodeConfig> peers, String password)
+      throws IOException {
+    writeFile(root.resolve(PEER_PASSWORD_FILE), password + "\n");
+    PeerClusterConfig peerCluster =
+        new PeerClusterConfig(
+            peers.stream().map(DevCommand::getUrl).toList(),
+            peers.getFirst().admin().user(),
+            "../" + PEER_PASSWORD_FILE,
+            "");
+    return configs.stream().map(config -> config.withPeerCluster(peerCluster)).toList();
   }
 
   private @Nullable NodeConfig findExistingConfig() throws IOException {
@@ -170,6 +186,7 @@ final class DevDirectory {
         new Cluster(
             generateSecret(SECRET_BYTES), workerCount, new Listen(host, clusterPort), members),
         SecurityConfig.DEFAULT,
+        PeerClusterConfig.DEFAULT,
         Tuning.DEFAULT);
   }
 
@@ -193,6 +210,7 @@ final class DevDirectory {
             new Listen(cluster.listen().host(), clusterPort + nodeId),
             members),
         config.security(),
+        config.peerCluster(),
         config.tuning());
   }
 

@@ -89,6 +89,7 @@ final class NodeConfigureCommand implements Callable<Integer> {
             deriveListen(cluster.listen(), member.host(), newHost, portOffset),
             members),
         template.security(),
+        template.peerCluster(),
         template.tuning());
   }
 

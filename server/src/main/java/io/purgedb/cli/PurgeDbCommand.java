@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       RepositoryCommand.class,
       AbortRestoreCommand.class,
+      StandbyCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       SafeToStopCommand.class,

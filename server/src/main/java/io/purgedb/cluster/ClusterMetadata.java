@@ -96,11 +96,13 @@ public record ClusterMetadata(
   }
 
   /**
-   * Returns a decimal number that changes whenever the database is created again or restored, even
-   * in another cluster. A replicator compares it between checkpoints.
+   * Returns a decimal number that changes whenever the database is created again, promoted or
+   * restored, even in another cluster. A replicator compares it between checkpoints.
    */
   public String computeInstanceStartTime(DatabaseInfo database) {
-    return Long.toString((Integer.toUnsignedLong(clusterId.hashCode()) << 20) + database.id());
+    String promotion = database.properties().get(LinkRules.PROMOTION_VERSION_PROPERTY);
+    long startVersion = promotion == null ? database.id() : Long.parseLong(promotion);
+    return Long.toString((Integer.toUnsignedLong(clusterId.hashCode()) << 20) + startVersion);
   }
 
   public List<NodeInfo> getActiveNodes() {

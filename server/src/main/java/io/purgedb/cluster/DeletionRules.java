@@ -71,6 +71,7 @@ public final class DeletionRules {
       throw DatabaseException.createDatabaseNotFound();
     }
     LegalHoldRules.checkDeletable(database);
+    LinkRules.checkNotLinked(database);
     return renameDatabase(state, database, new DatabaseState.Deleting());
   }
 

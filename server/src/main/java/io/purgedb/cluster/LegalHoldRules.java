@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.rule.LegalHold;
 import java.util.Collection;
@@ -82,7 +83,7 @@ public final class LegalHoldRules {
 
   /** A restore copies the held documents during its freeze, and would miss those of a new hold. */
   private static void checkChangeable(ClusterMetadata state, DatabaseInfo database) {
-    if (database.getState().isStaging()) {
+    if (database.getState().isStaging() || LinkRules.hasPhase(database, LinkPhase::acceptsStream)) {
       return;
     }
     if (!database.getState().isServing()) {

@@ -66,6 +66,9 @@ final class MetadataCodec {
   private static final int SET_CONSUMER = 36;
   private static final int CREATE_PARTITIONED_DATABASE = 40;
   private static final int CONDITIONAL = 48;
+  private static final int CREATE_STANDBY = 56;
+  private static final int CHANGE_LINK = 57;
+  private static final int REVOKE_LEASES = 58;
 
   /** Replaces the name of the type of an index whose options follow its fields. */
   private static final String TEXT_WITH_OPTIONS = "TEXT_WITH_OPTIONS";
@@ -118,6 +121,18 @@ final class MetadataCodec {
       case MetadataCommand.SetDatabaseState(long databaseId, DatabaseState state) ->
           DatabaseLifecycle.writeState(
               buffer.writeByte(SET_DATABASE_STATE).writeLong(databaseId), state);
+      case MetadataCommand.CreateStandby create -> {
+        writeString(buffer.writeByte(CREATE_STANDBY), create.linkId());
+        writeString(buffer, create.name());
+        Encoding.writeBytes(buffer.writeInt(create.shardCount()), create.hashKey());
+      }
+      case MetadataCommand.ChangeLink change -> {
+        buffer.writeByte(CHANGE_LINK).writeLong(change.databaseId());
+        DatabaseLifecycle.writeState(buffer.writeLong(change.expectedVersion()), change.state());
+        Encoding.writeNullable(buffer, change.setting(), MetadataCodec::writeCommand);
+      }
+      case MetadataCommand.RevokeLeases(long databaseId) ->
+          buffer.writeByte(REVOKE_LEASES).writeLong(databaseId);
       case MetadataCommand.FinishRestore(long databaseId) ->
           buffer.writeByte(FINISH_RESTORE).writeLong(databaseId);
       case MetadataCommand.BeginDeletion(String name) ->
@@ -184,6 +199,16 @@ final class MetadataCodec {
       case SET_DATABASE_STATE ->
           new MetadataCommand.SetDatabaseState(
               buffer.readLong(), DatabaseLifecycle.readState(buffer));
+      case CREATE_STANDBY ->
+          new MetadataCommand.CreateStandby(
+              readString(buffer), readString(buffer), buffer.readInt(), Encoding.readBytes(buffer));
+      case CHANGE_LINK ->
+          new MetadataCommand.ChangeLink(
+              buffer.readLong(),
+              buffer.readLong(),
+              DatabaseLifecycle.readState(buffer),
+              Encoding.readNullable(buffer, MetadataCodec::readCommand));
+      case REVOKE_LEASES -> new MetadataCommand.RevokeLeases(buffer.readLong());
       case FINISH_RESTORE -> new MetadataCommand.FinishRestore(buffer.readLong());
       case BEGIN_DELETION -> new MetadataCommand.BeginDeletion(readString(buffer));
       case RETAIN_REGISTRY -> new MetadataCommand.RetainRegistry(buffer.readLong());

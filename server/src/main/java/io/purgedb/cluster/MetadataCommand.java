@@ -39,6 +39,26 @@ public sealed interface MetadataCommand {
   /** Fails with status 409 unless {@link DatabaseState#canChangeTo} permits {@code state}. */
   record SetDatabaseState(long databaseId, DatabaseState state) implements MetadataCommand {}
 
+  /** Creates the standby of the link {@code linkId}, unless it exists; see {@link LinkRules}. */
+  record CreateStandby(String linkId, String name, int shardCount, byte[] hashKey)
+      implements MetadataCommand {}
+
+  /**
+   * Stores {@code state}, and applies {@code setting} to the same database. Fails with status 503
+   * unless {@code expectedVersion} is the version of its current state.
+   */
+  record ChangeLink(
+      long databaseId, long expectedVersion, DatabaseState state, @Nullable MetadataCommand setting)
+      implements MetadataCommand {
+    public ChangeLink(
+        DatabaseInfo observed, DatabaseState state, @Nullable MetadataCommand setting) {
+      this(observed.id(), observed.lifecycle().stateVersion(), state, setting);
+    }
+  }
+
+  /** Changes nothing. It completes once no node serves the database from older metadata. */
+  record RevokeLeases(long databaseId) implements MetadataCommand {}
+
   /** Gives a staging database its target name, and drops the database that had it. */
   record FinishRestore(long databaseId) implements MetadataCommand {}
 

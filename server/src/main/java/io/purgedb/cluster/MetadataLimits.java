@@ -83,7 +83,7 @@ public final class MetadataLimits {
             List.of());
         checkStateGrowth(previous, next, MAX_STATE_BYTES);
       }
-      case MetadataCommand.BeginRestore _ ->
+      case MetadataCommand.BeginRestore _, MetadataCommand.CreateStandby _ ->
           checkStateGrowth(previous, next, MAX_STATE_BYTES_WITH_RESERVE);
       case MetadataCommand.SetDatabaseProperty _
           when measureCommand(command) > MAX_SMALL_COMMAND_BYTES ->

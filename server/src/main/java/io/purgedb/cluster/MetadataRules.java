@@ -144,6 +144,18 @@ final class MetadataRules {
       case MetadataCommand.BeginRestore begin ->
           putDatabase(state, RestoreRules.createStagingDatabase(state, begin));
       case MetadataCommand.SetDatabaseState set -> setDatabaseState(state, set);
+      case MetadataCommand.RevokeLeases _ -> incrementVersion(state);
+      case MetadataCommand.CreateStandby create ->
+          putDatabase(state, LinkRules.createStandby(state, create));
+      case MetadataCommand.ChangeLink change -> {
+        ClusterMetadata next =
+            removeDatabases(
+                state, state.databases().withDatabase(LinkRules.changeLink(state, change)));
+        MetadataCommand setting = change.setting();
+        yield setting == null
+            ? next
+            : computeNext(next.withVersion(state.version()), setting, hashKey);
+      }
       case MetadataCommand.FinishRestore(long databaseId) ->
           removeDatabases(state, RestoreRules.renameStagingDatabase(state, databaseId));
       case SetRevsLimit(long databaseId, int revsLimit) -> {
@@ -186,6 +198,8 @@ final class MetadataRules {
         .map(
             change -> {
               DatabaseInfo database = change.database();
+              // A setting that arrives after a demotion would not reach the new primary.
+              LinkRules.checkNotStandby(state, database.getPublicName());
               Map<String, String> properties =
                   replaceEntry(
                       database.properties(),
@@ -207,6 +221,7 @@ final class MetadataRules {
           412, "file_exists", "The database could not be created, the file already exists.");
     }
     DeletionRules.checkNotDeleting(state, name);
+    LinkRules.checkNotStandby(state, name);
     DatabaseInfo retained = DeletionRules.findRetained(state, name);
     if (retained != null) {
       return createNext(

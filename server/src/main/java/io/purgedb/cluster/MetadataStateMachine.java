@@ -182,6 +182,7 @@ final class MetadataStateMachine implements ReplicatedState {
       needsSnapshot |=
           proposal.command() instanceof CreateDatabase
               || proposal.command() instanceof BeginRestore
+              || proposal.command() instanceof MetadataCommand.CreateStandby
               || dropsData(proposal.command());
       return;
     }
@@ -205,6 +206,7 @@ final class MetadataStateMachine implements ReplicatedState {
   private static boolean dropsData(MetadataCommand command) {
     return switch (command) {
       case MetadataCommand.Conditional conditional -> dropsData(conditional.command());
+      case MetadataCommand.ChangeLink change -> change.setting() != null;
       case DeleteDatabase _, MetadataCommand.FinishDeletion _, FinishRestore _, SetIndexes _ ->
           true;
       case MetadataCommand.SetDatabaseProperty set ->

@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.DatabaseException;
@@ -24,6 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreRules {
   /** With a database id: the cluster property that holds its shard count while it is tracked. */
   static final String TRACKED_PREFIX = "_restore_tracked/";
+
+  public static final String PURGED_INFOS_LIMIT_PROPERTY = "purged_infos_limit";
+
+  /** Other properties, such as registered consumers, refer to the copies of the former database. */
+  public static final Set<String> SETTINGS =
+      Set.of(
+          DatabaseInfo.SECURITY_PROPERTY,
+          DatabaseInfo.ACCESS_LOG_PROPERTY,
+          PURGED_INFOS_LIMIT_PROPERTY);
 
   private RestoreRules() {}
 
@@ -82,7 +92,7 @@ public final class RestoreRules {
 
   /**
    * Returns the ids of the databases that refuse edits: staging ones, those that they have frozen,
-   * and those of {@link DeletionRules}.
+   * and those of {@link DeletionRules} and {@link LinkRules}.
    */
   public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
     Set<Long> ids = DeletionRules.findReadOnlyIds(state);
@@ -90,6 +100,9 @@ public final class RestoreRules {
         .map(DatabaseInfo::lifecycle)
         .filter(lifecycle -> lifecycle.replacedId() != 0 && lifecycle.freezesReplacedDatabase())
         .forEach(lifecycle -> ids.add(lifecycle.replacedId()));
+    LinkRules.listLinkedDatabases(state).stream()
+        .filter(database -> !LinkRules.hasPhase(database, LinkPhase::acceptsEdits))
+        .forEach(database -> ids.add(database.id()));
     return ids;
   }
 
@@ -99,6 +112,12 @@ public final class RestoreRules {
     if (!database.getState().isStaging()) {
       return CompletableFuture.failedFuture(createUnknownRestoreError(database.id()));
     }
+    return dropDatabase(metadata, database);
+  }
+
+  /** Drops a database that does not serve, with its registry. Erasure orders wait for its files. */
+  public static CompletableFuture<ClusterMetadata> dropDatabase(
+      MetadataService metadata, DatabaseInfo database) {
     MetadataCommand deletion =
         new MetadataCommand.Conditional(
             database.id(), new MetadataCommand.DeleteDatabase(database.name()));
@@ -178,6 +197,12 @@ public final class RestoreRules {
       throw DatabaseException.createBadRequest(
           "The hash key has an invalid length of " + command.hashKey().length + " bytes.");
     }
+    LinkRules.listLinkedDatabases(state).stream()
+        .filter(
+            linked ->
+                linked.getPublicName().equals(command.name())
+                    || Arrays.equals(linked.hashKey(), command.hashKey()))
+        .forEach(LinkRules::checkNotLinked);
     for (DatabaseInfo other : listStagingDatabases(state)) {
       if (other.lifecycle().isRestored()
           && other.lifecycle().instanceId().equals(command.instanceId())) {
@@ -247,6 +272,8 @@ public final class RestoreRules {
     }
     Map<String, String> properties = new TreeMap<>(staging.properties());
     if (replaced != null) {
+      properties.compute(
+          LinkRules.DETACHED_PEER_PROPERTY, (key, _) -> replaced.properties().get(key));
       // Rights that were revoked since the backup stay revoked.
       properties.compute(
           DatabaseInfo.SECURITY_PROPERTY, (key, _) -> replaced.properties().get(key));

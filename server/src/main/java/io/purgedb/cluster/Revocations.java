@@ -122,6 +122,7 @@ public final class Revocations {
               .findDatabase(set.databaseId())
               .filter(database -> database.getState().isServing())
               .orElse(null);
+      case MetadataCommand.RevokeLeases(long databaseId) -> state.getDatabase(databaseId);
       case MetadataCommand.SetIndexes set -> MetadataRules.getDatabase(state, set.databaseId());
       default -> null;
     };

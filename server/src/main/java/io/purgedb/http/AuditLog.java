@@ -38,6 +38,21 @@ public final class AuditLog {
               List.of("database", "dry_run")),
           new Operation(
               "raise_feature_level", HttpMethod.POST, "/_cluster/feature_level/raise", List.of()),
+          new Operation("add_standby", HttpMethod.PUT, "/_standbys/add", List.of("db")),
+          new Operation("remove_standby", HttpMethod.PUT, "/_standbys/remove", List.of("db")),
+          new Operation(
+              "force_remove_standby", HttpMethod.PUT, "/_standbys/force_remove", List.of("db")),
+          new Operation("promote_standby", HttpMethod.PUT, "/_standbys/promote", List.of("db")),
+          new Operation(
+              "force_promote_standby",
+              HttpMethod.PUT,
+              "/_standbys/force_promote",
+              List.of("db", "confirm_time")),
+          new Operation(
+              "rejoin_standby",
+              HttpMethod.PUT,
+              "/_standbys/rejoin",
+              List.of("db", "drop_unresolved")),
           new Operation("change_nodes", HttpMethod.POST, "/_cluster/nodes", List.of()),
           new Operation(
               "expire_checkpoints",

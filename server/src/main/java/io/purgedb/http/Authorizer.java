@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.http.auth.AccessLeases;
@@ -192,7 +193,8 @@ public final class Authorizer {
     return admitted != null
             && error.getStatus() == 404
             && error.getReason().equals(DATABASE_NOT_FOUND_REASON)
-            && findServingDatabase(metadata.getCurrent(), admitted.name()) != null
+            && (findServingDatabase(metadata.getCurrent(), admitted.name()) != null
+                || LinkRules.findStandby(metadata.getCurrent(), admitted.name()) != null)
         ? createReplacementError()
         : error;
   }
@@ -262,6 +264,7 @@ public final class Authorizer {
           request.database = findServingDatabase(state, name);
           // An anonymous caller does not learn which databases exist.
           if (request.database == null && caller.account() != null) {
+            LinkRules.checkNotStandby(state, name);
             throw DatabaseException.createDatabaseNotFound();
           }
           return authorizeRequest(route, request);

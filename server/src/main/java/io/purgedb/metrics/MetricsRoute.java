@@ -11,6 +11,8 @@ import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.WorkerReport;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.OrderBacklog;
+import io.purgedb.coordinator.standby.LinkStatus;
+import io.purgedb.coordinator.standby.StandbyService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -25,6 +27,7 @@ public final class MetricsRoute {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final AdminService admin;
   private final ErasureService erasures;
+  private final StandbyService standbys;
   private final EventLoop loop;
 
   /** Each scrape is rendered on one of the background threads of the first of {@code loops}. */
@@ -32,10 +35,12 @@ public final class MetricsRoute {
       AdminService admin,
       MachineMetrics machineMetrics,
       ErasureService erasures,
+      StandbyService standbys,
       List<? extends EventLoop> loops,
       List<Rpc> workerRpcs) {
     this.admin = admin;
     this.erasures = erasures;
+    this.standbys = standbys;
     this.loop = loops.getFirst();
     new SchedulerMetrics(registry, loops).registerCounters();
     new MemoryMetrics(registry, loop.getMemoryBudget()).registerMetrics();
@@ -60,17 +65,23 @@ public final class MetricsRoute {
                     report ->
                         erasures
                             .summarizeBacklog()
-                            .thenComposeAsync(
-                                backlogs -> loop.offload(() -> renderMetrics(report, backlogs)),
-                                loop)));
+                            .thenCompose(
+                                backlogs ->
+                                    standbys
+                                        .listStatuses()
+                                        .thenComposeAsync(
+                                            links ->
+                                                loop.offload(
+                                                    () -> renderMetrics(report, backlogs, links)),
+                                            loop))));
     routes.setObserver(new RequestMetrics(registry, routes.getRoutes()));
   }
 
-  private Response renderMetrics(WorkerReport report, List<OrderBacklog> backlogs)
-      throws IOException {
+  private Response renderMetrics(
+      WorkerReport report, List<OrderBacklog> backlogs, List<LinkStatus> links) throws IOException {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     registry.scrape().forEach(snapshots::metricSnapshot);
-    NodeGauges.createGauges(report, backlogs).forEach(snapshots::metricSnapshot);
+    NodeGauges.createGauges(report, backlogs, links).forEach(snapshots::metricSnapshot);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, snapshots.build());
     return Response.create(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());

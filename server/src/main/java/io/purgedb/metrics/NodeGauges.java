@@ -10,6 +10,7 @@ import io.purgedb.coordinator.admin.Convergence;
 import io.purgedb.coordinator.admin.CopyReport;
 import io.purgedb.coordinator.admin.WorkerReport;
 import io.purgedb.coordinator.erasure.OrderBacklog;
+import io.purgedb.coordinator.standby.LinkStatus;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
@@ -43,13 +44,28 @@ final class NodeGauges {
                 .collect(Collectors.toSet()));
   }
 
-  static List<GaugeSnapshot> createGauges(WorkerReport report, List<OrderBacklog> backlogs) {
+  static List<GaugeSnapshot> createGauges(
+      WorkerReport report, List<OrderBacklog> backlogs, List<LinkStatus> links) {
     NodeGauges builder = new NodeGauges(report);
     builder.addNodeGauges(report);
     builder.addCatchUpGauges(report.convergence());
     builder.addCopyGauges(report.copies());
     builder.addCheckpointGauges(report.checkpoints());
     builder.addOrderGauges(backlogs);
+    builder.addGauge(
+        "standby_lag_seconds",
+        "The age of the oldest change that the standby may lack.",
+        links.stream()
+            .collect(
+                Collectors.toMap(
+                    link ->
+                        Labels.of(
+                            "database",
+                            link.database(),
+                            "role",
+                            AdminJson.formatConstant(link.role())),
+                    link -> link)),
+        LinkStatus::lagSeconds);
     return builder.gauges;
   }
 

@@ -62,6 +62,11 @@ public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives
     return 0;
   }
 
+  ForeignTimelines withoutEpochCount(long timeline) {
+    return new ForeignTimelines(
+        epochCounts.stream().filter(entry -> entry.timeline != timeline).toList(), removedLives);
+  }
+
   int sumEpochCounts() {
     return epochCounts.stream().mapToInt(Entry::value).reduce(0, Math::addExact);
   }

@@ -96,7 +96,7 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
   }
 
   /** Returns the leaves of {@code state} that may be newer than the watermark that covers them. */
-  private static List<Leaf> listConflicts(Document state, Covers covers) {
+  static List<Leaf> listConflicts(Document state, Covers covers) {
     List<Leaf> conflicts = new ArrayList<>();
     for (Leaf leaf : state.leaves()) {
       if (leaf.getPosition() <= covers.watermark()

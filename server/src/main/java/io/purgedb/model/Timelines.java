@@ -11,7 +11,8 @@ import java.util.List;
  * <em>life</em> is the set of trees that one timeline created in one epoch.
  *
  * <p>A database does not store its own timeline: that count is the remainder of the root epoch. It
- * must therefore merge no state that names that timeline, as a new one guarantees.
+ * must therefore merge no state that names that timeline, as a new one or {@link #importState}
+ * guarantees.
  */
 public final class Timelines {
   /** Stands for the timeline of the database that holds a state. */
@@ -31,20 +32,38 @@ public final class Timelines {
     if (timeline == OWN || timeline == LEGACY) {
       throw new IllegalArgumentException("timeline " + timeline + " is reserved");
     }
-    List<Leaf> leaves =
-        state.leaves().stream()
-            .map(
-                leaf ->
-                    leaf.lineage().timeline() == OWN
-                        ? leaf.withLineage(leaf.lineage().withTimeline(timeline))
-                        : leaf)
-            .toList();
+    List<Leaf> leaves = replaceTimeline(state.leaves(), OWN, timeline);
     Covers covers =
         state
             .covers()
             .addTimelines(ForeignTimelines.createVector(timeline, countOwnEpochs(state.covers())));
     return new Document(
         state.key(), state.id(), leaves, covers, state.version(), state.stemVersion());
+  }
+
+  /**
+   * Reverses {@link #exportState}, for a state that returns to the database of {@code timeline}.
+   */
+  public static Document importState(Document state, long timeline) {
+    Covers covers = state.covers();
+    return new Document(
+        state.key(),
+        state.id(),
+        replaceTimeline(state.leaves(), timeline, OWN),
+        covers.withExtensions(
+            covers.markers(), covers.orderIds(), covers.timelines().withoutEpochCount(timeline)),
+        state.version(),
+        state.stemVersion());
+  }
+
+  private static List<Leaf> replaceTimeline(List<Leaf> leaves, long timeline, long replacement) {
+    return leaves.stream()
+        .map(
+            leaf ->
+                leaf.lineage().timeline() == timeline
+                    ? leaf.withLineage(leaf.lineage().withTimeline(replacement))
+                    : leaf)
+        .toList();
   }
 
   /** Returns {@code state} with its own epochs on the timeline of formats 1 to 4. */

@@ -14,6 +14,8 @@ import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.standby.PeerCluster;
+import io.purgedb.coordinator.standby.StandbyService;
 import io.purgedb.http.AccessRecorder;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Authorizer;
@@ -31,6 +33,7 @@ import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.TokenVerifier;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.backup.BackupRoutes;
+import io.purgedb.http.backup.StandbyRoutes;
 import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.http.device.DeviceRoutes;
 import io.purgedb.http.document.DocumentRoutes;
@@ -74,6 +77,7 @@ final class HttpApi {
       @Nullable Supplier<SslContext> tls,
       NodeConfig config,
       Path spoolPath,
+      PeerCluster peerCluster,
       AccessLogWriter accessLog,
       RaftMetadataService metadata,
       List<EpollEventLoop> loops,
@@ -125,6 +129,10 @@ final class HttpApi {
 
     new AdminRoutes(admin).addTo(routes);
     new BackupRoutes(backups, metadata, admin).addTo(routes);
+    StandbyService standbys =
+        new StandbyService(
+            backups.getContext(), peerCluster, workers.getFirst().getJobRunner(), config.nodeId());
+    new StandbyRoutes(standbys).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
     new SecurityRoutes(metadata, pipeline, authenticator).addTo(routes);
     FeatureLevelRoutes.addTo(routes, metadata.getFeatureLevels());
@@ -143,6 +151,7 @@ final class HttpApi {
             admin,
             machineMetrics,
             erasures,
+            standbys,
             httpLoops.stream().flatMap(HttpLoops::streamLoops).toList(),
             workers.stream().map(worker -> worker.getParts().rpc()).toList())
         .addTo(routes);

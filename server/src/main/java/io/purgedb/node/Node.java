@@ -6,6 +6,7 @@ import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RaftMetadataService;
+import io.purgedb.coordinator.standby.PeerCluster;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
 import io.purgedb.metrics.MachineMetrics;
@@ -112,6 +113,7 @@ public final class Node implements AutoCloseable {
   private void startParts(Path baseDirectory, BooleanSupplier isWarmingUp) throws IOException {
     int workerCount = config.cluster().workerCount();
     CertificateReloader tls = new CertificateReloader(config, baseDirectory);
+    PeerCluster peerCluster = HttpPeerCluster.createForNode(config, baseDirectory);
     startedParts.push(tls);
     DataDirectory directory =
         DataDirectory.open(
@@ -161,6 +163,7 @@ public final class Node implements AutoCloseable {
             tls.findHttpContext(),
             config,
             directory.getPath(),
+            peerCluster,
             accessLog,
             metadata,
             workerLoops,

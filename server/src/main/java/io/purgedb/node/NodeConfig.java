@@ -28,6 +28,7 @@ public record NodeConfig(
     Admin admin,
     Cluster cluster,
     SecurityConfig security,
+    PeerClusterConfig peerCluster,
     Tuning tuning) {
   public static final int COPY_COUNT = 3;
   public static final int MAX_WORKER_COUNT = 64;
@@ -50,6 +51,20 @@ public record NodeConfig(
         throw new ConfigException("security.admins repeats the user " + other.user());
       }
     }
+  }
+
+  public NodeConfig withPeerCluster(PeerClusterConfig peer) {
+    return new NodeConfig(
+        nodeId,
+        dataDirectory,
+        witnessDirectory,
+        pidFile,
+        http,
+        admin,
+        cluster,
+        security,
+        peer,
+        tuning);
   }
 
   List<Admin> listAdmins() {

@@ -36,6 +36,7 @@ public final class NodeConfigFile {
   private static final String TUNING = "tuning";
 
   private static final String SECURITY = "security";
+  private static final String PEER_CLUSTER = "peer_cluster";
 
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
@@ -98,6 +99,9 @@ public final class NodeConfigFile {
     if (config.security().equals(SecurityConfig.DEFAULT)) {
       root.remove(SECURITY);
     }
+    if (config.peerCluster().equals(PeerClusterConfig.DEFAULT)) {
+      root.remove(PEER_CLUSTER);
+    }
     return MAPPER.writeValueAsString(root.setAll(config.tuning().source()));
   }
 
@@ -144,7 +148,10 @@ public final class NodeConfigFile {
             "data_directory", "data", WITNESS_DIRECTORY, "", "pid_file", "pid", "http", Map.of()));
     addMissing(
         root.path("http"), Map.of("host", NodeConfig.LOOPBACK_HOST, "port", DEFAULT_HTTP_PORT));
-    addMissingMembers(root, MAPPER.valueToTree(Map.of(SECURITY, SecurityConfig.DEFAULT)));
+    addMissingMembers(
+        root,
+        MAPPER.valueToTree(
+            Map.of(SECURITY, SecurityConfig.DEFAULT, PEER_CLUSTER, PeerClusterConfig.DEFAULT)));
     JsonNode cluster = root.path("cluster");
     addMissing(cluster, Map.of("worker_count", DEFAULT_WORKER_COUNT, "listen", Map.of()));
     Map<String, Object> addressDefaults =

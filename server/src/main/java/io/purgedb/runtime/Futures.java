@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,16 @@ public final class Futures {
   public static CompletableFuture<Void> awaitAll(
       Collection<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]));
+  }
+
+  /** Starts {@code action} for each of {@code values} once the previous one has succeeded. */
+  public static <T> CompletableFuture<Void> runInSequence(
+      List<T> values, Function<T, CompletableFuture<?>> action) {
+    CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+    for (T value : values) {
+      last = last.thenCompose(_ -> action.apply(value).thenRun(() -> {}));
+    }
+    return last;
   }
 
   /** Returns the values of {@code futures} in order once all have completed, or a failure. */

@@ -18,7 +18,9 @@ import io.purgedb.transport.Codec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Pages through the stored states of one shard in ordinal order, which ends however fast the shard
@@ -32,14 +34,22 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   public enum Scope {
     /** Every state, with its full history. */
     ALL,
+    /** As {@link #ALL}, with the {@link RuleRecords}. */
+    ALL_AND_RULES,
+    /** As {@link #ALL}, with unsaved changes and pending leaves, for which it does not wait. */
+    ALL_UNCONFIRMED,
     /** The covers and the {@link RegistryRecords}, without ids or content. */
     REGISTRY,
     /** The covers, and the states of hidden documents, which include unfinished erasure orders. */
     REGISTRY_AND_HIDDEN,
     /** The receipts and the unfinished erasure orders. */
     ERASURE_RECORDS,
-    /** The {@link RuleRecords}, which no other scope includes. */
-    RULES
+    /** The {@link RuleRecords}. */
+    RULES;
+
+    private boolean hasSavedDocuments() {
+      return this == ALL || this == ALL_AND_RULES;
+    }
   }
 
   /**
@@ -115,9 +125,10 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
       ShardMethod.create(122, Request.CODEC, Page.CODEC)
           .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
-  // Both bound the event loop time of one page.
+  // These bound the event loop time of one page.
   private static final int MAX_DOCUMENT_COUNT = 512;
   private static final int MAX_ORDINAL_COUNT = 1 << 17;
+  private static final int MAX_SORTED_CHANGE_COUNT = 2048;
 
   private final ChangeCursors cursors;
 
@@ -127,12 +138,12 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
 
   @Override
   public boolean requiresSavedState(Request request) {
-    return request.scope() == Scope.ALL || request.scope() == Scope.ERASURE_RECORDS;
+    return request.scope().hasSavedDocuments() || request.scope() == Scope.ERASURE_RECORDS;
   }
 
   @Override
   public boolean readsSelectableLeaves(Request request) {
-    return request.scope() == Scope.ALL;
+    return request.scope().hasSavedDocuments();
   }
 
   @Override
@@ -186,19 +197,21 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
         scope == Scope.ERASURE_RECORDS || scope == Scope.RULES ? 0 : copy.getColdSequence();
     List<DocumentLoader.Target> targets = new ArrayList<>();
     IntArrayList ordinals = new IntArrayList();
-    int ordinal = start.nextOrdinal();
-    while (ordinal < start.endOrdinal()
-        && ordinal - start.nextOrdinal() < MAX_ORDINAL_COUNT
-        && targets.size() < MAX_DOCUMENT_COUNT) {
+    PrimitiveIterator.OfInt candidates = iterateOrdinals(copy, start);
+    for (int visitedCount = 0;
+        candidates.hasNext()
+            && visitedCount < MAX_ORDINAL_COUNT
+            && targets.size() < MAX_DOCUMENT_COUNT;
+        visitedCount++) {
+      int ordinal = candidates.nextInt();
       if (isCandidate(copy, ordinal, scope)
           && copy.getUpdateSequence(ordinal) > start.startSequence()) {
         targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
         ordinals.add(ordinal);
       }
-      ordinal++;
     }
     // Element i is where the scan resumes after i targets.
-    ordinals.add(ordinal);
+    ordinals.add(candidates.hasNext() ? candidates.nextInt() : start.endOrdinal());
     List<Document> documents = new ArrayList<>();
     long[] sizeBytes = {0};
     return loader
@@ -217,17 +230,33 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
                     projectStates(documents, scope)));
   }
 
+  /** Returns the unread ordinals in ascending order, or only the changed ones if those are few. */
+  private static PrimitiveIterator.OfInt iterateOrdinals(ShardStore copy, Cursor start) {
+    if (copy.estimateChangeCount(start.startSequence()) > MAX_SORTED_CHANGE_COUNT) {
+      return IntStream.range(start.nextOrdinal(), start.endOrdinal()).iterator();
+    }
+    IntArrayList changed = new IntArrayList();
+    copy.scanChanges(start.startSequence(), (_, ordinal) -> changed.add(ordinal));
+    return changed
+        .intStream()
+        .filter(ordinal -> ordinal >= start.nextOrdinal() && ordinal < start.endOrdinal())
+        .sorted()
+        .iterator();
+  }
+
   private static boolean isCandidate(ShardStore copy, int ordinal, Scope scope) {
     int mask =
         switch (scope) {
-          case ALL -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
+          case ALL, ALL_AND_RULES, ALL_UNCONFIRMED -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
           case REGISTRY, REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
           case ERASURE_RECORDS -> ShardStore.IS_LOCAL;
           case RULES -> ShardStore.IS_RULE;
         };
     int flags = copy.getFlags(ordinal);
     return (flags & mask) != 0
-        && (scope == Scope.RULES || (flags & ShardStore.IS_RULE) == 0)
+        && (scope == Scope.RULES
+            || scope == Scope.ALL_AND_RULES
+            || (flags & ShardStore.IS_RULE) == 0)
         && !ChunkTable.isChunk(copy, ordinal);
   }
 
@@ -253,7 +282,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   }
 
   private static Document projectState(Document document, Scope scope) {
-    return scope == Scope.ALL
+    return scope.hasSavedDocuments()
+            || scope == Scope.ALL_UNCONFIRMED
             || RegistryRecords.isPermanent(document)
             || (scope != Scope.REGISTRY && HiddenIds.isHidden(document.id()))
         ? document

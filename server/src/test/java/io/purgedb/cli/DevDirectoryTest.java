@@ -28,7 +28,7 @@ class DevDirectoryTest {
   private List<NodeConfig> configureCluster(Options options, String password) throws IOException {
     DevDirectory directory = new DevDirectory(root);
     List<NodeConfig> configs = directory.planConfigs(options, password);
-    directory.writeConfigs(configs);
+    directory.writeConfigs(configs, configs.size());
     return configs;
   }
 

@@ -143,6 +143,7 @@ final class LocalCluster implements AutoCloseable {
             file.admin(),
             file.cluster(),
             file.security(),
+            file.peerCluster(),
             tuning);
     nodes.add(Node.start(config, configFile.getParent(), haltCauses::add, () -> false));
   }

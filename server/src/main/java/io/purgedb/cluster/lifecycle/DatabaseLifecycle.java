@@ -27,6 +27,7 @@ public record DatabaseLifecycle(
   private static final int PUBLISHED = 3;
   private static final int DELETING = 4;
   private static final int RETAINED = 5;
+  private static final int LINKED = 6;
 
   public boolean freezesReplacedDatabase() {
     return state instanceof DatabaseState.Staging staging
@@ -63,6 +64,11 @@ public record DatabaseLifecycle(
       case DatabaseState.Deleting _ -> buffer.writeByte(DELETING);
       case DatabaseState.Retained(boolean isIncomplete) ->
           buffer.writeByte(RETAINED).writeBoolean(isIncomplete);
+      case DatabaseState.Linked link -> {
+        Encoding.writeString(buffer.writeByte(LINKED), link.linkId());
+        Encoding.writeString(buffer.writeLong(link.term()), link.phase().name());
+        buffer.writeInt(link.ownerNodeId()).writeLong(link.settingsVersion());
+      }
     }
   }
 
@@ -89,6 +95,13 @@ public record DatabaseLifecycle(
       case PUBLISHED -> new DatabaseState.Published();
       case DELETING -> new DatabaseState.Deleting();
       case RETAINED -> new DatabaseState.Retained(buffer.readBoolean());
+      case LINKED ->
+          new DatabaseState.Linked(
+              Encoding.readString(buffer),
+              buffer.readLong(),
+              LinkPhase.valueOf(Encoding.readString(buffer)),
+              buffer.readInt(),
+              buffer.readLong());
       default -> throw new IllegalArgumentException("unknown database state type " + type);
     };
   }

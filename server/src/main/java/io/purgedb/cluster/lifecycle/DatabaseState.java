@@ -51,14 +51,53 @@ public sealed interface DatabaseState {
     public static final String NAME_PREFIX = "_deleted/";
   }
 
+  /**
+   * The database has a standby in the peer cluster, or is one. Its phases form cycles, so only
+   * {@code ChangeLink}, which compares versions, changes this state.
+   *
+   * @param linkId the same for both databases
+   * @param term the number of promotions that this database knows
+   * @param ownerNodeId the node that runs the job of {@code phase}, or {@link #NO_OWNER}
+   * @param settingsVersion the primary's metadata version that last changed a setting of the
+   *     standby in this term
+   */
+  record Linked(String linkId, long term, LinkPhase phase, int ownerNodeId, long settingsVersion)
+      implements DatabaseState {
+    public static final String NAME_PREFIX = "_standby/";
+    public static final int NO_OWNER = -1;
+
+    public Linked withPhase(LinkPhase next) {
+      return new Linked(linkId, term, next, ownerNodeId, settingsVersion);
+    }
+
+    public Linked withNextTerm(LinkPhase next) {
+      return withTerm(term + 1, next);
+    }
+
+    public Linked withTerm(long nextTerm, LinkPhase next) {
+      return new Linked(linkId, nextTerm, next, ownerNodeId, 0);
+    }
+
+    public Linked withOwner(int nodeId) {
+      return new Linked(linkId, term, phase, nodeId, settingsVersion);
+    }
+
+    public Linked withSettingsVersion(long version) {
+      return new Linked(linkId, term, phase, ownerNodeId, version);
+    }
+  }
+
   /** Returns whether a report lists a database that does not serve under {@code name}. */
   static boolean hasNamePrefix(String name) {
-    return Stream.of(Staging.NAME_PREFIX, Deleting.NAME_PREFIX, Retained.NAME_PREFIX)
+    return Stream.of(
+            Staging.NAME_PREFIX, Deleting.NAME_PREFIX, Retained.NAME_PREFIX, Linked.NAME_PREFIX)
         .anyMatch(name::startsWith);
   }
 
   default boolean isServing() {
-    return this instanceof Serving || this instanceof Published;
+    return this instanceof Serving
+        || this instanceof Published
+        || (this instanceof Linked link && link.phase().isServing());
   }
 
   default boolean isStaging() {
@@ -72,6 +111,7 @@ public sealed interface DatabaseState {
       case Staging _, RestoreFailed _ -> Staging.NAME_PREFIX;
       case Deleting _ -> Deleting.NAME_PREFIX;
       case Retained _ -> Retained.NAME_PREFIX;
+      case Linked _ -> isServing() ? "" : Linked.NAME_PREFIX;
     };
   }
 
@@ -84,7 +124,7 @@ public sealed interface DatabaseState {
                   || (next instanceof Staging other && staging.phase().canChangeTo(other.phase()));
           case Published _ -> next instanceof Serving;
           case Retained _ -> next.equals(new Retained(true));
-          case Serving _, RestoreFailed _, Deleting _ -> false;
+          case Serving _, RestoreFailed _, Deleting _, Linked _ -> false;
         };
   }
 }

@@ -1,15 +1,26 @@
 package io.purgedb.coordinator.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.migration.suppression.LegacySuppression;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.TaskLimiter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** The collaborators that the jobs and services of this package share on one node. */
-record BackupContext(
+public record BackupContext(
     EventLoop loop,
     MetadataService metadata,
     DocumentCoordinator documents,
@@ -19,6 +30,52 @@ record BackupContext(
     StateReader reader,
     StateWriter writer,
     RegistryTransfer transfer) {
+  private static final int MAX_CONCURRENT_RESUMPTION_COUNT = 16;
+
+  /** Returns, by design document id, why the metadata refuses its indexes. */
+  public CompletableFuture<Map<String, String>> defineIndexes(
+      DatabaseInfo database, List<Document> documents) {
+    Map<String, String> errors = new TreeMap<>();
+    CompletableFuture<?> last = completedFuture(null);
+    for (Document document : documents) {
+      if (Document.isDesignId(document.id())) {
+        String designId = new String(document.id(), UTF_8);
+        last =
+            last.thenCompose(_ -> indexes.synchronize(database, designId))
+                .exceptionally(
+                    failure -> {
+                      if (!DatabaseException.hasStatus(failure, 400)) {
+                        DatabaseException.requireStatus(failure, 413);
+                      }
+                      errors.put(
+                          designId,
+                          ((DatabaseException) DatabaseException.unwrap(failure)).getReason());
+                      return database;
+                    });
+      }
+    }
+    return last.thenApply(_ -> errors);
+  }
+
+  /** A file may hold the receipt of an order without the record by which a search finds it. */
+  public CompletableFuture<Void> resumeOrders(DatabaseInfo database) {
+    TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_RESUMPTION_COUNT);
+    return reader
+        .listUnfinishedOrders(database)
+        .thenComposeAsync(
+            orderIds ->
+                Futures.awaitAll(
+                    orderIds.stream()
+                        .map(
+                            orderId ->
+                                limiter.submitTask(
+                                    () ->
+                                        erasures
+                                            .resumeOrder(database, orderId)
+                                            .whenCompleteAsync((_, _) -> {}, loop)))
+                        .toList()),
+            loop);
+  }
 
   LegacySuppression openLegacySuppression(DatabaseInfo database) {
     return new LegacySuppression(loop, documents, database);

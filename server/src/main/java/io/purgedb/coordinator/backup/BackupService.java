@@ -49,6 +49,10 @@ public final class BackupService {
     restores = new RestoreService(context, jobs);
   }
 
+  public BackupContext getContext() {
+    return context;
+  }
+
   public RestoreService getRestores() {
     return restores;
   }

@@ -54,7 +54,7 @@ final class DatabaseJobs implements JobSource {
       case DatabaseState.Staging _, DatabaseState.RestoreFailed _, DatabaseState.Published _ ->
           List.of("restore");
       case DatabaseState.Deleting _ -> List.of("deletion");
-      case DatabaseState.Serving _, DatabaseState.Retained _ -> List.of();
+      case DatabaseState.Serving _, DatabaseState.Retained _, DatabaseState.Linked _ -> List.of();
     };
   }
 }

@@ -54,7 +54,7 @@ final class DeletionJob implements Job<DatabaseState, DeletionJob.Effect, Deleti
           case RETAIN_REGISTRY ->
               context
                   .freezes()
-                  .freezeCopies(metadata.getCurrent().getCurrentState(deleting))
+                  .freezeCopies(metadata.getCurrent().getCurrentState(deleting), deleting.id())
                   .thenCompose(this::retainPurges);
           case DROP_DATABASE ->
               metadata

@@ -20,7 +20,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Waits until other nodes have applied a freeze or a publication. Thread-safe. */
-final class FreezeCoordinator {
+public final class FreezeCoordinator {
   private final List<Replication> workers;
   private final MetadataService metadata;
 
@@ -31,14 +31,14 @@ final class FreezeCoordinator {
   }
 
   /** Fails with status 409 if a member is down, because {@link #freezeMembers} needs them all. */
-  CompletableFuture<Void> checkMembers() {
+  public CompletableFuture<Void> checkMembers() {
     QuorumContext context = workers.getFirst().getContext();
     return CompletableFuture.runAsync(
         () -> {
           for (int nodeId : listMemberIds()) {
             if (!context.rpc().isReachable(nodeId)) {
               throw DatabaseException.createConflict(
-                  "--replace needs every node, but node " + nodeId + " is down.");
+                  "The command needs every node, but node " + nodeId + " is down.");
             }
           }
         },
@@ -50,7 +50,7 @@ final class FreezeCoordinator {
    * member confirms that, because one with older metadata could save a purge that the restore never
    * reads.
    */
-  CompletableFuture<Void> freezeMembers(long stagingId) {
+  public CompletableFuture<Void> freezeMembers(long stagingId) {
     return checkMembers()
         .thenCompose(
             _ -> callMembers((protocol, nodeId) -> protocol.awaitFrozen(nodeId, stagingId)));
@@ -63,31 +63,36 @@ final class FreezeCoordinator {
     return callMembers((protocol, nodeId) -> protocol.confirmPublished(nodeId, databaseId));
   }
 
-  /** Returns copies that together hold every purge which {@code deleting} can still save. */
-  CompletableFuture<List<StateReader.Source>> freezeCopies(DatabaseInfo deleting) {
+  /**
+   * Returns copies that together hold every purge which {@code database} can still save.
+   *
+   * @param operationId see {@code EditGate#awaitFrozen}
+   */
+  public CompletableFuture<List<StateReader.Source>> freezeCopies(
+      DatabaseInfo database, long operationId) {
     return Futures.concatenateAll(
-        IntStream.range(0, deleting.getShardCount())
-            .mapToObj(index -> freezeShard(deleting, index))
+        IntStream.range(0, database.getShardCount())
+            .mapToObj(index -> freezeShard(database, index, operationId))
             .toList());
   }
 
   private CompletableFuture<List<StateReader.Source>> freezeShard(
-      DatabaseInfo deleting, int shardIndex) {
+      DatabaseInfo database, int shardIndex, long operationId) {
     Replication worker =
-        workers.get(new ShardId(deleting.id(), shardIndex).getWorkerIndex(workers.size()));
+        workers.get(new ShardId(database.id(), shardIndex).getWorkerIndex(workers.size()));
     List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
-    for (int nodeId : deleting.placement().get(shardIndex)) {
+    for (int nodeId : database.placement().get(shardIndex)) {
       confirmations.add(
           callOnLoop(
                   worker,
                   protocol ->
                       worker.getContext().rpc().isReachable(nodeId)
-                          ? protocol.awaitFrozen(nodeId, deleting.id())
+                          ? protocol.awaitFrozen(nodeId, operationId)
                           : completedFuture(false))
               .exceptionally(_ -> false));
     }
     return Futures.collectAll(confirmations)
-        .thenApply(isFrozen -> selectSources(deleting, shardIndex, isFrozen));
+        .thenApply(isFrozen -> selectSources(database, shardIndex, isFrozen));
   }
 
   /**
@@ -95,18 +100,18 @@ final class FreezeCoordinator {
    * would miss. Each frozen copy is then scanned.
    */
   private static List<StateReader.Source> selectSources(
-      DatabaseInfo deleting, int shardIndex, List<Boolean> isFrozen) {
+      DatabaseInfo database, int shardIndex, List<Boolean> isFrozen) {
     List<StateReader.Source> frozen =
         IntStream.range(0, isFrozen.size())
             .filter(isFrozen::get)
-            .mapToObj(copyIndex -> new StateReader.Source(deleting, shardIndex, copyIndex))
+            .mapToObj(copyIndex -> new StateReader.Source(database, shardIndex, copyIndex))
             .toList();
     if (frozen.size() <= isFrozen.size() / 2) {
       throw DatabaseException.createUnavailable("Shard " + shardIndex + " has no quorum.");
     }
     return frozen.size() < isFrozen.size()
         ? frozen
-        : List.of(new StateReader.Source(deleting, shardIndex, ShardQuery.ANY_COPY));
+        : List.of(new StateReader.Source(database, shardIndex, ShardQuery.ANY_COPY));
   }
 
   /** Applies {@code call} to each member's node id on the loop of each worker. */

@@ -17,7 +17,6 @@ import io.purgedb.coordinator.job.Job;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.runtime.Futures;
-import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.shard.StateScan;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +62,7 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RestoreJob.class);
-  private static final int MAX_CONCURRENT_RESUMPTION_COUNT = 16;
+
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
   /** Counts polls instead of time, so that a pause of this node adds nothing. */
@@ -104,7 +103,11 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
           };
       case DatabaseState.RestoreFailed _ -> new Effect.AwaitClient(state);
       case DatabaseState.Published _ -> new Effect.ConfirmPublication();
-      case DatabaseState.Serving _, DatabaseState.Deleting _, DatabaseState.Retained _ -> null;
+      case DatabaseState.Serving _,
+          DatabaseState.Deleting _,
+          DatabaseState.Retained _,
+          DatabaseState.Linked _ ->
+          null;
     };
   }
 
@@ -142,7 +145,8 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
                   .thenApply(_ -> new Event.Confirmed())
               : completedFuture(new Event.Confirmed());
       case Effect.FollowUp _ ->
-          resumeOrders(database)
+          context
+              .resumeOrders(database)
               .thenCompose(
                   _ -> metadata.submit(ServerUuid.createChangeCommand(metadata.getCurrent())))
               .thenApply(_ -> new Event.Advanced(new DatabaseState.Serving()));
@@ -247,28 +251,6 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
                 DatabaseException.hasStatus(failure, 503)
                     ? CompletableFuture.failedFuture(failure)
                     : completedFuture(createFailureEvent(failure)));
-  }
-
-  /** A file may hold the receipt of an order without the record by which a search finds it. */
-  private CompletableFuture<Void> resumeOrders(DatabaseInfo database) {
-    TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_RESUMPTION_COUNT);
-    return context
-        .reader()
-        .listUnfinishedOrders(database)
-        .thenComposeAsync(
-            orderIds ->
-                Futures.awaitAll(
-                    orderIds.stream()
-                        .map(
-                            orderId ->
-                                limiter.submitTask(
-                                    () ->
-                                        context
-                                            .erasures()
-                                            .resumeOrder(database, orderId)
-                                            .whenCompleteAsync((_, _) -> {}, context.loop())))
-                        .toList()),
-            context.loop());
   }
 
   /**

@@ -26,7 +26,6 @@ import io.purgedb.selector.JsonTrees;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -188,7 +187,7 @@ public final class RestoreService {
                 context
                     .transfer()
                     .endPurgedAccounts(staging, included)
-                    .thenCompose(_ -> defineIndexes(staging, included))
+                    .thenCompose(_ -> context.defineIndexes(staging, included))
                     .thenApply(indexErrors -> createResult(reported, keepIds, indexErrors)))
         .thenCompose(
             result ->
@@ -286,35 +285,11 @@ public final class RestoreService {
                     .toList());
   }
 
-  private CompletableFuture<Map<String, String>> defineIndexes(
-      DatabaseInfo staging, List<Document> documents) {
-    Map<String, String> errors = new TreeMap<>();
-    CompletableFuture<?> last = completedFuture(null);
-    for (Document document : documents) {
-      if (Document.isDesignId(document.id())) {
-        String designId = new String(document.id(), UTF_8);
-        last =
-            last.thenCompose(_ -> context.indexes().synchronize(staging, designId))
-                .exceptionally(
-                    failure -> {
-                      if (!DatabaseException.hasStatus(failure, 400)) {
-                        DatabaseException.requireStatus(failure, 413);
-                      }
-                      errors.put(
-                          designId,
-                          ((DatabaseException) DatabaseException.unwrap(failure)).getReason());
-                      return staging;
-                    });
-      }
-    }
-    return last.thenApply(_ -> errors);
-  }
-
   /**
    * A replicator that finds its session in both checkpoints resumes from the source's sequence, and
    * would never resend what the restore discarded.
    */
-  private static boolean isReplicationCheckpoint(Document document) {
+  public static boolean isReplicationCheckpoint(Document document) {
     Set<String> memberNames = Set.of("session_id", "history");
     Leaf winner = document.getWinner();
     return winner != null

@@ -11,16 +11,18 @@ import io.purgedb.model.Timelines;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.StateScan;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Reads the states and rules of a database in the form in which they leave it. Thread-safe. */
-final class StateReader {
+public final class StateReader {
   /** Receives a page of one shard, and returns whether the scan of that shard continues. */
   @FunctionalInterface
   interface PageVisitor {
@@ -28,7 +30,7 @@ final class StateReader {
   }
 
   /** One copy of a shard, or {@link ShardQuery#ANY_COPY}. */
-  record Source(DatabaseInfo database, int shardIndex, int copyIndex) {}
+  public record Source(DatabaseInfo database, int shardIndex, int copyIndex) {}
 
   private static final int MAX_CONCURRENT_SCAN_COUNT = 8;
 
@@ -43,7 +45,7 @@ final class StateReader {
     this.queries = queries;
   }
 
-  static List<Source> listShards(DatabaseInfo database) {
+  public static List<Source> listShards(DatabaseInfo database) {
     return IntStream.range(0, database.getShardCount())
         .mapToObj(index -> new Source(database, index, ShardQuery.ANY_COPY))
         .toList();
@@ -72,25 +74,62 @@ final class StateReader {
    */
   CompletableFuture<Boolean> scanSources(
       List<Source> sources, StateScan.Scope scope, PageVisitor visitor) {
-    TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_SCAN_COUNT);
-    // After one shard has exhausted its retries, the queued ones do not start.
-    CompletableFuture<Void> failure = new CompletableFuture<>();
+    return mapSources(
+            sources,
+            MAX_CONCURRENT_SCAN_COUNT,
+            source -> new ShardScan(source, scope, ShardPosition.INITIAL, visitor).startScan())
+        .thenApply(isComplete -> !isComplete.contains(false));
+  }
+
+  /** Visits the states that changed after {@code since}, and returns the next scan's position. */
+  public CompletableFuture<ShardPosition> scanChanges(
+      Source source,
+      StateScan.Scope scope,
+      ShardPosition since,
+      Function<List<Document>, CompletableFuture<?>> visitor) {
+    ShardScan scan =
+        new ShardScan(
+            source, scope, since, (_, states) -> visitor.apply(states).thenApply(_ -> true));
+    return scan.startScan().thenApply(_ -> scan.cursor.head());
+  }
+
+  /**
+   * Returns the position after the saved changes of each shard, preferably from {@code copyIndex}.
+   */
+  public CompletableFuture<List<ShardPosition>> readHeads(DatabaseInfo database, int copyIndex) {
+    return queries.readHeads(
+        queries.getMetadata().getCurrent().getCurrentState(database), copyIndex);
+  }
+
+  /** Runs {@code task} on the loop. After one has failed, the queued ones do not start. */
+  public <T> CompletableFuture<List<T>> mapSources(
+      List<Source> sources, int maxConcurrentCount, Function<Source, CompletableFuture<T>> task) {
+    TaskLimiter limiter = new TaskLimiter(maxConcurrentCount);
+    CompletableFuture<T> failure = new CompletableFuture<>();
+    Function<Source, CompletableFuture<T>> start =
+        source ->
+            failure.isDone()
+                ? failure
+                : task.apply(source)
+                    .whenCompleteAsync(
+                        (_, cause) -> {
+                          if (cause != null) {
+                            failure.completeExceptionally(cause);
+                          }
+                        },
+                        loop);
     return completedFuture(sources)
         .thenComposeAsync(
             _ ->
                 Futures.collectAll(
                     sources.stream()
-                        .map(
-                            source ->
-                                limiter.submitTask(
-                                    new ShardScan(source, scope, visitor, failure)::startScan))
+                        .map(source -> limiter.submitTask(() -> start.apply(source)))
                         .toList()),
-            loop)
-        .thenApply(isComplete -> !isComplete.contains(false));
+            loop);
   }
 
   /** Returns the ids of the erasure orders whose receipts are not final. */
-  CompletableFuture<List<String>> listUnfinishedOrders(DatabaseInfo database) {
+  public CompletableFuture<List<String>> listUnfinishedOrders(DatabaseInfo database) {
     Set<String> orderIds = new TreeSet<>();
     return scanSources(
             listShards(database),
@@ -110,27 +149,21 @@ final class StateReader {
     private final Source source;
     private final StateScan.Scope scope;
     private final PageVisitor visitor;
-    private final CompletableFuture<Void> failure;
+    private final ShardPosition since;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
     private StateScan.Cursor cursor;
     private int failureCount;
 
-    ShardScan(
-        Source source,
-        StateScan.Scope scope,
-        PageVisitor visitor,
-        CompletableFuture<Void> failure) {
+    ShardScan(Source source, StateScan.Scope scope, ShardPosition since, PageVisitor visitor) {
       this.source = source;
       this.scope = scope;
       this.visitor = visitor;
-      this.failure = failure;
+      this.since = since;
       cursor = StateScan.Cursor.createStart(source.copyIndex());
     }
 
     CompletableFuture<Boolean> startScan() {
-      if (failure.isDone()) {
-        return CompletableFuture.failedFuture(failure.exceptionNow());
-      }
+
       continueScan();
       return result;
     }
@@ -143,7 +176,6 @@ final class StateReader {
           .whenCompleteAsync(
               (continuesScan, cause) -> {
                 if (cause != null) {
-                  failure.completeExceptionally(cause);
                   result.completeExceptionally(cause);
                 } else if (continuesScan && !cursor.isFinished()) {
                   continueScan();
@@ -159,7 +191,7 @@ final class StateReader {
         cursor = StateScan.Cursor.createStart(source.copyIndex());
       }
       DatabaseInfo database = queries.getMetadata().getCurrent().getCurrentState(source.database());
-      return readPage(database, source.shardIndex(), new StateScan.Request(scope, cursor))
+      return readPage(database, source.shardIndex(), new StateScan.Request(scope, cursor, since))
           .thenComposeAsync(
               page -> {
                 failureCount = 0;

@@ -23,8 +23,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Stores states, rules and chunks in a staging database or a retained registry. Thread-safe. */
-final class StateWriter {
+/**
+ * Stores states, rules and chunks in a staging database, standby or retained registry. Thread-safe.
+ */
+public final class StateWriter {
   private final DocumentCoordinator coordinator;
 
   StateWriter(DocumentCoordinator coordinator) {
@@ -32,7 +34,7 @@ final class StateWriter {
   }
 
   /** Returns the state of {@code key} with its full history. */
-  CompletableFuture<Document> readState(DatabaseInfo database, DocumentKey key) {
+  public CompletableFuture<Document> readState(DatabaseInfo database, DocumentKey key) {
     return coordinator.runOnWorker(
         database.getShard(key),
         (worker, replicaSet) -> worker.read(replicaSet, key, new byte[0], true));
@@ -41,10 +43,13 @@ final class StateWriter {
   /** Merges {@code states}, and drops the leaves that are unresolved. */
   CompletableFuture<List<UnresolvedDocument>> storeStates(
       DatabaseInfo target, List<Document> states) {
+    return storeStates(target, states, RestoreProtocol.Mode.STORE_ALL);
+  }
+
+  public CompletableFuture<List<UnresolvedDocument>> storeStates(
+      DatabaseInfo target, List<Document> states, RestoreProtocol.Mode mode) {
     return mergeInputs(
-        target,
-        states.stream().map(state -> new RestoreInput(state, null, false)).toList(),
-        RestoreProtocol.Mode.STORE_ALL);
+        target, states.stream().map(state -> new RestoreInput(state, null, false)).toList(), mode);
   }
 
   /**
@@ -89,15 +94,29 @@ final class StateWriter {
   }
 
   CompletableFuture<Void> storeChunk(DatabaseInfo staging, DocumentKey owner, byte[] bytes) {
-    long chunkId = Chunks.computeHash(owner, bytes).id();
+    return coordinator
+        .runOnWorker(
+            staging.getShard(owner),
+            (worker, replicaSet) -> worker.read(replicaSet, owner, new byte[0], false))
+        .thenCompose(stored -> storeChunk(staging, stored, bytes));
+  }
+
+  /** Fails with status 503 if a purge has followed the state {@code owner}. */
+  public CompletableFuture<Void> storeChunk(DatabaseInfo target, Document owner, byte[] bytes) {
+    long chunkId = Chunks.computeHash(owner.key(), bytes).id();
     return coordinator.runOnWorker(
-        staging.getShard(owner),
+        target.getShard(owner.key()),
         (worker, replicaSet) ->
-            worker
-                .read(replicaSet, owner, new byte[0], false)
-                .thenCompose(
-                    stored ->
-                        worker.getChunkClient().storeChunk(replicaSet, stored, chunkId, bytes)));
+            worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes));
+  }
+
+  /** Stores the rules in their own shard only. */
+  public CompletableFuture<?> storeShardRules(
+      DatabaseInfo target, RuleBatch batch, RestoreProtocol.Mode mode) {
+    return coordinator.runOnWorker(
+        new ShardId(target.id(), batch.shardIndex()),
+        (worker, replicaSet) ->
+            worker.getRestoreProtocol().storeRules(replicaSet, batch.rules(), mode));
   }
 
   CompletableFuture<Void> storeRules(DatabaseInfo target, RuleBatch batch) {
@@ -108,9 +127,7 @@ final class StateWriter {
       List<Rule> rules = index == batch.shardIndex() ? batch.rules() : selectorRules;
       if (!rules.isEmpty()) {
         calls.add(
-            coordinator.runOnWorker(
-                new ShardId(target.id(), index),
-                (worker, replicaSet) -> worker.getRestoreProtocol().storeRules(replicaSet, rules)));
+            storeShardRules(target, new RuleBatch(index, rules), RestoreProtocol.Mode.STORE_ALL));
       }
     }
     return Futures.awaitAll(calls);

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
@@ -72,7 +73,9 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
     if (isEnforced) {
       return new Entry(request, empty.withError(OrderFailures.INCOMPLETE_FILE, false), false);
     }
-    return request.databaseInstance() == null || RestoreRules.isRestored(records.database())
+    return request.databaseInstance() == null
+            || RestoreRules.isRestored(records.database())
+            || records.database().getState() instanceof DatabaseState.Linked
         ? new Entry(request, empty, true)
         : new Entry(request, empty.withError(OrderFailures.DATABASE_DELETED, true), false);
   }

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -14,8 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +31,7 @@ import java.util.stream.Stream;
 final class DatabaseAudit {
   private static final class AuditedOrder {
     final OrderRecord.Submission submission;
+    final String auditId;
     final BitSet shards = new BitSet();
 
     /** Whether {@code result} needs only every copy to be available, and no erasure. */
@@ -40,8 +44,9 @@ final class DatabaseAudit {
 
     int storedObligationsHash;
 
-    AuditedOrder(OrderRecord.Submission submission, boolean awaitsOnlyCopies) {
-      this.submission = submission;
+    AuditedOrder(OrderRecord order, boolean awaitsOnlyCopies) {
+      submission = order.submission();
+      auditId = LinkedOrders.formatAuditId(order);
       this.awaitsOnlyCopies = awaitsOnlyCopies;
       submission.shards().forEach(shards::set);
     }
@@ -67,6 +72,7 @@ final class DatabaseAudit {
   private final EventLoop loop;
   private final OrderRecords records;
   private final ClusterAudit audit;
+  private final StandbyConfirmations standby;
   private final long sessionId;
   private final SortedMap<String, AuditedOrder> ordersById = new TreeMap<>();
 
@@ -81,7 +87,9 @@ final class DatabaseAudit {
   private CompletableFuture<?> progressWrites = completedFuture(null);
   private boolean isRunning;
 
-  DatabaseAudit(EventLoop loop, OrderRecords records, ClusterAudit audit) {
+  DatabaseAudit(
+      EventLoop loop, OrderRecords records, ClusterAudit audit, StandbyConfirmations standby) {
+    this.standby = standby;
     this.loop = loop;
     this.records = records;
     this.audit = audit;
@@ -93,12 +101,12 @@ final class DatabaseAudit {
    * the disks that no audit reaches. Fails with status 404 if the database is deleted or replaced.
    */
   CompletableFuture<List<UnerasedDisk>> awaitErasure(OrderRecord order) {
-    return addOrder(new AuditedOrder(order.submission(), false));
+    return addOrder(new AuditedOrder(order, false));
   }
 
   /** Completes once every copy answers and is current. Meanwhile {@code order} has obligations. */
   CompletableFuture<?> awaitCopies(OrderRecord order) {
-    return addOrder(new AuditedOrder(order.submission(), true));
+    return addOrder(new AuditedOrder(order, true));
   }
 
   boolean isIdle() {
@@ -201,6 +209,12 @@ final class DatabaseAudit {
 
   private CompletableFuture<Void> applyFindings(
       ClusterAudit.Round round, ClusterAudit.Findings findings) {
+    standby.pollStandby(
+        findings.database(),
+        ordersById.values().stream()
+            .filter(order -> !order.awaitsOnlyCopies)
+            .map(order -> order.auditId)
+            .collect(Collectors.toCollection(TreeSet::new)));
     List<AuditedOrder> cleanOrders = new ArrayList<>();
     for (int index = 0; index < groups.size(); index++) {
       List<Obligation> owed = findings.obligationsByGroup().get(index);
@@ -214,6 +228,14 @@ final class DatabaseAudit {
         } else if (order.submission.namesDesignDocument()
             && !findings.metadataObligations().isEmpty()) {
           order.groupObligations = findings.metadataObligations();
+        } else if (awaitsStandby(findings.database(), order)) {
+          order.groupObligations =
+              List.of(
+                  new Obligation(
+                      Obligation.PEER_CLUSTER_NODE,
+                      Obligation.Task.ERASE_STANDBY,
+                      null,
+                      order.submission.shards()));
         } else {
           cleanOrders.add(order);
         }
@@ -231,10 +253,20 @@ final class DatabaseAudit {
                 task -> loop.execute(WorkClass.QUERY, task));
   }
 
+  private boolean awaitsStandby(DatabaseInfo database, AuditedOrder order) {
+    return !order.awaitsOnlyCopies && standby.isAwaited(database, order.auditId);
+  }
+
+  /** A standby that is added after the latest metadata was read receives no purged document. */
   private void finishOrders(List<AuditedOrder> cleanOrders, BitSet changedShards) {
+    DatabaseInfo database = records.getCurrentDatabase();
     for (AuditedOrder order : cleanOrders) {
-      if (!order.shards.intersects(changedShards)) {
-        order.result.complete(audit.listUnerasedDisks(order.submission.namesDesignDocument()));
+      if (!order.shards.intersects(changedShards) && !awaitsStandby(database, order)) {
+        order.result.complete(
+            Stream.concat(
+                    audit.listUnerasedDisks(order.submission.namesDesignDocument()).stream(),
+                    standby.listUnerasedDisks(database, order.auditId).stream())
+                .toList());
       }
     }
   }

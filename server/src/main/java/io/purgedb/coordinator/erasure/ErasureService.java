@@ -173,6 +173,10 @@ public final class ErasureService {
     return Receipt.describeOrder(OrderRecords.parseRecord(document));
   }
 
+  public LinkedOrders getLinkedOrders() {
+    return new LinkedOrders(scheduler, this::openRecords);
+  }
+
   /** Submits a standing order. */
   public CompletableFuture<Receipt> submitOrder(
       DatabaseInfo database, Scope scope, String reference, String user) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param shards the indexes of the shards that the task concerns, in ascending order
  */
 public record Obligation(int node, Task task, @Nullable String consumer, List<Integer> shards) {
+  /** Stands for the nodes of the peer cluster. */
+  static final int PEER_CLUSTER_NODE = -1;
+
   /** The kinds of work. */
   public enum Task {
     /** The node does not answer, so nothing is known about its files. */
@@ -38,7 +41,9 @@ public record Obligation(int node, Task task, @Nullable String consumer, List<In
     /** The purge records are released, but their ids are not overwritten yet. */
     ERASE_PURGE_RECORDS,
     /** The node holds a staging copy of an unfinished restore, which the purges did not reach. */
-    FINISH_RESTORE
+    FINISH_RESTORE,
+    /** The standby has yet to receive the purges and to erase its files. */
+    ERASE_STANDBY
   }
 
   private static final Comparator<Obligation> GROUP_ORDER =

@@ -154,13 +154,19 @@ record OrderPlanner(
             request -> checkMatches(request, scope).thenApply(_ -> new Plan(request, Map.of())));
   }
 
-  private OrderRequest createSelectorRequest(
-      String orderId, ErasureService.Order order, ErasureService.SelectorScope scope) {
-    HashedPartition partition = hashPartition(scope);
+  static List<Integer> listSelectorShards(
+      OrderRecords records, String orderId, @Nullable HashedPartition partition) {
     IntStream shards =
         partition == null
             ? IntStream.range(0, records.database().getShardCount())
             : IntStream.of(partition.shardIndex(), records.getRequestShard(orderId));
+    return shards.sorted().distinct().boxed().toList();
+  }
+
+  private OrderRequest createSelectorRequest(
+      String orderId, ErasureService.Order order, ErasureService.SelectorScope scope) {
+    HashedPartition partition = hashPartition(scope);
+
     OrderRecord.Submission submission =
         new OrderRecord.Submission(
             orderId,
@@ -173,7 +179,7 @@ record OrderPlanner(
             0L,
             records.deriveDigestKey(orderId).digestSelector(scope.selector()),
             false,
-            shards.sorted().distinct().boxed().toList(),
+            listSelectorShards(records, orderId, partition),
             partition,
             digestPartition(orderId, scope),
             false);

@@ -78,7 +78,11 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Returns the index of the shard that holds the order's request. */
   int getRequestShard(String orderId) {
-    return database.getShard(database.computeKey(createOpenId(orderId, REQUEST_SUFFIX))).index();
+    return database.getShard(database.computeKey(createRequestId(orderId))).index();
+  }
+
+  static byte[] createRequestId(String orderId) {
+    return createOpenId(orderId, REQUEST_SUFFIX);
   }
 
   /** Returns a value that differs for a restored database and for a retained registry. */
@@ -356,7 +360,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         .thenApply(_ -> rows);
   }
 
-  private CompletableFuture<Optional<OrderRecord>> findRecord(String orderId) {
+  CompletableFuture<Optional<OrderRecord>> findRecord(String orderId) {
     return openRecord(orderId).readValue();
   }
 

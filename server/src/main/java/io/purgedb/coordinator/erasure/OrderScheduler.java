@@ -30,6 +30,7 @@ final class OrderScheduler implements JobSource {
   final OrderResources resources;
   final BatchService batches;
   final RuleEnforcer enforcer;
+  final CompletableFuture<LinkedOrders.StandbyAudit> standbyAudit = new CompletableFuture<>();
   private final JobRunner jobs;
   private final ClusterAudit clusterAudit;
   private final Function<DatabaseInfo, OrderRecords> recordsFactory;
@@ -133,7 +134,13 @@ final class OrderScheduler implements JobSource {
   DatabaseAudit getAudit(OrderRecords records) {
     auditsByDatabase.values().removeIf(DatabaseAudit::isIdle);
     return auditsByDatabase.computeIfAbsent(
-        records.database().id(), _ -> new DatabaseAudit(resources.loop(), records, clusterAudit));
+        records.database().id(),
+        _ ->
+            new DatabaseAudit(
+                resources.loop(),
+                records,
+                clusterAudit,
+                new StandbyConfirmations(resources.loop(), standbyAudit)));
   }
 
   /** Returns an empty list unless this node has audited the order. */

@@ -15,6 +15,10 @@ public record UnerasedDisk(int node, Cause cause) {
     /** The node has started on an empty, older or copied data directory. */
     DIRECTORY_REPLACED,
     /** The node's file system leaves overwritten bytes on the device. */
-    OVERWRITE_INEFFECTIVE
+    OVERWRITE_INEFFECTIVE,
+    /** The former primary has not rejoined since a forced promotion. */
+    FORMER_PRIMARY,
+    /** A standby or former primary was removed without its erasure. */
+    PEER_DETACHED
   }
 }

@@ -40,6 +40,7 @@ import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.StateScan;
 import io.purgedb.shard.SummaryEvaluator.ShardSummary;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -290,6 +291,18 @@ public final class QueryService {
                 answers.stream()
                     .flatMap(answer -> answer.result().stream())
                     .collect(Collectors.toSet()));
+  }
+
+  /** Returns the position after the saved changes of each shard, in shard order. */
+  public CompletableFuture<List<ShardPosition>> readHeads(DatabaseInfo database, int copyIndex) {
+    return watcher
+        .readSummaries(database, ShardQuery.getAllShards(database), copyIndex)
+        .thenApply(
+            summaries ->
+                summaries.stream()
+                    .sorted(Comparator.comparingInt(ShardSummary::shard))
+                    .map(ShardSummary::head)
+                    .toList());
   }
 
   /** Returns the next page of the stored states of one shard. */

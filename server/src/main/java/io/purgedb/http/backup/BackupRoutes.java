@@ -25,8 +25,6 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
-import io.purgedb.http.auth.SecurityObject;
-import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
@@ -35,7 +33,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -46,14 +43,7 @@ import java.util.function.BiFunction;
  * request is idempotent, and those with a body use PUT, which no HTML form can send.
  */
 public final class BackupRoutes {
-  /** Other properties, such as registered consumers, refer to the copies of the former database. */
-  private static final Set<String> SETTINGS =
-      Set.of(
-          SecurityObject.PROPERTY_NAME,
-          DatabaseInfo.ACCESS_LOG_PROPERTY,
-          CompatibilityRoutes.PURGED_INFOS_LIMIT);
-
-  private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
+  static final String BINARY_CONTENT_TYPE = "application/octet-stream";
 
   private final BackupService backups;
   private final RestoreService restores;
@@ -340,7 +330,7 @@ public final class BackupRoutes {
 
   private static Map<String, String> selectSettings(Map<String, String> properties) {
     Map<String, String> settings = new TreeMap<>(properties);
-    settings.keySet().retainAll(SETTINGS);
+    settings.keySet().retainAll(RestoreRules.SETTINGS);
     return settings;
   }
 

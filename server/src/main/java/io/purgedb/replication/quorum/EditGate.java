@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.runtime.EventLoop;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Refuses the edits of read-only databases, and counts the admitted edits that lack a verdict. */
@@ -27,6 +30,7 @@ public final class EditGate {
   private Set<Long> readOnlyIds = Set.of();
   private Set<Long> deletingIds = Set.of();
   private Map<Long, DatabaseLifecycle> hiddenLifecyclesById = Map.of();
+  private Map<Long, DatabaseInfo> linkedDatabasesById = Map.of();
   private long metadataVersion;
 
   public EditGate(EventLoop loop) {
@@ -40,6 +44,9 @@ public final class EditGate {
             .filter(database -> !database.getState().isServing())
             .collect(Collectors.toMap(DatabaseInfo::id, DatabaseInfo::lifecycle));
     metadataVersion = metadata.version();
+    linkedDatabasesById =
+        LinkRules.listLinkedDatabases(metadata).stream()
+            .collect(Collectors.toMap(DatabaseInfo::id, database -> database));
     deletingIds =
         metadata.databases().listHidden().stream()
             .filter(DeletionRules::isDeleting)
@@ -58,7 +65,10 @@ public final class EditGate {
   public void checkWritable(long databaseId) {
     checkNotDeleting(databaseId);
     if (!readOnlyIds.isEmpty() && readOnlyIds.contains(databaseId)) {
-      throw Refusals.createCopyUnavailable("A restore is replacing the database.");
+      throw Refusals.createCopyUnavailable(
+          linkedDatabasesById.containsKey(databaseId)
+              ? "The standby of the database is being promoted."
+              : "A restore is replacing the database.");
     }
   }
 
@@ -77,6 +87,14 @@ public final class EditGate {
             : state instanceof DatabaseState.Retained;
     if (!isAccepted) {
       throw Refusals.createCopyUnavailable("No restore or deletion is filling the database.");
+    }
+  }
+
+  /** Keeps a delayed request of the peer cluster from changing a database in another phase. */
+  void checkLinkPhase(long databaseId, Predicate<LinkPhase> isExpected) {
+    DatabaseInfo database = linkedDatabasesById.get(databaseId);
+    if (database == null || !LinkRules.hasPhase(database, isExpected)) {
+      throw Refusals.createCopyUnavailable("The database accepts no state of the peer cluster.");
     }
   }
 
@@ -109,18 +127,27 @@ public final class EditGate {
    * can.
    *
    * @param operationId the id of the staging database that replaces the frozen one, or of a
-   *     database that is being deleted. The freeze of another restore does not count, because its
-   *     abort may follow
+   *     database that is being deleted, or the state version of a linked one. The freeze of another
+   *     restore does not count, because its abort may follow
    */
   CompletableFuture<Void> awaitFrozen(long operationId) {
+    for (DatabaseInfo linked : linkedDatabasesById.values()) {
+      if (linked.lifecycle().stateVersion() == operationId && readOnlyIds.contains(linked.id())) {
+        return awaitVerdicts(operationId, linked.id());
+      }
+    }
     DatabaseLifecycle lifecycle =
         hiddenLifecyclesById.getOrDefault(operationId, DatabaseLifecycle.CREATED);
     if (!deletingIds.contains(operationId) && !lifecycle.freezesReplacedDatabase()) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable("A node has not yet frozen the database."));
     }
+    return awaitVerdicts(operationId, lifecycle.replacedId());
+  }
+
+  private CompletableFuture<Void> awaitVerdicts(long operationId, long frozenId) {
     return pendingCountsByDatabase.containsKey(operationId)
-            || pendingCountsByDatabase.containsKey(lifecycle.replacedId())
+            || pendingCountsByDatabase.containsKey(frozenId)
         ? loop.delay(POLL_PERIOD_NANOS).thenCompose(_ -> awaitFrozen(operationId))
         : completedFuture(null);
   }

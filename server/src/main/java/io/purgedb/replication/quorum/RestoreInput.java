@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RestoreInput(Document state, @Nullable Document live, boolean isKept) {
   /** The state to store. {@code unresolved} is present even if its leaves were kept. */
-  record Result(Document state, @Nullable UnresolvedDocument unresolved) {}
+  public record Result(Document state, @Nullable UnresolvedDocument unresolved) {}
 
   /**
    * Returns {@code state}, or only covers if one of its leaves violates a rule. An order purges
@@ -37,7 +37,7 @@ public record RestoreInput(Document state, @Nullable Document live, boolean isKe
     return violations.isEmpty() ? state : RestoreMerge.suppressLeaves(state, violations::contains);
   }
 
-  Result mergeInto(Document stored, RuleSet rules) {
+  public Result mergeInto(Document stored, RuleSet rules) {
     RestoreMerge merge = RestoreMerge.mergeStates(stored, purgeViolations(state, rules), live);
     byte[] id = (stored.leaves().isEmpty() ? state : stored).id();
     if (merge.outcome() == RestoreMerge.Outcome.CLEAN || HiddenIds.isHidden(id)) {

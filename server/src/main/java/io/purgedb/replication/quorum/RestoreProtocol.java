@@ -2,6 +2,7 @@ package io.purgedb.replication.quorum;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentCodec;
@@ -39,7 +40,13 @@ public final class RestoreProtocol {
     STORE_RESOLVED,
     /** Also the conflicts. */
     STORE_UNAMBIGUOUS,
-    STORE_ALL;
+    STORE_ALL,
+    /** Merges the states of the primary into a standby, like those of another copy. */
+    STREAM,
+    /** Merges states into a standby whose forced promotion has begun. */
+    PROMOTION,
+    /** Merges states into a promoted database. The caller has resolved them against a quorum. */
+    HANDOVER;
 
     private boolean storesResult(@Nullable UnresolvedDocument unresolved) {
       return switch (this) {
@@ -47,7 +54,7 @@ public final class RestoreProtocol {
         case STORE_RESOLVED -> unresolved == null;
         case STORE_UNAMBIGUOUS ->
             unresolved == null || unresolved.cause() != UnresolvedDocument.Cause.AMBIGUOUS;
-        case STORE_ALL -> true;
+        case STORE_ALL, STREAM, PROMOTION, HANDOVER -> true;
       };
     }
   }
@@ -135,9 +142,9 @@ public final class RestoreProtocol {
     return callCopies(replicaSet, new MergeRequest(replicaSet.getShard(), List.of(), inputs, mode));
   }
 
-  public CompletableFuture<MergeResult> storeRules(ReplicaSet replicaSet, List<Rule> rules) {
-    return callCopies(
-        replicaSet, new MergeRequest(replicaSet.getShard(), rules, List.of(), Mode.STORE_ALL));
+  public CompletableFuture<MergeResult> storeRules(
+      ReplicaSet replicaSet, List<Rule> rules, Mode mode) {
+    return callCopies(replicaSet, new MergeRequest(replicaSet.getShard(), rules, List.of(), mode));
   }
 
   /** Waits for every responsive copy, so that a restore leaves none behind. */
@@ -196,7 +203,14 @@ public final class RestoreProtocol {
   private CompletableFuture<MergeReply> mergeBatch(MergeRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     long databaseId = request.shard().databaseId();
-    gate.checkAcceptsStates(databaseId, request.inputs().stream().anyMatch(RestoreInput::isKept));
+    switch (request.mode()) {
+      case STREAM -> gate.checkLinkPhase(databaseId, LinkPhase::acceptsStream);
+      case PROMOTION -> gate.checkLinkPhase(databaseId, LinkPhase.PROMOTING::equals);
+      case HANDOVER -> gate.checkLinkPhase(databaseId, LinkPhase::acceptsHandover);
+      default ->
+          gate.checkAcceptsStates(
+              databaseId, request.inputs().stream().anyMatch(RestoreInput::isKept));
+    }
     writer.checkBacklog();
     long continuityId = copy.store.getContinuityId();
     CompletableFuture<List<RestoreInput.Result>> merges =
@@ -222,6 +236,11 @@ public final class RestoreProtocol {
 
   private CompletableFuture<RestoreInput.Result> mergeInput(
       ShardCopy copy, RestoreInput input, Mode mode) {
+    if (mode == Mode.STREAM || mode == Mode.PROMOTION || mode == Mode.HANDOVER) {
+      return writer
+          .merge(copy, input.state(), input.state().id(), MergePolicy.RESTORE)
+          .thenApply(_ -> new RestoreInput.Result(input.state(), null));
+    }
     return copy.store
         .load(input.state().key(), true)
         .thenCompose(

@@ -112,7 +112,7 @@ class RestoreJobTest extends RestoreTestBase {
 
     assertThat(restores.finishRestore(id))
         .isEqualTo(
-            new DatabaseState.RestoreFailed("--replace needs every node, but node 2 is down."));
+            new DatabaseState.RestoreFailed("The command needs every node, but node 2 is down."));
 
     assertThat(readRevisions("later")).hasSize(1);
     assertThat(pushRevision("new", "{}")).isNotNull();

@@ -1,0 +1,189 @@
+package io.purgedb.cli;
+
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.standby.LinkStatus;
+import io.purgedb.http.backup.StandbyRoutes;
+import io.purgedb.node.ConfigException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** The commands of {@code docs/guide/standby.md}. */
+@Command(
+    name = "standby",
+    description = "Keep databases in a second cluster, and promote them there.",
+    subcommands = {
+      StandbyCommand.Status.class,
+      StandbyCommand.Add.class,
+      StandbyCommand.Promote.class,
+      StandbyCommand.Rejoin.class,
+      StandbyCommand.Remove.class
+    })
+final class StandbyCommand {
+  private StandbyCommand() {}
+
+  private static JsonNode sendCommand(
+      ApiClient client, String action, String name, String query, Map<String, ?> body)
+      throws IOException, InterruptedException {
+    String path =
+        StandbyRoutes.PATH + "/" + action + "?db=" + ApiClient.encodeComponent(name) + query;
+    return Retries.callWithRetries(() -> client.sendJson("PUT", path, body));
+  }
+
+  /** Sends one request for each database, and stops at the first failure. */
+  abstract static class DatabaseAction implements Callable<Integer> {
+    @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+    @Parameters(paramLabel = "DB", arity = "1..*")
+    List<String> names = List.of();
+
+    /** Returns what to print after the name. */
+    abstract String runAction(ApiClient client, String name)
+        throws IOException, InterruptedException;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (ApiClient client = connection.createClient()) {
+        for (String name : names) {
+          System.out.println(name + ": " + runAction(client, name));
+        }
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "add", description = "On the primary: create a standby in the peer cluster.")
+  static final class Add extends DatabaseAction {
+    @Override
+    String runAction(ApiClient client, String name) throws IOException, InterruptedException {
+      sendCommand(client, "add", name, "", Map.of());
+      return "the standby exists. `standby status` shows when its first copy is complete.";
+    }
+  }
+
+  @Command(name = "promote", description = "On the standby: make it the primary.")
+  static final class Promote extends DatabaseAction {
+    @Option(names = "--force", description = "Do not wait for the primary and its last changes.")
+    boolean isForced;
+
+    @Option(
+        names = "--confirm-time",
+        paramLabel = "TIME",
+        description = "With --force: accept the lack of the writes and purges after TIME.")
+    @Nullable Instant confirmedTime;
+
+    @Override
+    String runAction(ApiClient client, String name) throws IOException, InterruptedException {
+      if (confirmedTime != null && !isForced) {
+        throw new ConfigException("--confirm-time needs --force");
+      }
+      sendCommand(
+          client,
+          isForced ? "force_promote" : "promote",
+          name,
+          confirmedTime == null ? "" : "&confirm_time=" + confirmedTime,
+          Map.of());
+      return "this cluster is the primary.";
+    }
+  }
+
+  @Command(name = "remove", description = "On the primary: erase the standby.")
+  static final class Remove extends DatabaseAction {
+    @Option(
+        names = "--force",
+        description =
+            "Change only this cluster: a primary serves on alone, and any other database is erased.")
+    boolean isForced;
+
+    @Override
+    String runAction(ApiClient client, String name) throws IOException, InterruptedException {
+      sendCommand(client, isForced ? "force_remove" : "remove", name, "", Map.of());
+      return "the link is removed.";
+    }
+  }
+
+  @Command(
+      name = "rejoin",
+      description = "On a former primary: list or resolve the documents that delay its handover.")
+  static final class Rejoin implements Callable<Integer> {
+    @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+    @Parameters(paramLabel = "DB")
+    String name = "";
+
+    @Option(
+        names = "--keep",
+        paramLabel = "FILE",
+        description = "Keep the unresolved documents whose ids FILE lists, under new revisions.")
+    @Nullable Path keepFile;
+
+    @Option(names = "--drop-unresolved", description = "Purge the other unresolved documents.")
+    boolean dropsUnresolved;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Map<String, ?> body =
+          Map.of("keep", keepFile == null ? List.of() : RestoreReport.readIds(keepFile));
+      try (ApiClient client = connection.createClient()) {
+        JsonNode ids =
+            sendCommand(client, "rejoin", name, "&drop_unresolved=" + dropsUnresolved, body)
+                .required("unresolved");
+        ids.forEach(id -> System.out.println(RestoreReport.formatId(id.asString())));
+        System.err.println(
+            ids.isEmpty()
+                ? name + " is a standby."
+                : ids.size() + " documents are unresolved. Use --keep and --drop-unresolved.");
+        return ids.isEmpty() ? 0 : PurgeDbCommand.FAILURE_EXIT_CODE;
+      }
+    }
+  }
+
+  @Command(name = "status", description = "Show the phase and the lag of each linked database.")
+  static final class Status extends AdminCommand<StandbyRoutes.StatusList> {
+    Status() {
+      super(StandbyRoutes.StatusList.class);
+    }
+
+    @Override
+    JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+      return client.getJson(StandbyRoutes.PATH);
+    }
+
+    @Override
+    boolean isSuccessful(StandbyRoutes.StatusList list) {
+      return list.standbys().stream()
+          .allMatch(status -> status.error() == null && status.completeThrough() != null);
+    }
+
+    @Override
+    void printResult(StandbyRoutes.StatusList list) {
+      if (list.standbys().isEmpty()) {
+        System.out.println("No database has a standby or is one.");
+      }
+      for (LinkStatus status : list.standbys()) {
+        System.out.printf(
+            "%s: %s; %s%s%n",
+            status.database(),
+            AdminJson.formatConstant(status.phase()),
+            status.completeThrough() == null
+                ? "no complete standby is known."
+                : String.format(
+                    Locale.ROOT,
+                    "the standby is complete through %s (lag %.1f s).",
+                    status.completeThrough(),
+                    status.lagSeconds()),
+            status.error() == null ? "" : " " + status.error());
+      }
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.purgedb.cluster;
+
+import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
+import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Routing;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata of a database that has a standby or is one. No request resolves a standby's name.
+ */
+public final class LinkRules {
+  /** The property of a database whose link was removed while its peer still held documents. */
+  public static final String DETACHED_PEER_PROPERTY = "_detached_peer";
+
+  /** The property that holds the metadata version of a database's last promotion. */
+  static final String PROMOTION_VERSION_PROPERTY = "_promotion_version";
+
+  private LinkRules() {}
+
+  /** Returns whether a standby follows its primary's property {@code name}. */
+  public static boolean isMirrored(String name) {
+    return RestoreRules.SETTINGS.contains(name)
+        || name.startsWith(LegalHoldRules.PROPERTY_PREFIX)
+        || name.equals(DETACHED_PEER_PROPERTY);
+  }
+
+  public static List<DatabaseInfo> listLinkedDatabases(ClusterMetadata state) {
+    return state.databases().values().stream()
+        .filter(database -> database.getState() instanceof Linked)
+        .toList();
+  }
+
+  /** Returns whether {@code database} is linked, in a phase that {@code isExpected} accepts. */
+  public static boolean hasPhase(DatabaseInfo database, Predicate<LinkPhase> isExpected) {
+    return database.getState() instanceof Linked link && isExpected.test(link.phase());
+  }
+
+  public static @Nullable DatabaseInfo findStandby(ClusterMetadata state, String name) {
+    return state.databases().get(Linked.NAME_PREFIX + name);
+  }
+
+  /** Throws status 503 if the peer cluster serves {@code name}. */
+  public static void checkNotStandby(ClusterMetadata state, String name) {
+    if (findStandby(state, name) != null) {
+      throw new DatabaseException(
+          503, "standby", "This cluster holds a standby of the database. Use the primary cluster.");
+    }
+  }
+
+  /**
+   * Throws status 409 if a deletion or replacement of {@code database} would not reach its peer.
+   */
+  static void checkNotLinked(DatabaseInfo database) {
+    if (database.getState() instanceof Linked) {
+      throw DatabaseException.createConflict(
+          "The database `%s` has a standby or is one. Run `purgedb standby remove` first."
+              .formatted(database.getPublicName()));
+    }
+  }
+
+  /** Returns the standby that {@code command} creates, or has created. */
+  static DatabaseInfo createStandby(ClusterMetadata state, MetadataCommand.CreateStandby command) {
+    MetadataRules.checkName(command.name());
+    MetadataRules.checkRange("q", command.shardCount(), 1, MetadataRules.MAX_SHARD_COUNT);
+    if (!Routing.isValidHashKey(command.hashKey())) {
+      throw DatabaseException.createBadRequest("The hash key has an invalid length.");
+    }
+    Linked link = new Linked(command.linkId(), 0, LinkPhase.STANDBY, Linked.NO_OWNER, 0);
+    for (DatabaseInfo other : state.databases().values()) {
+      if (other.getState().equals(link)) {
+        return other;
+      }
+      if (other.getPublicName().equals(command.name())
+          || Arrays.equals(other.hashKey(), command.hashKey())) {
+        throw DatabaseException.createConflict(
+            "The standby cluster has the database `%s`, with the same name or hash key."
+                .formatted(other.name()));
+      }
+    }
+    return placeStandby(state, command.name(), command.shardCount(), command.hashKey(), link);
+  }
+
+  /** Returns the database of {@code command} in its next state, or the one that replaces it. */
+  static DatabaseInfo changeLink(ClusterMetadata state, MetadataCommand.ChangeLink command) {
+    DatabaseInfo database = state.getDatabase(command.databaseId());
+    DatabaseState current = database.getState();
+    if (database.lifecycle().stateVersion() != command.expectedVersion()
+        || !(current instanceof Linked || current instanceof DatabaseState.Serving)
+        || RestoreRules.listStagingDatabases(state).stream()
+            .anyMatch(staging -> staging.lifecycle().replacedId() == database.id())) {
+      throw DatabaseException.createUnavailable(
+          "Another operation is changing the database `%s`.".formatted(database.getPublicName()));
+    }
+    // The document versions of a former primary are not comparable with those of the new one.
+    if (hasPhase(database, LinkPhase::isFormerPrimary)
+        && command.state() instanceof Linked next
+        && next.phase().acceptsStream()) {
+      return placeStandby(
+          state, database.getPublicName(), database.getShardCount(), database.hashKey(), next);
+    }
+    Map<String, String> properties = new TreeMap<>(database.properties());
+    if (command.state().isServing() && !current.isServing()) {
+      properties.put(PROMOTION_VERSION_PROPERTY, Long.toString(state.version() + 1));
+    }
+    return database.withLifecycle(
+        database.lifecycle().withState(command.state(), state.version() + 1),
+        database.indexes(),
+        Collections.unmodifiableMap(properties));
+  }
+
+  private static DatabaseInfo placeStandby(
+      ClusterMetadata state, String name, int shardCount, byte[] hashKey, Linked link) {
+    return MetadataRules.placeDatabase(
+        state,
+        name,
+        shardCount,
+        hashKey,
+        MetadataRules.DEFAULT_REVS_LIMIT,
+        Map.of(),
+        new DatabaseLifecycle(
+            link.linkId() + "/" + link.term(), false, 0, link, state.version() + 1));
+  }
+}

@@ -1,0 +1,227 @@
+package io.purgedb.coordinator.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.ServerUuid;
+import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
+import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.coordinator.backup.BackupContext;
+import io.purgedb.coordinator.job.Job;
+import io.purgedb.coordinator.job.JobStore;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does the work of one {@link LinkPhase}, and stores the next. The version of the state is the
+ * fencing token, and the peer refuses the messages of an earlier term.
+ */
+final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinkJob.class);
+  private static final long PASS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A planned promotion refuses edits for at most this long. */
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  private final LinkSession session;
+  private final BackupContext context;
+  private final Linked link;
+  private final long stateVersion;
+  private final CompletableFuture<Linked> nextState = new CompletableFuture<>();
+  private volatile String lastError = "";
+
+  LinkJob(LinkSession session) {
+    this.session = session;
+    context = session.context();
+    link = session.getLink();
+    stateVersion = session.database().lifecycle().stateVersion();
+  }
+
+  static boolean hasWork(LinkPhase phase) {
+    return phase != LinkPhase.STANDBY
+        && phase != LinkPhase.AWAITING_HANDOVER
+        && phase != LinkPhase.UNRESOLVED;
+  }
+
+  @Override
+  public Step<Linked, LinkPhase> step(Linked state, @Nullable Linked next) {
+    return next == null ? new Step<>(state, state.phase()) : new Step<>(next, null);
+  }
+
+  @Override
+  public CompletableFuture<Ownership<Linked>> acquireOwnership() {
+    return completedFuture(new Ownership<>(link, stateVersion));
+  }
+
+  @Override
+  public CompletableFuture<?> saveState(Linked state, long fencingToken) {
+    if (!session.isCurrent()) {
+      return completedFuture(null);
+    }
+    return session
+        .changeState(state, null)
+        .thenRun(
+            () ->
+                LOGGER.info(
+                    "Database {} is in the phase {}", session.database().id(), state.phase()));
+  }
+
+  @Override
+  public CompletableFuture<Linked> runEffect(LinkPhase phase, long fencingToken) {
+    if (phase == LinkPhase.DRAINING) {
+      context
+          .loop()
+          .schedule(
+              DRAIN_TIMEOUT.toNanos(), () -> nextState.complete(link.withPhase(LinkPhase.PRIMARY)));
+    }
+    startAttempt();
+    return nextState;
+  }
+
+  /** Repeats until an attempt returns another state, or the stored state has changed. */
+  private void startAttempt() {
+    if (nextState.isDone() || !session.isCurrent()) {
+      nextState.complete(link);
+      return;
+    }
+    completedFuture(session.database())
+        .thenCompose(this::runPhase)
+        .whenCompleteAsync(
+            (next, failure) -> {
+              if (failure != null) {
+                handleFailure(DatabaseException.unwrap(failure));
+              } else if (next.equals(link)) {
+                lastError = "";
+              } else {
+                nextState.complete(next);
+              }
+              context
+                  .loop()
+                  .schedule(
+                      WorkClass.BULK,
+                      failure == null ? PASS_DELAY_NANOS : RETRY_DELAY_NANOS,
+                      this::startAttempt);
+            },
+            context.loop());
+  }
+
+  private void handleFailure(Throwable cause) {
+    // The message of an unexpected exception could quote a document.
+    String reason = cause.getClass().getName();
+    if (cause instanceof DatabaseException error) {
+      reason = error.getReason();
+      if (link.phase().hasStandby() && error.getError().equals(PeerProtocol.PROMOTED_ERROR)) {
+        nextState.complete(link.withPhase(LinkPhase.HANDING_OVER));
+      }
+    }
+    if (!reason.equals(lastError)) {
+      lastError = reason;
+      LOGGER.warn(
+          "Database {} waits in the phase {}: {}", session.database().id(), link.phase(), reason);
+    }
+  }
+
+  private CompletableFuture<Linked> runPhase(DatabaseInfo database) {
+    return switch (link.phase()) {
+      case PRIMARY -> StreamPass.runPass(session).thenApply(_ -> link);
+      case DRAINING -> drainChanges(database).thenApply(_ -> link.withNextTerm(LinkPhase.DEMOTED));
+      case DEMOTED -> activatePeer().thenApply(_ -> link.withPhase(LinkPhase.STANDBY));
+      case PROMOTING ->
+          preparePromotion(database).thenApply(_ -> link.withPhase(LinkPhase.RESUMING_ORDERS));
+      case RESUMING_ORDERS ->
+          context
+              .resumeOrders(database)
+              .thenApply(_ -> link.withPhase(LinkPhase.AWAITING_HANDOVER));
+      case HANDING_OVER ->
+          Handover.runHandover(session, Resolution.NONE)
+              .thenApply(
+                  unresolvedIds ->
+                      unresolvedIds.isEmpty()
+                          ? link.withNextTerm(LinkPhase.DEMOTED)
+                          : link.withPhase(LinkPhase.UNRESOLVED));
+      case STANDBY, AWAITING_HANDOVER, UNRESOLVED ->
+          throw new IllegalStateException("the phase " + link.phase() + " has no job");
+    };
+  }
+
+  /** An unsaved change that stayed behind would make this database differ from the new primary. */
+  private CompletableFuture<?> drainChanges(DatabaseInfo database) {
+    return context
+        .freezes()
+        .freezeMembers(stateVersion)
+        .thenCompose(_ -> saveUnsavedChanges(database))
+        .thenCompose(
+            isComplete ->
+                isComplete
+                    ? StreamPass.runPass(session)
+                    : failedFuture(DatabaseException.createUnavailable("A copy does not answer.")));
+  }
+
+  /** A copy answers a query only once a peer has its changes. Returns whether all copies did. */
+  private CompletableFuture<Boolean> saveUnsavedChanges(DatabaseInfo database) {
+    return Futures.collectAll(
+            IntStream.range(0, database.placement().getFirst().size())
+                .mapToObj(
+                    copyIndex ->
+                        context
+                            .reader()
+                            .readHeads(database, copyIndex)
+                            .thenApply(
+                                heads ->
+                                    heads.stream().allMatch(head -> head.issuer() == copyIndex)))
+                .toList())
+        .thenApply(hasAnswered -> !hasAnswered.contains(false));
+  }
+
+  private CompletableFuture<?> activatePeer() {
+    return session
+        .callPeer(PeerProtocol.PREPARE_ACTIVATION, session.getSettings())
+        .thenCompose(session.openRecords(link.term())::storeCheckpoint)
+        .thenCompose(_ -> awaitLeaseExpiry())
+        .thenCompose(_ -> session.callPeer(PeerProtocol.ACTIVATE, true));
+  }
+
+  /** The command that demoted the database may have failed before its leases expired. */
+  private CompletableFuture<?> awaitLeaseExpiry() {
+    return context.metadata().submit(new MetadataCommand.RevokeLeases(session.database().id()));
+  }
+
+  private CompletableFuture<?> preparePromotion(DatabaseInfo database) {
+    return context
+        .freezes()
+        .freezeCopies(context.metadata().getCurrent().getCurrentState(database), stateVersion)
+        .thenCompose(_ -> saveUnsavedChanges(database))
+        .thenCompose(_ -> context.reader().listUnfinishedOrders(database))
+        .thenCompose(
+            orderIds ->
+                Futures.runInSequence(orderIds, orderId -> resetIncompleteOrder(database, orderId)))
+        .thenCompose(
+            _ ->
+                context
+                    .metadata()
+                    .submit(ServerUuid.createChangeCommand(context.metadata().getCurrent())));
+  }
+
+  private CompletableFuture<?> resetIncompleteOrder(DatabaseInfo database, String orderId) {
+    return context
+        .erasures()
+        .getLinkedOrders()
+        .createResetStates(database, orderId, session.openRecords(link.term())::isOrderReceived)
+        .thenCompose(
+            // A former owner must not reset an order that has continued since.
+            states ->
+                context.writer().storeStates(database, states, RestoreProtocol.Mode.PROMOTION));
+  }
+}

@@ -1,0 +1,160 @@
+package io.purgedb.coordinator.standby;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.erasure.UnerasedDisk;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.shard.StateScan;
+import io.purgedb.transport.Codec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The messages between two clusters. Each is a {@link Header} and a request, and is idempotent. */
+final class PeerProtocol {
+  /** {@code term} is that of the sender. */
+  record Header(int methodId, String linkId, long term) {}
+
+  record Creation(String name, int shardCount, byte[] hashKey) {}
+
+  /** The settings of the primary in its metadata version {@code version}. */
+  record Settings(long version, int revsLimit, Map<String, String> properties) {
+    static Settings selectFrom(DatabaseInfo database, long version) {
+      Map<String, String> properties = new TreeMap<>(database.properties());
+      properties.keySet().removeIf(name -> !LinkRules.isMirrored(name));
+      return new Settings(version, database.revsLimit(), properties);
+    }
+  }
+
+  /** {@code removalDigest} is that of the receiver's state of the chunks' owner. */
+  record MissingChunks(long removalDigest, long[] chunkIds) {}
+
+  record Chunk(DocumentKey owner, long removalDigest, byte[] bytes) {}
+
+  record AuditIds(List<String> ids) {}
+
+  /** For each order that the standby has erased, the disks that its audit did not reach. */
+  record ErasedOrders(Map<String, List<UnerasedDisk>> disksByAuditId) {}
+
+  /** The error with which a database answers its former primary after a forced promotion. */
+  static final String PROMOTED_ERROR = "standby_promoted";
+
+  static final Codec<Header> HEADER = AdminJson.createCodec(Header.class);
+
+  static final PeerMethod<Creation, Boolean> CREATE =
+      PeerMethod.createForJson(1, Creation.class, Boolean.class);
+
+  /** Fails with status 503 until no node has a file of the standby. */
+  static final PeerMethod<Boolean, Boolean> DROP =
+      new PeerMethod<>(2, Codec.BOOLEAN, Codec.BOOLEAN);
+
+  static final PeerMethod<Settings, Checkpoint> BEGIN_PASS =
+      PeerMethod.createForJson(3, Settings.class, Checkpoint.class);
+
+  static final PeerMethod<List<Document>, Boolean> STORE_STATES =
+      new PeerMethod<>(4, StateScan.DOCUMENTS, Codec.BOOLEAN);
+
+  static final PeerMethod<RuleBatch, Boolean> STORE_RULES =
+      new PeerMethod<>(5, RuleBatch.CODEC, Codec.BOOLEAN);
+
+  static final PeerMethod<Checkpoint, Boolean> STORE_CHECKPOINT =
+      PeerMethod.createForJson(6, Checkpoint.class, Boolean.class);
+
+  static final PeerMethod<Boolean, Checkpoint> READ_CHECKPOINT =
+      PeerMethod.createForJson(7, Boolean.class, Checkpoint.class);
+
+  static final PeerMethod<Document, MissingChunks> FIND_MISSING_CHUNKS =
+      new PeerMethod<>(
+          8,
+          new Codec<>(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument),
+          AdminJson.createCodec(MissingChunks.class));
+
+  static final PeerMethod<Chunk, Boolean> STORE_CHUNK =
+      new PeerMethod<>(
+          9,
+          new Codec<>(
+              (buffer, chunk) -> {
+                DocumentCodec.writeKey(buffer, chunk.owner());
+                Encoding.writeBytes(buffer.writeLong(chunk.removalDigest()), chunk.bytes());
+              },
+              buffer ->
+                  new Chunk(
+                      DocumentCodec.readKey(buffer),
+                      buffer.readLong(),
+                      Encoding.readBytes(buffer))),
+          Codec.BOOLEAN);
+
+  /** Takes orders that were saved before the call. */
+  static final PeerMethod<AuditIds, ErasedOrders> AUDIT_ORDERS =
+      PeerMethod.createForJson(10, AuditIds.class, ErasedOrders.class);
+
+  /** Returns the checkpoint from which a demoted database follows its peer. */
+  static final PeerMethod<Settings, Checkpoint> PREPARE_ACTIVATION =
+      PeerMethod.createForJson(11, Settings.class, Checkpoint.class);
+
+  /** Makes the peer of a demoted database the primary. */
+  static final PeerMethod<Boolean, Boolean> ACTIVATE =
+      new PeerMethod<>(12, Codec.BOOLEAN, Codec.BOOLEAN);
+
+  /** Asks the primary for a planned promotion, and completes once it is demoted. */
+  static final PeerMethod<Boolean, Boolean> DEMOTE =
+      new PeerMethod<>(13, Codec.BOOLEAN, Codec.BOOLEAN);
+
+  static final PeerMethod<RuleBatch, Boolean> HAND_OVER_RULES =
+      new PeerMethod<>(14, RuleBatch.CODEC, Codec.BOOLEAN);
+
+  /** States of a former primary. An unresolved one has no effect, unless it is kept or dropped. */
+  record HandoverBatch(List<Document> states, Resolution resolution) {}
+
+  /** Returns the ids of the documents that remain unresolved. */
+  static final PeerMethod<HandoverBatch, List<String>> HAND_OVER_STATES =
+      new PeerMethod<>(
+          15,
+          new Codec<>(
+              (buffer, batch) -> {
+                StateScan.DOCUMENTS.writer().accept(buffer, batch.states());
+                Encoding.writeList(buffer, batch.resolution().keepIds(), Encoding::writeString);
+                buffer.writeBoolean(batch.resolution().dropsOthers());
+              },
+              buffer ->
+                  new HandoverBatch(
+                      StateScan.DOCUMENTS.reader().apply(buffer),
+                      new Resolution(
+                          Set.copyOf(Encoding.readList(buffer, Encoding::readString)),
+                          buffer.readBoolean()))),
+          Codec.createForList(Encoding::writeString, Encoding::readString));
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** The messages of many shards share the link. */
+  private static final int MIN_BYTES_PER_SECOND = 32 << 10;
+
+  private PeerProtocol() {}
+
+  static <Q, R> CompletableFuture<R> callPeer(
+      PeerCluster peer, DatabaseState.Linked link, PeerMethod<Q, R> method, Q request) {
+    ByteBuf buffer = Unpooled.buffer();
+    HEADER.writer().accept(buffer, new Header(method.id(), link.linkId(), link.term()));
+    method.requestCodec().writer().accept(buffer, request);
+    Duration timeout =
+        TIMEOUT.plus(
+            method.equals(DEMOTE)
+                ? LinkJob.DRAIN_TIMEOUT
+                : Duration.ofSeconds(buffer.readableBytes() / MIN_BYTES_PER_SECOND));
+    return peer.sendMessage(ByteBufUtil.getBytes(buffer), timeout)
+        .thenApply(
+            response -> method.responseCodec().reader().apply(Unpooled.wrappedBuffer(response)));
+  }
+}

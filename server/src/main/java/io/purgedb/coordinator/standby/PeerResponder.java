@@ -1,0 +1,281 @@
+package io.purgedb.coordinator.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
+import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.coordinator.backup.BackupContext;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.shard.ShardQuery;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import tools.jackson.core.JacksonException;
+
+/** Answers the {@link PeerProtocol} on one node. */
+public final class PeerResponder {
+  /**
+   * Decides whether a database in the state {@code link} answers a sender in the term {@code term}.
+   */
+  @FunctionalInterface
+  private interface Guard {
+    boolean acceptsTerm(Linked link, long term);
+  }
+
+  private static final Guard STREAM =
+      (link, term) -> link.term() == term && link.phase().acceptsStream();
+  private static final Guard HANDOVER =
+      (link, term) -> link.term() == term + 1 && link.phase().acceptsHandover();
+  private static final Guard STREAM_OR_HANDOVER =
+      (link, term) -> STREAM.acceptsTerm(link, term) || HANDOVER.acceptsTerm(link, term);
+  private static final Guard PRIMARY =
+      (link, term) -> link.term() == term && link.phase().hasStandby();
+  private static final Guard ACTIVATION =
+      (link, term) ->
+          STREAM.acceptsTerm(link, term - 1)
+              || PRIMARY.acceptsTerm(link, term)
+              || (link.term() == term && link.phase() == LinkPhase.AWAITING_HANDOVER);
+
+  private final BackupContext context;
+  private final MetadataService metadata;
+  private final LinkJobs jobs;
+  private final Map<Integer, BiFunction<PeerProtocol.Header, ByteBuf, CompletableFuture<byte[]>>>
+      handlersByMethodId = new HashMap<>();
+
+  PeerResponder(BackupContext context, LinkJobs jobs) {
+    this.context = context;
+    this.jobs = jobs;
+    metadata = context.metadata();
+    addMethod(
+        PeerProtocol.CREATE,
+        (header, creation) ->
+            metadata
+                .submit(
+                    new MetadataCommand.CreateStandby(
+                        header.linkId(),
+                        creation.name(),
+                        creation.shardCount(),
+                        creation.hashKey()))
+                .thenApply(_ -> true));
+    addMethod(PeerProtocol.DROP, (header, _) -> dropStandby(header));
+    addStreamMethods();
+    addQuery(PeerProtocol.PREPARE_ACTIVATION, ACTIVATION, this::prepareActivation);
+    addCommand(PeerProtocol.ACTIVATE, ACTIVATION, (session, _) -> activateDatabase(session));
+    addCommand(PeerProtocol.DEMOTE, PRIMARY, (session, _) -> demoteDatabase(session));
+    addCommand(
+        PeerProtocol.HAND_OVER_RULES,
+        HANDOVER,
+        (session, batch) -> new HandoverReceiver(session).receiveRules(batch));
+    addQuery(
+        PeerProtocol.HAND_OVER_STATES,
+        HANDOVER,
+        (session, batch) -> new HandoverReceiver(session).receiveStates(batch));
+  }
+
+  /** Throws status 400 if {@code message} is malformed. */
+  public CompletableFuture<byte[]> answerMessage(byte[] message) {
+    try {
+      ByteBuf buffer = Unpooled.wrappedBuffer(message);
+      PeerProtocol.Header header = PeerProtocol.HEADER.reader().apply(buffer);
+      var handler = handlersByMethodId.get(header.methodId());
+      if (handler == null) {
+        throw DatabaseException.createBadRequest(
+            "The method " + header.methodId() + " is unknown.");
+      }
+      return handler.apply(header, buffer);
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | JacksonException malformed) {
+      throw DatabaseException.createBadRequest("The binary body is malformed.");
+    }
+  }
+
+  private void addStreamMethods() {
+    StandbyAuditor auditor = new StandbyAuditor(context);
+    addQuery(
+        PeerProtocol.BEGIN_PASS,
+        STREAM,
+        (session, settings) ->
+            new StreamReceiver(session)
+                .applySettings(settings)
+                .thenCompose(_ -> openStreamRecords(session).readCheckpoint()));
+    addCommand(
+        PeerProtocol.STORE_STATES,
+        STREAM,
+        (session, states) -> new StreamReceiver(session).storeStates(states));
+    addCommand(
+        PeerProtocol.STORE_RULES,
+        STREAM,
+        (session, batch) ->
+            context
+                .writer()
+                .storeShardRules(session.database(), batch, RestoreProtocol.Mode.STREAM));
+    addCommand(
+        PeerProtocol.STORE_CHECKPOINT,
+        STREAM,
+        (session, checkpoint) -> openStreamRecords(session).storeCheckpoint(checkpoint));
+    addQuery(
+        PeerProtocol.AUDIT_ORDERS,
+        STREAM,
+        (session, orders) -> auditor.auditOrders(openStreamRecords(session), orders.ids()));
+    addQuery(
+        PeerProtocol.READ_CHECKPOINT,
+        STREAM_OR_HANDOVER,
+        (session, _) -> openStreamRecords(session).readCheckpoint());
+    addQuery(
+        PeerProtocol.FIND_MISSING_CHUNKS,
+        STREAM_OR_HANDOVER,
+        (session, owner) ->
+            new StreamReceiver(session)
+                .findMissingChunks(owner, session.getLink().phase().acceptsHandover()));
+    addCommand(
+        PeerProtocol.STORE_CHUNK,
+        STREAM_OR_HANDOVER,
+        (session, chunk) -> new StreamReceiver(session).storeChunk(chunk));
+  }
+
+  /** Returns the records of the last term in which the database was a standby. */
+  private static StandbyRecords openStreamRecords(LinkSession session) {
+    Linked link = session.getLink();
+    return session.openRecords(link.phase().acceptsStream() ? link.term() : link.term() - 1);
+  }
+
+  private CompletableFuture<Boolean> dropStandby(PeerProtocol.Header header) {
+    return metadata
+        .readLatest()
+        .thenCompose(
+            cluster ->
+                findDatabase(cluster, header).isEmpty()
+                    ? completedFuture(cluster)
+                    : RestoreRules.dropDatabase(metadata, getDatabase(cluster, header, STREAM)))
+        .thenApply(
+            cluster -> {
+              if (!RestoreRules.listDroppedDatabases(cluster).isEmpty()) {
+                throw DatabaseException.createUnavailable(
+                    "The nodes of the standby are still erasing its files.");
+              }
+              return true;
+            });
+  }
+
+  /** The demoted database has all that precedes the heads only if this one has not served yet. */
+  private CompletableFuture<Checkpoint> prepareActivation(
+      LinkSession session, PeerProtocol.Settings settings) {
+    Linked link = session.getLink();
+    if (!link.phase().acceptsStream()) {
+      return completedFuture(Checkpoint.createInitial(session.database()));
+    }
+    PeerProtocol.Header unchanged = new PeerProtocol.Header(0, link.linkId(), link.term());
+    return new StreamReceiver(session)
+        .applySettings(settings)
+        .thenCompose(_ -> context.reader().readHeads(session.database(), ShardQuery.ANY_COPY))
+        .thenCompose(
+            heads ->
+                metadata
+                    .readLatest()
+                    .thenApply(cluster -> getDatabase(cluster, unchanged, STREAM))
+                    .thenApplyAsync(
+                        _ -> new Checkpoint(1, 0, context.loop().getEpochMillis(), heads),
+                        context.loop()));
+  }
+
+  private CompletableFuture<?> activateDatabase(LinkSession session) {
+    Linked link = session.getLink();
+    if (link.phase().acceptsStream()) {
+      return jobs.startPhase(session.database(), link.withNextTerm(LinkPhase.PRIMARY));
+    }
+    return link.phase().hasStandby()
+        ? completedFuture(null)
+        : jobs.startPhase(session.database(), link.withPhase(LinkPhase.PRIMARY));
+  }
+
+  private CompletableFuture<?> demoteDatabase(LinkSession session) {
+    DatabaseInfo database = session.database();
+    return context
+        .freezes()
+        .checkMembers()
+        .thenCompose(_ -> jobs.runPhase(database, session.getLink().withPhase(LinkPhase.DRAINING)))
+        .thenRun(
+            () -> {
+              if (LinkRules.hasPhase(
+                  metadata.getCurrent().getDatabase(database.id()), LinkPhase.PRIMARY::equals)) {
+                throw DatabaseException.createConflict(
+                    "The primary could not send its last changes in time, and accepts writes again. Its log has the cause.");
+              }
+            });
+  }
+
+  private <Q> void addCommand(
+      PeerMethod<Q, Boolean> method,
+      Guard guard,
+      BiFunction<LinkSession, Q, CompletableFuture<?>> handler) {
+    addQuery(
+        method, guard, (session, request) -> handler.apply(session, request).thenApply(_ -> true));
+  }
+
+  /** The copies and the metadata check the phase again, so an outdated cache has no effect. */
+  private <Q, R> void addQuery(
+      PeerMethod<Q, R> method,
+      Guard guard,
+      BiFunction<LinkSession, Q, CompletableFuture<R>> handler) {
+    addMethod(
+        method,
+        (header, request) ->
+            completedFuture(metadata.getCurrent())
+                .thenApply(cluster -> getDatabase(cluster, header, guard))
+                .exceptionallyCompose(
+                    _ ->
+                        metadata
+                            .readLatest()
+                            .thenApply(cluster -> getDatabase(cluster, header, guard)))
+                .thenCompose(database -> handler.apply(jobs.openSession(database), request)));
+  }
+
+  private <Q, R> void addMethod(
+      PeerMethod<Q, R> method, BiFunction<PeerProtocol.Header, Q, CompletableFuture<R>> handler) {
+    handlersByMethodId.put(
+        method.id(),
+        (header, buffer) ->
+            handler
+                .apply(header, method.requestCodec().reader().apply(buffer))
+                .thenApply(response -> Codecs.encode(method.responseCodec().writer(), response)));
+  }
+
+  private static Optional<DatabaseInfo> findDatabase(
+      ClusterMetadata cluster, PeerProtocol.Header header) {
+    return LinkRules.listLinkedDatabases(cluster).stream()
+        .filter(database -> ((Linked) database.getState()).linkId().equals(header.linkId()))
+        .findFirst();
+  }
+
+  private static DatabaseInfo getDatabase(
+      ClusterMetadata cluster, PeerProtocol.Header header, Guard guard) {
+    DatabaseInfo database =
+        findDatabase(cluster, header)
+            .orElseThrow(
+                () ->
+                    DatabaseException.createConflict(
+                        "The peer cluster has removed its side of the link."));
+    Linked link = (Linked) database.getState();
+    if (guard.acceptsTerm(link, header.term())) {
+      return database;
+    }
+    if (link.term() > header.term()
+        && (link.phase() == LinkPhase.PROMOTING || link.phase().acceptsHandover())) {
+      throw new DatabaseException(
+          409, PeerProtocol.PROMOTED_ERROR, "The standby was promoted by force.");
+    }
+    throw DatabaseException.createUnavailable(
+        "The peer is in the phase %s of term %d.".formatted(link.phase(), link.term()));
+  }
+}

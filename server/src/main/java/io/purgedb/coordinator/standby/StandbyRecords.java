@@ -1,0 +1,81 @@
+package io.purgedb.coordinator.standby;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.backup.StateWriter;
+import io.purgedb.model.Archive;
+import io.purgedb.model.Content;
+import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.replication.quorum.RestoreProtocol;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The hidden documents in which a standby records its progress. It refuses edits, so they are
+ * merged like the states of the stream. No scan returns them.
+ */
+record StandbyRecords(StateWriter writer, DatabaseInfo database, String linkId, long term) {
+  private static final String PREFIX = "job/standby/";
+
+  /** The lower bits of a checkpoint's version count its finished shards. */
+  private static final int SHARD_COUNT_BITS = 11;
+
+  CompletableFuture<Checkpoint> readCheckpoint() {
+    return readRecord(formatCheckpointName())
+        .thenApply(
+            stored ->
+                stored.leaves().isEmpty()
+                    ? Checkpoint.createInitial(database)
+                    : AdminJson.MAPPER.readValue(
+                        stored.leaves().getFirst().content().body(), Checkpoint.class));
+  }
+
+  /** Has no effect if a later checkpoint is stored. */
+  CompletableFuture<?> storeCheckpoint(Checkpoint checkpoint) {
+    long version =
+        (checkpoint.passCount() << SHARD_COUNT_BITS) + checkpoint.finishedShardCount() + 1;
+    return storeRecord(formatCheckpointName(), version, checkpoint);
+  }
+
+  /** Records that the standby has every cover and rule of the order. */
+  CompletableFuture<?> markOrderReceived(String auditId) {
+    return storeRecord(auditId, 1, Map.of());
+  }
+
+  CompletableFuture<Boolean> isOrderReceived(String auditId) {
+    return readRecord(auditId).thenApply(stored -> !stored.leaves().isEmpty());
+  }
+
+  private String formatCheckpointName() {
+    return linkId + "/" + term;
+  }
+
+  private CompletableFuture<Document> readRecord(String name) {
+    return writer.readState(database, database.computeKey(HiddenIds.createId(PREFIX + name)));
+  }
+
+  /** The stem version removes the leaves of all earlier versions. */
+  private CompletableFuture<?> storeRecord(String name, long version, Object value) {
+    byte[] id = HiddenIds.createId(PREFIX + name);
+    byte[] body = AdminJson.MAPPER.writeValueAsBytes(value);
+    Revision revision =
+        new Revision(1, version, DocumentKey.compute(database.hashKey(), body).low());
+    Leaf leaf =
+        new Leaf(
+            revision,
+            0,
+            version,
+            new long[0],
+            Archive.EMPTY,
+            new Content(false, body, new byte[0]));
+    Document state =
+        new Document(database.computeKey(id), id, List.of(leaf), Covers.NONE, version, version - 1);
+    return writer.storeStates(database, List.of(state), RestoreProtocol.Mode.STREAM);
+  }
+}

@@ -1,0 +1,237 @@
+package io.purgedb.coordinator.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
+import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.backup.BackupContext;
+import io.purgedb.coordinator.job.JobRunner;
+import io.purgedb.model.DatabaseException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's requests about standbys. Each may be repeated after status 503. */
+public final class StandbyService {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_POLL_COUNT = 200;
+
+  private final BackupContext context;
+  private final MetadataService metadata;
+  private final PeerCluster peer;
+  private final LinkJobs jobs;
+  private final PeerResponder responder;
+  private final LagMonitor monitor;
+
+  /** Starts the jobs that the node {@code nodeId} owns, and makes its orders wait for standbys. */
+  public StandbyService(BackupContext context, PeerCluster peer, JobRunner runner, int nodeId) {
+    this.context = context;
+    this.peer = peer;
+    metadata = context.metadata();
+    jobs = new LinkJobs(context, peer, runner, nodeId);
+    responder = new PeerResponder(context, jobs);
+    monitor = new LagMonitor(context, jobs);
+    context
+        .erasures()
+        .getLinkedOrders()
+        .setStandbyAudit(
+            (link, auditIds) ->
+                PeerProtocol.callPeer(
+                        peer, link, PeerProtocol.AUDIT_ORDERS, new PeerProtocol.AuditIds(auditIds))
+                    .thenApply(PeerProtocol.ErasedOrders::disksByAuditId));
+  }
+
+  public PeerResponder getResponder() {
+    return responder;
+  }
+
+  public CompletableFuture<List<LinkStatus>> listStatuses() {
+    return monitor.listStatuses();
+  }
+
+  /** Creates a standby of the database {@code name} in the peer cluster, and starts to fill it. */
+  public CompletableFuture<?> addStandby(String name) {
+    return readDatabase(name).thenCompose(this::addStandby);
+  }
+
+  private CompletableFuture<DatabaseInfo> addStandby(DatabaseInfo database) {
+    if (database.getState() instanceof Linked) {
+      return completedFuture(getSession(database, LinkPhase::hasStandby, "").database());
+    }
+    String linkId =
+        Long.toHexString(database.computeTimeline(metadata.getCurrent().clusterId()))
+            + "-"
+            + database.lifecycle().stateVersion();
+    Linked link = new Linked(linkId, 0, LinkPhase.PRIMARY, Linked.NO_OWNER, 0);
+    return PeerProtocol.callPeer(
+            peer,
+            link,
+            PeerProtocol.CREATE,
+            new PeerProtocol.Creation(
+                database.name(), database.getShardCount(), database.hashKey()))
+        .thenCompose(_ -> jobs.startPhase(database, link));
+  }
+
+  /** On the primary: erases the standby, and ends the link. */
+  public CompletableFuture<?> removeStandby(String name) {
+    return readDatabase(name)
+        .thenCompose(
+            database -> {
+              if (!(database.getState() instanceof Linked)) {
+                return completedFuture(database);
+              }
+              LinkSession session =
+                  getSession(
+                      database,
+                      LinkPhase.PRIMARY::equals,
+                      " Run the command on the primary, or use --force.");
+              return session
+                  .callPeer(PeerProtocol.DROP, true)
+                  .thenCompose(_ -> session.changeState(new DatabaseState.Serving(), null));
+            });
+  }
+
+  /** Ends the link without the peer. It erases a database that does not serve. */
+  public CompletableFuture<?> detachDatabase(String name) {
+    return readDatabase(name)
+        .thenCompose(database -> detachDatabase(database).thenApply(_ -> true));
+  }
+
+  private CompletableFuture<?> detachDatabase(DatabaseInfo database) {
+    if (!(database.getState() instanceof Linked link)) {
+      return completedFuture(null);
+    }
+    return link.isServing()
+        ? jobs.openSession(database)
+            .changeState(
+                new DatabaseState.Serving(),
+                new MetadataCommand.SetDatabaseProperty(
+                    database.id(), LinkRules.DETACHED_PEER_PROPERTY, "true"))
+        : RestoreRules.dropDatabase(metadata, database);
+  }
+
+  /** On the standby: exchanges the roles without loss, and completes once this cluster serves. */
+  public CompletableFuture<?> promoteStandby(String name) {
+    return runPromotion(name, (session, _) -> session.callPeer(PeerProtocol.DEMOTE, true));
+  }
+
+  /**
+   * On the standby: serves without the primary. Fails with status 409 unless the standby is
+   * complete through {@code confirmedTime}.
+   */
+  public CompletableFuture<?> forcePromotion(String name, @Nullable Instant confirmedTime) {
+    return runPromotion(
+        name,
+        (session, checkpoint) -> {
+          Instant time = Instant.ofEpochMilli(checkpoint.completeThroughMillis());
+          if (confirmedTime == null || confirmedTime.isAfter(time)) {
+            throw DatabaseException.createConflict(
+                ("The standby of `%s` may lack the writes and purges after %s. Keep all clients from"
+                        + " the former primary, and confirm with --confirm-time %s.")
+                    .formatted(name, time, time));
+          }
+          return jobs.startPhase(
+              session.database(), session.getLink().withNextTerm(LinkPhase.PROMOTING));
+        });
+  }
+
+  /** On a former primary: repeats the handover, and returns the ids that remain unresolved. */
+  public CompletableFuture<List<String>> resolveHandover(String name, Resolution resolution) {
+    return readDatabase(name)
+        .thenCompose(
+            database -> {
+              if (LinkRules.hasPhase(database, LinkPhase::acceptsStream)) {
+                return completedFuture(List.of());
+              }
+              LinkSession session =
+                  getSession(
+                      database,
+                      LinkPhase::isFormerPrimary,
+                      " Run the command on the former primary.");
+              return Handover.runHandover(session, resolution)
+                  .thenCompose(
+                      ids ->
+                          ids.isEmpty()
+                              ? jobs.startPhase(
+                                      database, session.getLink().withNextTerm(LinkPhase.DEMOTED))
+                                  .thenApply(_ -> ids)
+                              : completedFuture(ids));
+            });
+  }
+
+  private CompletableFuture<?> runPromotion(
+      String name, BiFunction<LinkSession, Checkpoint, CompletableFuture<?>> start) {
+    return readDatabase(name)
+        .thenCompose(
+            database -> {
+              if (LinkRules.hasPhase(
+                  database, phase -> phase.isServing() || phase == LinkPhase.PROMOTING)) {
+                return completedFuture(true);
+              }
+              LinkSession session = getSession(database, LinkPhase::acceptsStream, "");
+              return session
+                  .openRecords(session.getLink().term())
+                  .readCheckpoint()
+                  .thenCompose(
+                      checkpoint -> {
+                        if (checkpoint.passCount() == 0) {
+                          throw DatabaseException.createConflict(
+                              "The standby of `%s` has not finished its first copy."
+                                  .formatted(name));
+                        }
+                        return start.apply(session, checkpoint).thenApply(_ -> true);
+                      });
+            })
+        .thenComposeAsync(_ -> awaitEdits(name, MAX_POLL_COUNT), context.loop());
+  }
+
+  private CompletableFuture<Void> awaitEdits(String name, int remainingPollCount) {
+    DatabaseInfo database = metadata.getCurrent().findServingDatabase(name);
+    if (database != null && LinkRules.hasPhase(database, LinkPhase::acceptsEdits)) {
+      return completedFuture(null);
+    }
+    return remainingPollCount == 0
+        ? failedFuture(DatabaseException.createUnavailable("The promotion is still running."))
+        : context
+            .loop()
+            .delay(POLL_PERIOD_NANOS)
+            .thenCompose(_ -> awaitEdits(name, remainingPollCount - 1));
+  }
+
+  private CompletableFuture<DatabaseInfo> readDatabase(String name) {
+    return metadata
+        .readLatest()
+        .thenApply(
+            cluster ->
+                Optional.ofNullable(cluster.findServingDatabase(name))
+                    .or(() -> Optional.ofNullable(LinkRules.findStandby(cluster, name)))
+                    .orElseThrow(DatabaseException::createDatabaseNotFound));
+  }
+
+  private LinkSession getSession(
+      DatabaseInfo database, Predicate<LinkPhase> isExpected, String advice) {
+    if (!(database.getState() instanceof Linked link)) {
+      throw DatabaseException.createConflict(
+          "The database `%s` has no standby and is none.".formatted(database.name()));
+    }
+    if (!isExpected.test(link.phase())) {
+      throw DatabaseException.createConflict(
+          "The database `%s` is in the phase `%s`.%s"
+              .formatted(database.getPublicName(), AdminJson.formatConstant(link.phase()), advice));
+    }
+    return jobs.openSession(database);
+  }
+}

@@ -1,0 +1,121 @@
+package io.purgedb.coordinator.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.backup.ChangeStream;
+import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.model.Document;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.Timelines;
+import io.purgedb.rule.Rule;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.shard.ShardPosition;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Sends a standby everything that its primary had saved when the pass started. */
+final class StreamPass implements ChangeStream.Target {
+  private static final long CHECKPOINT_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final LinkSession session;
+  private final EventLoop loop;
+  private final Set<RuleId> sentOrderIds = ConcurrentHashMap.newKeySet();
+  private final boolean isFirstPass;
+
+  // Used on the loop.
+  private Checkpoint checkpoint;
+  private long lastCheckpointNanos;
+
+  private StreamPass(LinkSession session, Checkpoint checkpoint) {
+    this.session = session;
+    this.checkpoint = checkpoint;
+    loop = session.context().loop();
+    isFirstPass = checkpoint.passCount() == 0;
+    lastCheckpointNanos = loop.getNanos();
+  }
+
+  static CompletableFuture<?> runPass(LinkSession session) {
+    return session
+        .callPeer(PeerProtocol.BEGIN_PASS, session.getSettings())
+        .thenComposeAsync(
+            checkpoint -> new StreamPass(session, checkpoint).sendChanges(),
+            task -> session.context().loop().execute(WorkClass.BULK, task));
+  }
+
+  private CompletableFuture<Boolean> sendChanges() {
+    long startMillis = loop.getEpochMillis();
+    return new ChangeStream(session.context(), session.database(), this)
+        .runPass(checkpoint.positions())
+        .thenComposeAsync(
+            _ ->
+                session.callPeer(PeerProtocol.STORE_CHECKPOINT, checkpoint.finishPass(startMillis)),
+            loop);
+  }
+
+  @Override
+  public CompletableFuture<?> storeStates(List<Document> states) {
+    return sendReceipts(states.stream().flatMap(state -> state.covers().orderIds().stream()))
+        .thenCompose(
+            _ ->
+                session.sendWithChunks(
+                    states, batch -> session.callPeer(PeerProtocol.STORE_STATES, batch)));
+  }
+
+  @Override
+  public CompletableFuture<?> storeRules(RuleBatch batch) {
+    return sendReceipts(batch.rules().stream().map(Rule::id))
+        .thenCompose(_ -> session.callPeer(PeerProtocol.STORE_RULES, batch));
+  }
+
+  @Override
+  public CompletableFuture<?> finishShard(int shardIndex, ShardPosition position) {
+    return completedFuture(position)
+        .thenComposeAsync(
+            _ -> {
+              checkpoint = checkpoint.withPosition(shardIndex, position);
+              if (loop.getNanos() - lastCheckpointNanos < CHECKPOINT_PERIOD_NANOS) {
+                return completedFuture(true);
+              }
+              lastCheckpointNanos = loop.getNanos();
+              return session.callPeer(PeerProtocol.STORE_CHECKPOINT, checkpoint);
+            },
+            loop);
+  }
+
+  /**
+   * A forced promotion may end any pass but the first, and an order without its receipt could never
+   * be released.
+   */
+  private CompletableFuture<?> sendReceipts(Stream<RuleId> orderIds) {
+    List<RuleId> newIds =
+        isFirstPass
+            ? List.of()
+            : orderIds.filter(id -> !sentOrderIds.contains(id)).distinct().toList();
+    if (newIds.isEmpty()) {
+      return completedFuture(null);
+    }
+    return Futures.collectAll(newIds.stream().map(this::readReceipt).toList())
+        .thenCompose(receipts -> session.callPeer(PeerProtocol.STORE_STATES, receipts))
+        .thenRun(() -> sentOrderIds.addAll(newIds));
+  }
+
+  private CompletableFuture<Document> readReceipt(RuleId orderId) {
+    DatabaseInfo database = session.database();
+    return session
+        .context()
+        .writer()
+        .readState(
+            database,
+            database.computeKey(HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId)))
+        .thenApply(receipt -> Timelines.exportState(receipt, session.computeTimeline()));
+  }
+}

@@ -1,0 +1,113 @@
+package io.purgedb.coordinator.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LegalHoldRules;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.coordinator.backup.BackupContext;
+import io.purgedb.coordinator.backup.StateWriter;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.HandoverMerge;
+import io.purgedb.replication.chunk.ChunkClient;
+import io.purgedb.replication.quorum.RestoreProtocol;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores what a {@link StreamPass} sends. */
+record StreamReceiver(LinkSession session) {
+  CompletableFuture<?> storeStates(List<Document> states) {
+    BackupContext context = session.context();
+    return context
+        .writer()
+        .storeStates(session.database(), session.importStates(states), RestoreProtocol.Mode.STREAM)
+        .thenCompose(_ -> context.defineIndexes(session.database(), states));
+  }
+
+  /**
+   * Omits the chunks of a purged leaf, unless {@code isHandover}: the operator may keep that leaf.
+   */
+  CompletableFuture<PeerProtocol.MissingChunks> findMissingChunks(
+      Document owner, boolean isHandover) {
+    Document incoming = session.importState(owner);
+    return session
+        .context()
+        .writer()
+        .readState(session.database(), owner.key())
+        .thenApply(
+            stored -> {
+              LongSet ids =
+                  isHandover
+                      ? HandoverMerge.mergeStates(stored, incoming).collectChunkIds()
+                      : Chunks.collectIds(stored.merge(incoming));
+              ids.removeAll(Chunks.collectIds(stored));
+              return new PeerProtocol.MissingChunks(
+                  stored.computeRemovalDigest(), ids.toLongArray());
+            });
+  }
+
+  /** Refuses a chunk that arrives after a purge, which nothing would erase in time. */
+  CompletableFuture<?> storeChunk(PeerProtocol.Chunk chunk) {
+    StateWriter writer = session.context().writer();
+    return writer
+        .readState(session.database(), chunk.owner())
+        .thenCompose(
+            stored ->
+                stored.computeRemovalDigest() == chunk.removalDigest()
+                    ? writer.storeChunk(session.database(), stored, chunk.bytes())
+                    : failedFuture(
+                        DatabaseException.createUnavailable(ChunkClient.PURGE_OVERLAP_REASON)));
+  }
+
+  /** Changes one setting at a time, until all are equal. It ignores delayed {@code settings}. */
+  CompletableFuture<Void> applySettings(PeerProtocol.Settings settings) {
+    DatabaseState.Linked link = session.getLink();
+    MetadataCommand change =
+        settings.version() < link.settingsVersion() ? null : findChange(settings);
+    if (change == null) {
+      return completedFuture(null);
+    }
+    DatabaseState.Linked next = link.withSettingsVersion(settings.version());
+    return session
+        .changeState(next, change)
+        .thenCompose(
+            database ->
+                database.getState().equals(next)
+                    ? new StreamReceiver(
+                            new LinkSession(session.context(), session.peer(), database))
+                        .applySettings(settings)
+                    : failedFuture(
+                        DatabaseException.createUnavailable(
+                            "The phase of the standby has changed.")));
+  }
+
+  private @Nullable MetadataCommand findChange(PeerProtocol.Settings expected) {
+    DatabaseInfo database = session.database();
+    if (database.revsLimit() != expected.revsLimit()) {
+      return new MetadataCommand.SetRevsLimit(database.id(), expected.revsLimit());
+    }
+    Map<String, String> actual = PeerProtocol.Settings.selectFrom(database, 0).properties();
+    return Stream.concat(actual.keySet().stream(), expected.properties().keySet().stream())
+        .filter(name -> !Objects.equals(actual.get(name), expected.properties().get(name)))
+        .findFirst()
+        .map(
+            name ->
+                new MetadataCommand.SetDatabaseProperty(
+                    database.id(),
+                    name,
+                    // A legal hold is never replaced.
+                    name.startsWith(LegalHoldRules.PROPERTY_PREFIX) && actual.containsKey(name)
+                        ? null
+                        : expected.properties().get(name)))
+        .orElse(null);
+  }
+}
