@@ -172,12 +172,20 @@ public final class IndexManager {
     }
     for (ShardStore copy : List.copyOf(indexesByCopy.keySet())) {
       if (!copies.containsKey(copy)) {
-        List.copyOf(Objects.requireNonNull(indexesByCopy.remove(copy))).forEach(this::removeCopy);
+        removeIndexes(copy);
       }
     }
-    definitionsByCopy.keySet().retainAll(copies.keySet());
-    fieldAnalyzersByCopy.keySet().retainAll(copies.keySet());
     updateCopies(copies, isFirstCopy);
+  }
+
+  /** Erases the indexes of {@code copy}, which is not used again. */
+  public void removeIndexes(ShardStore copy) {
+    List<FedCopy> indexes = indexesByCopy.remove(copy);
+    if (indexes != null) {
+      List.copyOf(indexes).forEach(this::removeCopy);
+    }
+    definitionsByCopy.remove(copy);
+    fieldAnalyzersByCopy.remove(copy);
   }
 
   /** As {@link #setCopies}, which must have run once, but keeps the other copies. */

@@ -258,12 +258,17 @@ public final class Worker {
                     needsFieldIndex(metadata.getDatabase(copy.getShard().databaseId()), copy.store))
             .toList();
     if (!grownCopies.isEmpty()) {
-      updateCopies(new CopyUpdate(metadata, grownCopies, false));
+      updateCopies(new CopyUpdate(metadata, grownCopies, List.of(), false));
     }
   }
 
   /** Updates the consumers and indexes of the copies in {@code update}. */
   private void updateCopies(CopyUpdate update) {
+    for (ShardCopy dropped : update.droppedCopies()) {
+      consumerInputs.remove(dropped.store);
+      indexManager.removeIndexes(dropped.store);
+    }
+
     ClusterMetadata metadata = update.metadata();
     appliedMetadata = metadata;
     Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();

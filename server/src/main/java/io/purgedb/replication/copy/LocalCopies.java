@@ -21,6 +21,7 @@ import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -299,12 +300,14 @@ public final class LocalCopies {
         !input.equals(appliedInput)
             || !hasReachedHorizon()
             || changedNames.stream()
-                .anyMatch(
-                    name ->
-                        changesPlacement(
-                            appliedDatabases.get(name), metadata.databases().get(name)));
+                .anyMatch(name -> changesPlacement(appliedDatabases.get(name), metadata));
+    List<ShardCopy> droppedCopies =
+        isComplete ? List.of() : dropRemovedDatabases(changedNames, metadata);
     for (String name : isComplete ? metadata.databases().keySet() : changedNames) {
-      DatabaseInfo database = Objects.requireNonNull(metadata.databases().get(name));
+      DatabaseInfo database = metadata.databases().get(name);
+      if (database == null) {
+        continue;
+      }
       for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
         ShardId shard = new ShardId(database.id(), shardIndex);
         if (shard.getWorkerIndex(workerCount) != workerIndex) {
@@ -350,15 +353,47 @@ public final class LocalCopies {
     horizon = Math.max(horizon, appliedVersion);
     clearLossesOfIncomingCopies(nextCopies.values());
     save();
-    return new CopyUpdate(metadata, nextCopies.values(), isComplete);
+    return new CopyUpdate(metadata, nextCopies.values(), droppedCopies, isComplete);
+  }
+
+  /** Returns the dropped copies. */
+  private List<ShardCopy> dropRemovedDatabases(
+      List<String> changedNames, ClusterMetadata metadata) {
+    List<ShardCopy> droppedCopies = new ArrayList<>();
+    for (String name : changedNames) {
+      DatabaseInfo removed = appliedDatabases.get(name);
+      if (removed == null || metadata.databases().findById(removed.id()) != null) {
+        continue;
+      }
+
+      ruleIndexesByDatabaseId.remove(removed.id());
+      for (int index = 0; index < removed.getShardCount(); index++) {
+        ShardId shard = new ShardId(removed.id(), index);
+        replicaSets.remove(shard);
+        shardsByNodeIds.computeIfPresent(
+            removed.placement().get(index),
+            (_, shards) -> {
+              shards.remove(shard);
+              return shards.isEmpty() ? null : shards;
+            });
+        ShardCopy copy = copies.get(shard);
+        if (copy != null) {
+          droppedCopies.add(copy);
+          dropCopy(shard);
+        }
+      }
+    }
+    return droppedCopies;
   }
 
   private static boolean changesPlacement(
-      @Nullable DatabaseInfo previous, @Nullable DatabaseInfo next) {
-    return previous != null
-        && (next == null
-            || next.id() != previous.id()
-            || !next.placement().equals(previous.placement())
+      @Nullable DatabaseInfo previous, ClusterMetadata metadata) {
+    if (previous == null) {
+      return false;
+    }
+    DatabaseInfo next = metadata.databases().findById(previous.id());
+    return next != null
+        && (!next.placement().equals(previous.placement())
             || !next.generations().equals(previous.generations())
             || !next.moves().equals(previous.moves()));
   }

@@ -72,6 +72,9 @@ public final class AntiEntropy {
     if (update.isComplete()) {
       sessions.values().forEach(session -> session.links.clear());
     }
+    for (ShardCopy copy : update.droppedCopies()) {
+      sessions.values().forEach(session -> session.links.remove(copy.getShard()));
+    }
     for (ShardCopy copy : update.copies()) {
       for (PeerLink link : copy.role.getPulledLinks()) {
         getSession(link).links.put(copy.getShard(), link);

@@ -51,9 +51,11 @@ final class NextReleaseBuild {
               "rpc.register(PREPARE,",
               "metadata.addListener(state -> " + IS_RAISED + " = getLevel(state) >= 6); %s"),
           new Patch(
-              "transport/Rpc",
-              "buffer.writeByte(REQUEST)",
-              "(" + IS_RAISED + " ? buffer.writeByte(127) : buffer).writeByte(REQUEST)"),
+              "transport/MessageSender",
+              "buffer.writeByte(kind)",
+              "(kind == REQUEST && "
+                  + IS_RAISED
+                  + " ? buffer.writeByte(127) : buffer).writeByte(kind)"),
           new Patch(
               "transport/Rpc",
               "int kind = message",

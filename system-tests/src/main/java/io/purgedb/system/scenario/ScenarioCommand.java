@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       IndexCrashesScenario.class,
       HealScenario.class,
       RebuildScenario.class,
+      BackupScenario.class,
       ColdScenario.class,
       FailoverScenario.class,
       SlowNodeScenario.class,
