@@ -6,7 +6,7 @@
 
 | Question | Chosen | Rejected on paper |
 |---|---|---|
-| Which fields | Those that an order has used, as hashes in the metadata. The first order scans | A setting, which users would find too late. All fields, for which a database without orders would pay |
+| Which fields | All, in a database that is too large to scan; see below | A setting, which users would find too late |
 | Current matches | One index of all leaves, on the existing engine | The JSON index, which has only winners and plain values |
 | Superseded matches in the log | An edit that removes an indexed value erases the document's earlier records | Postings for superseded revisions: batches skip revisions, and merges drop dead documents. A hash in each record's header, which needs a scan of the headers |
 | Superseded matches in indexes | A bounded list of removed values and ordinals in memory, and a whole pass if it is incomplete | A bit for each purged ordinal: under steady purges it selects every segment |
@@ -27,3 +27,33 @@ The remaining bytes were not attributed. The candidates are the index segments o
 No larger database was measured.
 
 `bin/simulate --orders` passed 1,079 of 1,080 seeds. The other one lost a disk while a moved copy was recovering, and its shard stayed unavailable.
+
+## The first order
+
+At first the index had only the fields that an order had used, so that a database without orders paid nothing. But the first order then scanned: 3.5 s for 400,000 documents,
+and so minutes at 20M for each node. The target is 2 s by default, and no copy can know the field in advance.
+
+| Option | Verdict |
+|---|---|
+| A faster scan | It costs 45 µs for each document. Even a tenth of that is linear in the data, which exceeds the page cache |
+| A default list of names, such as `patient` | It fails silently for every other schema |
+| A signature of each document's values in the heap | About 1 B for each value, and still a pass over all documents |
+| Every short value in the existing index | Built |
+
+A shard knows only the hash of a selector's value, not its length. So an omitted value leaves one term for its path, which every lookup of that path includes. The same term
+handles `7.0` against `7`, and lets the limits change without a change of the protocol. The index no longer depends on the fields, so a new field rebuilds nothing.
+
+A copy creates the index once its size, times the shard count, exceeds a scan of half a second. So 10,000 small databases pay nothing.
+
+One run each, on three nodes of 2 workers and 8 reserved cores, with 400,000 documents of the `plain` workload. The builds differed only in that threshold.
+
+| | Without | With |
+|---|--:|--:|
+| First order `saved`, ms | 3,539 | 529 |
+| Second order, ms | 229 | 258 |
+| CPU of the load for each document, µs | 332 | 342 |
+| CPU for each request at 12,000/s, µs | 370 | 373 |
+| Index bytes for each copy of a document | 0 | 98 |
+
+A `plain` document has few fields. The cost grows with the number of short values, and was not measured for documents with hundreds.
+The first order with a field still rewrites the logs before it is `erased`.
