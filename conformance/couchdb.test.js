@@ -136,7 +136,7 @@ defineTest('a migration counts each unsupported document as a write failure, and
     { _id: 'short-ancestor', _revisions: { start: 2, ids: ['b'.repeat(32), 'abc'] } },
     createLeaf('oversized', 'a', { text: 'x'.repeat(9 << 20) }),
     createLeaf('oversized-multipart', 'a', { text: 'x'.repeat(9 << 20), _attachments }),
-    createLeaf('_design/validation', 'a', { validate_doc_update: 'function () {}', _attachments }),
+    createLeaf('_design/validation', 'a', { validate_doc_update: 'function () {', _attachments }),
   ];
   const supported = [createLeaf('repeated-hash', 'aba'), createLeaf('valid', 'a'), createLeaf('valid-multipart', 'a', { _attachments })];
   assert.deepEqual(await couch.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [...unsupported, ...supported] }), []);

@@ -101,6 +101,12 @@ public record DatabaseInfo(
     return Routing.computeKey(hashKey, getShardCount(), documentId);
   }
 
+  public String getSecurityJson() {
+    return properties.getOrDefault(
+        SECURITY_PROPERTY,
+        "{\"members\":{\"roles\":[\"_admin\"]},\"admins\":{\"roles\":[\"_admin\"]}}");
+  }
+
   public boolean hasAccessLog() {
     return properties.containsKey(ACCESS_LOG_PROPERTY);
   }

@@ -14,7 +14,7 @@ public record KeyBounds(@Nullable String startKey, @Nullable String endKey) {
   private static @Nullable String findBound(Parameters parameters, String side) {
     String name = parameters.selectLastName("key", side + "key", side + "_key");
     JsonNode bound = parameters.findJson(name);
-    if (bound != null && (bound.isString() || name.equals("key"))) {
+    if (bound != null && (bound.isString() || (name.equals("key") && !bound.isNull()))) {
       return parameters.findJsonString(name);
     }
     return parameters.findString(

@@ -30,6 +30,10 @@ public final class Parameters {
     return new Parameters(merged);
   }
 
+  public Parameters withOverrides(Map<String, String> overrides) {
+    return new Parameters(overrides).withDefaults(values);
+  }
+
   boolean isEmpty() {
     return values.isEmpty();
   }

@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.model.DatabaseException;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,12 @@ public final class RouteParameters {
   private RouteParameters() {}
 
   static void checkQuery(Route route, Parameters query) {
-    Set<String> knownNames = query.isEmpty() ? null : findNames(route);
+    // A filter function receives all parameters.
+    boolean hasFunction =
+        !query.isEmpty()
+            && route.pattern().endsWith("/_changes")
+            && Objects.requireNonNullElse(query.findString("filter"), "").contains("/");
+    Set<String> knownNames = query.isEmpty() || hasFunction ? null : findNames(route);
     if (knownNames != null) {
       checkNames(query.getNames(), knownNames);
     }
@@ -63,7 +69,7 @@ public final class RouteParameters {
 
   private static @Nullable Set<String> findNames(Route route) {
     boolean isRead = route.method().equals(HttpMethod.GET);
-    return switch (route.pattern().replace("/_partition/{partition}", "")) {
+    return switch (route.pattern().replace("/_partition/{partition}", "").replace("/queries", "")) {
       case "/_all_dbs", "/_dbs_info" -> isRead ? DATABASE_LIST : Set.of();
       case "/{name}" -> route.method().equals(HttpMethod.PUT) ? DATABASE_CREATION : null;
       case "/{db}" -> route.method().equals(HttpMethod.POST) ? DOCUMENT_WRITE : Set.of();
@@ -76,7 +82,11 @@ public final class RouteParameters {
           "/{db}/_design/{name}/{attachment...}" ->
           isRead ? DOCUMENT_READ : DOCUMENT_WRITE;
       case "/{db}/_bulk_get" -> DOCUMENT_READ;
-      case "/{db}/_all_docs", "/{db}/_design_docs", "/{db}/_local_docs" -> DOCUMENT_LIST;
+      case "/{db}/_all_docs",
+          "/{db}/_design_docs",
+          "/{db}/_local_docs",
+          "/{db}/_design/{name}/_view/{view}" ->
+          DOCUMENT_LIST;
       case "/{db}/_changes" -> CHANGES;
       case "/{db}/_design/{name}/_nouveau/{index}" -> SEARCH;
       case "/{db}/_index" -> isRead ? Set.of("skip", "limit") : Set.of();

@@ -30,7 +30,9 @@ final class RoutePermissions {
           "/_local_docs",
           "/_nouveau/{index}",
           "/_purge_diff",
-          "/_revs_diff");
+          "/_revs_diff",
+          "/_view/{view}",
+          "/queries");
 
   private RoutePermissions() {}
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RouteTable {
   static final int MAX_PUBLIC_BODY_BYTES = 16 << 10;
+
+  /** CouchDB's endpoints whose first segment must not be taken for the name of a database. */
+  private static final Set<String> UNSUPPORTED_ENDPOINTS =
+      Set.of(
+          "_cluster_setup",
+          "_config",
+          "_db_updates",
+          "_log",
+          "_node",
+          "_nouveau_analyze",
+          "_replicate",
+          "_reshard",
+          "_restart",
+          "_scheduler",
+          "_search_analyze",
+          "_stats");
 
   private final PathNode root = new PathNode();
   private final List<Route> routes = new ArrayList<>();
@@ -101,9 +118,13 @@ public final class RouteTable {
 
   /** Returns the route, or throws a {@link DatabaseException} with status 404 or 405. */
   Route find(HttpMethod method, List<String> segments) {
-    PathNode node = findNode(root, segments, 0);
+    String first = segments.isEmpty() ? "" : segments.getFirst();
+    PathNode node =
+        first.startsWith("_") && UNSUPPORTED_ENDPOINTS.contains(first)
+            ? findNode(root.literalChildren.getOrDefault(first, new PathNode()), segments, 1)
+            : findNode(root, segments, 0);
     if (node == null) {
-      throw DatabaseException.createNotFound("No endpoint has this path.");
+      throw DatabaseException.createNotFound("PurgeDB supports no endpoint with this path.");
     }
     Route route = node.routes.get(method);
     if (route == null && method.equals(HttpMethod.HEAD)) {

@@ -58,9 +58,10 @@ public final class EditPipeline {
             new LocalDocumentWriter(loop::getNanos),
             new EditWindow(),
             queries.getBulkThrottle(),
+            new ScriptCompiler(queries.getScripts()),
             queries.getIndexSynchronizer(),
             new UserWriter(PasswordHash.DEFAULT_ITERATION_COUNT, afterUserLease),
-            new DocumentValidator(loop),
+            new DocumentValidator(loop, queries.getScripts()),
             attachments,
             new BranchSuppression(loop, documents)));
   }

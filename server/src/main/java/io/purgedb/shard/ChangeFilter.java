@@ -53,6 +53,11 @@ public record ChangeFilter(
     return new ChangeFilter(keys.stream().sorted().distinct().toList(), null, false);
   }
 
+  /** Returns whether the coordinator tests all leaves. */
+  boolean needsAllBodies() {
+    return testsAllLeaves && selector == null;
+  }
+
   /** Returns the shards that can have a row. */
   public BitSet getShards(DatabaseInfo database) {
     if (partition != null) {

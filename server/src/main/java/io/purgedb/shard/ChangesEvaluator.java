@@ -278,7 +278,9 @@ public final class ChangesEvaluator
                         filter.selector(),
                         document ->
                             new ChangeScan.Candidate(
-                                DocumentLoader.project(document, parameters.includesBodies()),
+                                parameters.filter().needsAllBodies()
+                                    ? DocumentLoader.project(document, Integer.MAX_VALUE)
+                                    : DocumentLoader.project(document, parameters.includesBodies()),
                                 filter.findRejectedLeaves(document))))
         .thenApply(candidates -> scans.stream().map(scan -> scan.finish(candidates)).toList())
         .thenCompose(

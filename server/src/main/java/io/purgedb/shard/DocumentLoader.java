@@ -120,10 +120,15 @@ public final class DocumentLoader {
 
   /** Returns what a row shows: the id and the leaves, without history or covers. */
   static Document project(Document document, boolean includesBody) {
+    return project(document, includesBody ? 1 : 0);
+  }
+
+  /** As the other overload, with the bodies of the first {@code bodyCount} leaves. */
+  static Document project(Document document, int bodyCount) {
     List<Leaf> leaves = new ArrayList<>(document.leaves().size());
     for (Leaf leaf : document.leaves()) {
       Content content =
-          includesBody && leaves.isEmpty()
+          leaves.size() < bodyCount
               ? leaf.content()
               : leaf.isDeleted() ? Content.TOMBSTONE : EMPTY_CONTENT;
       leaves.add(new Leaf(leaf.revision(), 0, 0, NO_HASHES, Archive.EMPTY, content));

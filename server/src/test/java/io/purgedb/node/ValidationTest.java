@@ -98,7 +98,7 @@ final class ValidationTest {
     putValidation("v", "{'patient':{'$exists':true}}", 400);
     putValidation("v", "{'newDoc':{'$unknown':1}}", 400);
     putValidation("v?new_edits=false&rev=" + REVISION, "{'userCtx.name':'a'}", 403);
-    putValidation("v", "'function () {}'", 403);
+    putValidation("v", "'function () {}'", 400);
     sendJson(0, "PUT", "/_design/v", "{'validate_doc_update':" + REQUIRES_PATIENT + "}", 400);
 
     sendJson(1, "GET", "/_design/v", "", 404);

@@ -79,6 +79,12 @@ public final class ChangeFeed {
     }
   }
 
+  /** A filter that runs on the coordinator. */
+  public interface RowFilter {
+    /** Returns the accepted ones of {@code rows}, in order. */
+    CompletableFuture<List<Row>> selectRows(List<Row> rows);
+  }
+
   private static final int MAX_BATCH_SIZE = 1024;
   private static final int MAX_CANDIDATE_COUNT = 4096;
   private static final long UNKNOWN_COUNT = Long.MAX_VALUE;
@@ -113,6 +119,11 @@ public final class ChangeFeed {
 
   /** Whether the feed has read nothing since {@link #skipPassIfCurrent}. */
   private boolean hasSkippedPass;
+
+  private @Nullable RowFilter rowFilter;
+
+  /** The token of the row at the limit, if the row filter has accepted further ones. */
+  private byte @Nullable [] limitToken;
 
   /** If {@code isAtHead}, the feed is finished at once. */
   public ChangeFeed(
@@ -181,6 +192,12 @@ public final class ChangeFeed {
     }
   }
 
+  /** Call it before the first read, on a feed with bodies and with a token for every row. */
+  public ChangeFeed setRowFilter(RowFilter filter) {
+    rowFilter = filter;
+    return this;
+  }
+
   public boolean hasSkippedPass() {
     return hasSkippedPass;
   }
@@ -196,7 +213,8 @@ public final class ChangeFeed {
 
   /** A subscription does not apply a filter, so a filtered feed takes none of its rows. */
   private ShardSubscription.Reader createReader(Partition partition) {
-    boolean isFiltered = options.filter().keys() != null || options.filter().selector() != null;
+    boolean isFiltered =
+        rowFilter != null || options.filter().keys() != null || options.filter().selector() != null;
     return new ShardSubscription.Reader(
         partition,
         token.getPosition(firstShard),
@@ -213,12 +231,6 @@ public final class ChangeFeed {
     hasStarted = false;
   }
 
-  /** Limits the current pass to {@code shard}. The other shards keep their positions. */
-  public void restrictPassToShard(int shard) {
-    unfinishedShards.clear();
-    unfinishedShards.set(shard);
-  }
-
   public long getRowCount() {
     return rowCount;
   }
@@ -232,7 +244,31 @@ public final class ChangeFeed {
     if (isFinished()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    int[] rowLimits = allocateRows((int) Math.min(MAX_BATCH_SIZE, options.limit() - rowCount));
+    int neededCount = (int) Math.min(MAX_BATCH_SIZE, options.limit() - rowCount);
+    if (rowFilter == null) {
+      return readRows(neededCount);
+    }
+    long startCount = rowCount;
+    int batchSize = Math.min(MAX_BATCH_SIZE, neededCount * candidatesPerRow);
+    CompletableFuture<List<Row>> candidates =
+        readRows(batchSize).thenCompose(rowFilter::selectRows);
+    return candidates.thenApply(accepted -> limitRows(accepted, startCount));
+  }
+
+  private List<Row> limitRows(List<Row> accepted, long startCount) {
+    candidatesPerRow = Math.min(MAX_BATCH_SIZE, 2 * candidatesPerRow);
+    List<Row> rows =
+        accepted.subList(0, (int) Math.min(accepted.size(), options.limit() - startCount));
+    rowCount = startCount + rows.size();
+    if (rows.size() < accepted.size()) {
+      limitToken = rows.getLast().token();
+      pendingCounts[0] += accepted.size() - rows.size();
+    }
+    return rows;
+  }
+
+  private CompletableFuture<List<Row>> readRows(int batchSize) {
+    int[] rowLimits = allocateRows(batchSize);
     // The first batch asks every shard, to learn its pending count.
     BitSet shards = new BitSet();
     unfinishedShards.stream()
@@ -241,7 +277,7 @@ public final class ChangeFeed {
     hasStarted = true;
     ShardPosition[] starts = token.copyPositions();
     Map<Integer, Sweep> startSweeps = Map.copyOf(sweeps);
-    int candidateFactor = candidatesPerRow;
+    int candidateFactor = rowFilter == null ? candidatesPerRow : 1;
     if (options.filter().selector() != null
         && 2L * candidateFactor * Math.max(Arrays.stream(rowLimits).sum(), 1)
             <= MAX_CANDIDATE_COUNT) {
@@ -294,7 +330,7 @@ public final class ChangeFeed {
 
   /** Returns the token after every row that was read. */
   public byte[] formatToken() {
-    return token.format();
+    return limitToken != null ? limitToken : token.format();
   }
 
   /** Returns, once the feed is finished, an upper bound of the rows after its token. */

@@ -13,7 +13,7 @@ final class DefinitionCache {
   private record Entry(byte[] id, byte[] body, List<IndexDefinition> definitions) {}
 
   private static final int ENTRY_COUNT = 64;
-  private static final int MAX_BODY_BYTES = 32 << 10;
+  private static final int MAX_BODY_BYTES = 256 << 10;
 
   private final AtomicReferenceArray<@Nullable Entry> entries =
       new AtomicReferenceArray<>(ENTRY_COUNT);

@@ -35,7 +35,7 @@ public final class DesignDocuments {
   public static final String NEW_DOCUMENT = "newDoc";
   public static final String OLD_DOCUMENT = "oldDoc";
 
-  private static final String VALIDATION = "validate_doc_update";
+  private static final String VALIDATION = DesignScripts.VALIDATION;
 
   private DesignDocuments() {}
 
@@ -59,12 +59,9 @@ public final class DesignDocuments {
     }
     JsonNode root =
         JsonTrees.parseMembers(content.body(), Set.of("language", VALIDATION)::contains);
-    if (root.has(VALIDATION) && !root.get(VALIDATION).isObject()) {
-      throw DatabaseException.createForbidden(
-          "`validate_doc_update` must be a selector, because PurgeDB runs no JavaScript.");
-    }
     parseValidation(
         "",
+        content.body(),
         root,
         reason -> {
           throw edit instanceof Edit.Replicate
@@ -74,7 +71,10 @@ public final class DesignDocuments {
   }
 
   private static List<IndexDefinition> parseValidation(
-      String designId, JsonNode root, Consumer<String> reportError) {
+      String designId, byte[] body, JsonNode root, Consumer<String> reportError) {
+    if (root.path(VALIDATION).isString()) {
+      return DesignScripts.parseValidation(designId, body, root, reportError);
+    }
     JsonNode source = checkSection(VALIDATION, root.path(VALIDATION), reportError);
     if (!source.isObject()) {
       return List.of();
@@ -122,7 +122,7 @@ public final class DesignDocuments {
         : getDefinitions(new String(document.id(), StandardCharsets.UTF_8), winner.content());
   }
 
-  static List<IndexDefinition> getDefinitions(String designId, Content content) {
+  public static List<IndexDefinition> getDefinitions(String designId, Content content) {
     return content.isDeleted() ? List.of() : parseDefinitions(designId, content.body(), _ -> {});
   }
 
@@ -154,7 +154,7 @@ public final class DesignDocuments {
   /** Returns the members of the design document {@code body} that can define an index. */
   public static JsonNode parseIndexMembers(byte[] body) {
     return JsonTrees.parseMembers(
-        body, Set.of("language", "views", "nouveau", VALIDATION)::contains);
+        body, Set.of("language", "options", "views", "nouveau", VALIDATION)::contains);
   }
 
   private static List<IndexDefinition> parseDefinitions(
@@ -181,7 +181,8 @@ public final class DesignDocuments {
         definitions.add(definition);
       }
     }
-    definitions.addAll(parseValidation(designId, root, reportError));
+    definitions.addAll(parseValidation(designId, body, root, reportError));
+    definitions.addAll(DesignScripts.parseViews(designId, root, reportError));
     return definitions;
   }
 

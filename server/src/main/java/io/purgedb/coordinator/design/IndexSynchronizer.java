@@ -17,6 +17,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.Leaf;
 import io.purgedb.runtime.Futures;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -178,22 +179,21 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   }
 
   /**
-   * Returns the text index that the current design document defines under {@code name}, or fails
-   * with status 404. The metadata alone could be behind a saved edit of that document.
+   * Returns the index that the current design document defines under {@code name}, or fails with
+   * status 404. The metadata alone could be behind a saved edit of that document.
    */
   public CompletableFuture<IndexDefinition> resolveIndex(
-      DatabaseInfo database, String designId, String name) {
+      DatabaseInfo database, String designId, String name, IndexDefinition.Type type) {
     return readDefinitions(database, designId)
         .thenCompose(
             definitions -> {
               for (IndexDefinition definition : definitions) {
-                if (definition.type() == IndexDefinition.Type.TEXT
-                    && definition.name().equals(name)) {
+                if (definition.type() == type && definition.name().equals(name)) {
                   IndexDefinition index = DesignDocuments.findIndex(database, definition);
                   return index != null
                       ? CompletableFuture.completedFuture(index)
                       : synchronize(database, designId)
-                          .thenApply(current -> getIndex(current, designId, name));
+                          .thenApply(current -> getIndex(current, designId, name, type));
                 }
               }
               throw createMissingIndexError();
@@ -205,15 +205,16 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
    * every acknowledged edit.
    */
   public CompletableFuture<IndexDefinition> resolvePartitionIndex(
-      DatabaseInfo database, String designId, String name) {
-    return resolveIndex(database, designId, name)
+      DatabaseInfo database, String designId, String name, IndexDefinition.Type type) {
+    return resolveIndex(database, designId, name, type)
         .exceptionallyCompose(
             failure ->
                 DatabaseException.hasStatus(failure, 503)
                     ? metadata
                         .readFromQuorum(database)
                         .thenApply(
-                            state -> getIndex(state.getCurrentState(database), designId, name))
+                            state ->
+                                getIndex(state.getCurrentState(database), designId, name, type))
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -255,6 +256,20 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /** Returns the body of the design document {@code designId}, or fails with status 404. */
+  public CompletableFuture<byte[]> readBody(DatabaseInfo database, String designId) {
+    return documents
+        .read(database, designId.getBytes(StandardCharsets.UTF_8), false)
+        .thenApply(
+            document -> {
+              Leaf winner = document.getWinner();
+              if (winner == null || winner.isDeleted()) {
+                throw DatabaseException.createNotFound(winner == null ? "missing" : "deleted");
+              }
+              return winner.content().body();
+            });
+  }
+
   private CompletableFuture<List<IndexDefinition>> readDefinitions(
       DatabaseInfo database, String designId) {
     return documents
@@ -264,8 +279,13 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
 
   public static @Nullable IndexDefinition findTextIndex(
       DatabaseInfo database, String designId, String name) {
+    return findIndex(database, designId, name, IndexDefinition.Type.TEXT);
+  }
+
+  public static @Nullable IndexDefinition findIndex(
+      DatabaseInfo database, String designId, String name, IndexDefinition.Type type) {
     for (IndexDefinition index : database.indexes()) {
-      if (index.type() == IndexDefinition.Type.TEXT
+      if (index.type() == type
           && index.designDocumentId().equals(designId)
           && index.name().equals(name)) {
         return index;
@@ -274,8 +294,9 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
     return null;
   }
 
-  private static IndexDefinition getIndex(DatabaseInfo database, String designId, String name) {
-    IndexDefinition index = findTextIndex(database, designId, name);
+  private static IndexDefinition getIndex(
+      DatabaseInfo database, String designId, String name, IndexDefinition.Type type) {
+    IndexDefinition index = findIndex(database, designId, name, type);
     if (index == null) {
       throw createMissingIndexError();
     }

@@ -1,7 +1,10 @@
 package io.purgedb.coordinator.document;
 
+import io.purgedb.cluster.DatabaseInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The authenticated sender of an edit.
@@ -11,4 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record EditCaller(@Nullable String name, List<String> roles, boolean isAdmin) {
   public static final EditCaller UNNAMED_ADMIN = new EditCaller(null, List.of(), true);
+
+  /** Returns CouchDB's {@code userCtx}. */
+  public ObjectNode createUserContext(DatabaseInfo database) {
+    ObjectNode context =
+        JsonNodeFactory.instance.objectNode().put("db", database.name()).put("name", name);
+    roles.forEach(context.putArray("roles")::add);
+    return context;
+  }
 }

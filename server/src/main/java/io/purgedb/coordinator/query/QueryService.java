@@ -18,11 +18,14 @@ import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.coordinator.search.SearchCoordinator;
 import io.purgedb.coordinator.search.SearchOptions;
+import io.purgedb.coordinator.view.ViewOptions;
+import io.purgedb.coordinator.view.ViewReader;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
+import io.purgedb.script.ScriptQueue;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.ChangeToken;
@@ -61,6 +64,7 @@ public final class QueryService {
   private final ChangeWatcher watcher;
   private final IndexSynchronizer synchronizer;
   private final BulkThrottle bulkThrottle;
+  private final ScriptQueue scripts;
 
   /** Starts the periodic audit of index definitions. {@code workers} is in worker order. */
   public QueryService(
@@ -71,6 +75,7 @@ public final class QueryService {
     this.synchronizer =
         new IndexSynchronizer(documents, metadata, workers.getFirst().getIndexArbiter());
     QueryWorker worker = workers.getFirst();
+    this.scripts = worker.getScripts();
     this.bulkThrottle = new BulkThrottle(worker.getLoop(), this::hasIndexBacklog);
     this.watcher = new ChangeWatcher(fanOut, metadata);
     IndexAuditor auditor =
@@ -91,6 +96,10 @@ public final class QueryService {
 
   public IndexSynchronizer getIndexSynchronizer() {
     return synchronizer;
+  }
+
+  public ScriptQueue getScripts() {
+    return scripts;
   }
 
   public BulkThrottle getBulkThrottle() {
@@ -180,20 +189,51 @@ public final class QueryService {
       String indexName,
       SearchOptions options,
       @Nullable Bookmark bookmark) {
-    Function<IndexDefinition, CompletableFuture<SearchHits>> startSearch =
-        index -> new SearchCoordinator(fanOut, database, index, options, bookmark).run();
-    IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
+    return queryIndex(
+        database,
+        designId,
+        indexName,
+        IndexDefinition.Type.TEXT,
+        options.partition() != null,
+        index -> new SearchCoordinator(fanOut, database, index, options, bookmark).run());
+  }
+
+  /**
+   * Returns a reader with its first page. Fails with status 404 unless {@code designId} defines the
+   * view.
+   */
+  public CompletableFuture<ViewReader> openView(
+      DatabaseInfo database, String designId, String name, ViewOptions options) {
+    return queryIndex(
+        database,
+        designId,
+        name,
+        IndexDefinition.Type.VIEW,
+        options.partition() != null,
+        index -> {
+          ViewReader reader = new ViewReader(fanOut, scripts, database, index, options);
+          return reader.readPage().thenApply(_ -> reader);
+        });
+  }
+
+  private <T> CompletableFuture<T> queryIndex(
+      DatabaseInfo database,
+      String designId,
+      String name,
+      IndexDefinition.Type type,
+      boolean isInPartition,
+      Function<IndexDefinition, CompletableFuture<T>> startQuery) {
+    IndexDefinition cached = IndexSynchronizer.findIndex(database, designId, name, type);
     CompletableFuture<IndexDefinition> resolved =
-        options.partition() == null
-            ? synchronizer.resolveIndex(database, designId, indexName)
-            : synchronizer.resolvePartitionIndex(database, designId, indexName);
+        isInPartition
+            ? synchronizer.resolvePartitionIndex(database, designId, name, type)
+            : synchronizer.resolveIndex(database, designId, name, type);
     if (cached == null) {
-      return resolved.thenCompose(startSearch);
+      return resolved.thenCompose(startQuery);
     }
-    // The cached definition is almost always current, so its search runs during the quorum read.
-    CompletableFuture<SearchHits> search =
-        CompletableFuture.completedFuture(cached).thenCompose(startSearch);
-    return resolved.thenCompose(index -> index.equals(cached) ? search : startSearch.apply(index));
+    // The cached definition is almost always current, so its query runs during the quorum read.
+    CompletableFuture<T> query = CompletableFuture.completedFuture(cached).thenCompose(startQuery);
+    return resolved.thenCompose(index -> index.equals(cached) ? query : startQuery.apply(index));
   }
 
   /** Completes once the metadata has the indexes of the design document {@code designId}. */
@@ -205,15 +245,18 @@ public final class QueryService {
   public CompletableFuture<IndexInfo> readIndexInfo(
       DatabaseInfo database, String designId, String indexName) {
     return synchronizer
-        .resolveIndex(database, designId, indexName)
-        .thenCompose(
-            index ->
-                fanOut.run(
-                    new ShardQuery<>(
-                        database,
-                        IndexInfoEvaluator.METHOD,
-                        ShardQuery.getAllShards(database),
-                        _ -> index.id())))
+        .resolveIndex(database, designId, indexName, IndexDefinition.Type.TEXT)
+        .thenCompose(index -> readIndexInfo(database, index));
+  }
+
+  public CompletableFuture<IndexInfo> readIndexInfo(DatabaseInfo database, IndexDefinition index) {
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                IndexInfoEvaluator.METHOD,
+                ShardQuery.getAllShards(database),
+                _ -> index.id()))
         .thenApply(
             answers ->
                 answers.stream()

@@ -25,8 +25,6 @@ public record SecurityObject(
   private static final String PARTITIONS = "partitions";
   private static final String READ_ONLY_MEMBERS = "read_only_members";
   private static final String PUBLIC_ROLE = "_public";
-  private static final String DEFAULT_JSON =
-      "{\"members\":{\"roles\":[\"_admin\"]},\"admins\":{\"roles\":[\"_admin\"]}}";
 
   /** The accounts that have one of {@code names} or {@code roles}. */
   public record Group(Set<String> names, Set<String> roles) {
@@ -63,7 +61,7 @@ public record SecurityObject(
   }
 
   public static String getJson(DatabaseInfo database) {
-    return database.properties().getOrDefault(PROPERTY_NAME, DEFAULT_JSON);
+    return database.getSecurityJson();
   }
 
   /** Parses a JSON object, or throws status 400. */

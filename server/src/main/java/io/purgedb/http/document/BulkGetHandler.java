@@ -34,7 +34,13 @@ final class BulkGetHandler implements Handler {
       byte[] id,
       @Nullable Revision revision,
       @Nullable List<Revision> knownRevisions,
-      @Nullable DatabaseException error) {}
+      @Nullable DatabaseException error) {
+    List<Leaf> selectLeaves(Document document, boolean followsDescendants) {
+      return revision == null
+          ? document.leaves()
+          : OpenRevisions.findLeaves(document, revision, followsDescendants);
+    }
+  }
 
   private final DocumentService documents;
   private final AttachmentService attachments;
@@ -46,14 +52,10 @@ final class BulkGetHandler implements Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
-    if (LeafWriter.acceptsType(request, "multipart/")
-        && Stream.of("application/json", "application/*", "*/*")
-            .noneMatch(type -> LeafWriter.acceptsType(request, type))) {
-      throw new DatabaseException(
-          406,
-          "not_acceptable",
-          "_bulk_get has no multipart form. Add application/json to Accept.");
-    }
+    boolean isMultipart =
+        LeafWriter.acceptsType(request, "multipart/")
+            && Stream.of("application/json", "application/*", "*/*")
+                .noneMatch(type -> LeafWriter.acceptsType(request, type));
     JsonNode elements = request.parseJsonObject().path("docs");
     if (!elements.isArray()) {
       throw DatabaseException.createBadRequest("Missing JSON list of 'docs'.");
@@ -70,6 +72,7 @@ final class BulkGetHandler implements Handler {
     DocumentRenderer renderer = DocumentRenderer.create(request);
     boolean followsDescendants = request.getParameters().getBoolean("latest", false);
     LeafWriter output = new LeafWriter(attachments, request, renderer);
+    String boundary = isMultipart ? LeafWriter.createBoundary() : "";
     ReadBatch rows =
         new ReadBatch(
             documents,
@@ -79,15 +82,21 @@ final class BulkGetHandler implements Handler {
                 || renderer.needsFullHistory()
                 || items.stream()
                     .anyMatch(item -> LeafWriter.needsFullHistory(item.knownRevisions())),
-            new ResultFormat(request, items, renderer, output, followsDescendants));
-    if (items.stream().allMatch(item -> item.knownRevisions() == null)) {
+            isMultipart
+                ? new PartFormat(request, items, output, followsDescendants, boundary)
+                : new ResultFormat(request, items, renderer, output, followsDescendants));
+    if (!isMultipart && items.stream().allMatch(item -> item.knownRevisions() == null)) {
       return RowStream.createResponse(rows);
     }
     output.reserveBuffer();
     CompositeBody body = output.flushJson();
     body.setProducer(
         () -> rows.renderBatch(output.getJson()).whenComplete((_, _) -> output.flushJson()));
-    return CompletableFuture.completedFuture(body.toResponse(Response.JSON_CONTENT_TYPE));
+    return CompletableFuture.completedFuture(
+        isMultipart
+            ? AttachmentRoutes.addSandboxHeaders(
+                body.toResponse(LeafWriter.formatMultipartType("multipart/mixed", boundary)))
+            : body.toResponse(Response.JSON_CONTENT_TYPE));
   }
 
   private static Item parseItem(
@@ -114,6 +123,44 @@ final class BulkGetHandler implements Handler {
     }
   }
 
+  private record PartFormat(
+      Request request,
+      List<Item> items,
+      LeafWriter output,
+      boolean followsDescendants,
+      String boundary)
+      implements ReadBatch.Format {
+    @Override
+    public void writeHeader(JsonWriter writer) {
+      output.flushJson().appendText("--" + boundary);
+    }
+
+    @Override
+    public void writeRow(JsonWriter writer, int index, Document document) {
+      Item item = items.get(index);
+      DatabaseException refusal = DocumentRequests.findReadRefusal(request, document);
+      List<Leaf> leaves =
+          refusal != null ? List.of() : item.selectLeaves(document, followsDescendants);
+      for (Leaf leaf : leaves) {
+        output.writeMixedPart(document, leaf, item.knownRevisions());
+        endPart();
+      }
+      if (leaves.isEmpty()) {
+        output.writeErrorPart(ResultFormat.writeError(new JsonWriter(), item, refusal));
+        endPart();
+      }
+    }
+
+    @Override
+    public void writeTrailer(JsonWriter writer) {
+      output.flushJson().appendText("--");
+    }
+
+    private void endPart() {
+      output.flushJson().appendText("\r\n--" + boundary);
+    }
+  }
+
   private record ResultFormat(
       Request request,
       List<Item> items,
@@ -132,10 +179,7 @@ final class BulkGetHandler implements Handler {
       DatabaseException refusal = DocumentRequests.findReadRefusal(request, document);
       writeId(writer.beginObject(), item).writeName("docs").beginArray();
       Revision revision = item.revision();
-      List<Leaf> leaves =
-          revision == null
-              ? document.leaves()
-              : OpenRevisions.findLeaves(document, revision, followsDescendants);
+      List<Leaf> leaves = item.selectLeaves(document, followsDescendants);
       if (refusal != null) {
         leaves = List.of();
       }
@@ -153,11 +197,10 @@ final class BulkGetHandler implements Handler {
           && followsDescendants
           && (refusal != null || !document.covers().isEmpty())) {
         // A purge or a hold can come between a replicator's _changes and this request. PouchDB
-        // skips this
-        // form, which open_revs also has, and aborts on an error.
+        // skips this form, which open_revs also has, and aborts on an error.
         OpenRevisions.writeMissing(writer, revision);
       } else if (leaves.isEmpty()) {
-        writeError(writer, item, refusal != null ? refusal : item.error());
+        writeError(writer.beginObject().writeName("error"), item, refusal).endObject();
       }
       writer.endArray().endObject();
     }
@@ -174,13 +217,14 @@ final class BulkGetHandler implements Handler {
           : writer.writeRawValue(Json.serialize(item.source().path("id")));
     }
 
-    private static void writeError(
-        JsonWriter writer, Item item, @Nullable DatabaseException error) {
-      writeId(writer.beginObject().writeName("error").beginObject(), item);
+    static JsonWriter writeError(
+        JsonWriter writer, Item item, @Nullable DatabaseException refusal) {
+      DatabaseException error = refusal != null ? refusal : item.error();
+      writeId(writer.beginObject(), item);
       writer.writeName("rev").writeString(item.source().path("rev").stringValue("undefined"));
       writer.writeErrorMembers(
           Objects.requireNonNullElseGet(error, () -> DatabaseException.createNotFound("missing")));
-      writer.endObject().endObject();
+      return writer.endObject();
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.purgedb.http.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
@@ -11,6 +14,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.pipeline.EditPipeline;
+import java.net.URLEncoder;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,7 @@ final class DocumentResponses {
         .restrictService(
             LoggedEdits.wrapService(request, pipeline.bindCaller(request.getEditCaller())))
         .edit(request.getDatabase(), edit)
-        .thenApply(result -> createSavedResponse(edit, result, status));
+        .thenApply(result -> createSavedResponse(request, edit, result, status));
   }
 
   static CompletableFuture<Response> saveUpload(
@@ -35,14 +39,32 @@ final class DocumentResponses {
     }
     return pipeline
         .saveUpload(request.getDatabase(), request.getEditCaller(), edit, deferred)
-        .thenApply(result -> createSavedResponse(edit, result, 201));
+        .thenApply(result -> createSavedResponse(request, edit, result, 201));
   }
 
-  private static Response createSavedResponse(Edit edit, EditResult result, int status) {
+  private static Response createSavedResponse(
+      Request request, Edit edit, EditResult result, int status) {
     Response response = Response.renderJson(status, writer -> writeSavedRow(writer, edit, result));
+    if (status == 201) {
+      response.addHeader("Location", formatLocation(request, edit.id()));
+    }
     return Document.isLocalId(edit.id())
         ? response
         : response.setEntityTag(result.revisions().getFirst());
+  }
+
+  /** It is relative, because a proxy may have changed the host. */
+  private static String formatLocation(Request request, byte[] id) {
+    StringBuilder path = new StringBuilder(64);
+    request.getSegments().forEach(segment -> appendSegment(path, segment));
+    if (request.getMethod().equals(HttpMethod.POST)) {
+      appendSegment(path, new String(id, UTF_8));
+    }
+    return path.toString();
+  }
+
+  private static void appendSegment(StringBuilder path, String segment) {
+    path.append('/').append(URLEncoder.encode(segment, UTF_8).replace("+", "%20"));
   }
 
   static JsonWriter writeSavedRow(JsonWriter writer, Edit edit, EditResult result) {

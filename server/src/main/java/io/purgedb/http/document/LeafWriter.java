@@ -157,9 +157,8 @@ public final class LeafWriter {
 
   /** Writes {@code leaf} as JSON in which {@code selected} follow, then a part for each of them. */
   void writeParts(Document document, Leaf leaf, List<Attachment> selected, String boundary) {
-    JsonWriter firstPart = new JsonWriter();
     renderLeaf(
-        firstPart,
+        json,
         document,
         leaf,
         selected,
@@ -172,7 +171,7 @@ public final class LeafWriter {
           writer.writeName("follows").writeBoolean(true);
         });
     body.appendText("--" + boundary + "\r\nContent-Type: application/json\r\n\r\n");
-    body.appendBytes(firstPart.takeBytes());
+    body.appendBytes(json.endValue().takeBytes());
     for (Attachment attachment : selected) {
       body.appendText("\r\n--" + boundary + "\r\nContent-Disposition: attachment; filename=");
       body.appendBytes(new JsonWriter().writeString(attachment.name()).takeBytes());
@@ -197,6 +196,34 @@ public final class LeafWriter {
     writeParts(document, leaf, selectAttachments(leaf, knownRevisions), boundary);
     return AttachmentRoutes.addSandboxHeaders(
         finishResponse(formatMultipartType(MultipartUpload.CONTENT_TYPE, boundary)));
+  }
+
+  /**
+   * Writes a part of {@code multipart/mixed}, from the end of its boundary to the start of the
+   * next.
+   */
+  void writeMixedPart(Document document, Leaf leaf, @Nullable List<Revision> knownRevisions) {
+    List<Attachment> selected = selectAttachments(leaf, knownRevisions);
+    // CouchDB's replicator never finishes a document whose parts are all empty.
+    if (selected.stream().allMatch(attachment -> attachment.length() == 0)) {
+      beginPart(Response.JSON_CONTENT_TYPE);
+      writeJson(document, leaf, knownRevisions);
+      json.endValue();
+    } else {
+      String boundary = createBoundary();
+      beginPart(formatMultipartType(MultipartUpload.CONTENT_TYPE, boundary));
+      writeParts(document, leaf, selected, boundary);
+    }
+    flushJson();
+  }
+
+  void writeErrorPart(JsonWriter error) {
+    beginPart("application/json; error=\"true\"");
+    body.appendBytes(error.takeBytes());
+  }
+
+  private void beginPart(String contentType) {
+    body.appendText("\r\nContent-Type: " + contentType + "\r\n\r\n");
   }
 
   Response createJsonResponse() {

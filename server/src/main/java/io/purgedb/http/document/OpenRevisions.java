@@ -7,7 +7,6 @@ import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
-import io.purgedb.model.Attachment;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
@@ -127,33 +126,18 @@ final class OpenRevisions {
     CompositeBody body = output.flushJson();
     body.appendText("--" + boundary);
     for (Leaf leaf : leaves) {
-      List<Revision> known =
-          Objects.requireNonNullElse(knownRevisions, LeafWriter.NO_KNOWN_REVISIONS);
-      List<Attachment> selected = LeafWriter.selectAttachments(leaf, known);
-      // CouchDB's replicator never finishes a document whose parts are all empty.
-      if (selected.stream().allMatch(attachment -> attachment.length() == 0)) {
-        beginPart(body, Response.JSON_CONTENT_TYPE);
-        output.writeJson(document, leaf, known);
-        output.getJson().endValue();
-      } else {
-        String innerBoundary = LeafWriter.createBoundary();
-        beginPart(
-            body, LeafWriter.formatMultipartType(MultipartUpload.CONTENT_TYPE, innerBoundary));
-        output.writeParts(document, leaf, selected, innerBoundary);
-      }
-      output.flushJson().appendText("\r\n--" + boundary);
+      output.writeMixedPart(
+          document,
+          leaf,
+          Objects.requireNonNullElse(knownRevisions, LeafWriter.NO_KNOWN_REVISIONS));
+      body.appendText("\r\n--" + boundary);
     }
     for (Revision revision : missingRevisions) {
-      beginPart(body, "application/json; error=\"true\"");
-      body.appendBytes(writeMissing(new JsonWriter(), revision).takeBytes());
+      output.writeErrorPart(writeMissing(new JsonWriter(), revision));
       body.appendText("\r\n--" + boundary);
     }
     body.appendText("--");
     return AttachmentRoutes.addSandboxHeaders(
         output.finishResponse(LeafWriter.formatMultipartType("multipart/mixed", boundary)));
-  }
-
-  private static void beginPart(CompositeBody body, String contentType) {
-    body.appendText("\r\nContent-Type: " + contentType + "\r\n\r\n");
   }
 }

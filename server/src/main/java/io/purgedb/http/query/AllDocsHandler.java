@@ -2,19 +2,15 @@ package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
-import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.http.DocumentRenderer;
-import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.KeyBounds;
 import io.purgedb.http.Parameters;
-import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
-import io.purgedb.http.RouteParameters;
 import io.purgedb.http.RowStream;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
@@ -22,15 +18,15 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.shard.IdRanges;
-import io.purgedb.shard.PartitionToken;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code _all_docs}, {@code _design_docs} and {@code _local_docs}. */
-final class AllDocsHandler implements Handler {
+final class AllDocsHandler implements ListingHandler {
   private final QueryService queries;
   private final AttachmentService attachments;
   private final IdScope scope;
@@ -42,8 +38,8 @@ final class AllDocsHandler implements Handler {
   }
 
   @Override
-  public CompletableFuture<Response> handle(Request request) {
-    Parameters parameters = QueryParameters.read(request, RouteParameters.DOCUMENT_LIST);
+  public Supplier<CompletableFuture<Response>> prepareQuery(
+      Request request, Parameters parameters) {
     RowDocuments renderer = new RowDocuments(request, parameters, attachments);
     parameters.getChoice("reduce", List.of("false"));
     parameters.getChoice("group", List.of("false"));
@@ -56,16 +52,10 @@ final class AllDocsHandler implements Handler {
           "partition", "no value, because these documents have no partition");
     }
     DatabaseInfo database = request.getDatabase();
-    if (!parameters.getBoolean("update_seq", false)) {
-      return listRows(database, partition, parameters, renderer, null);
-    }
-    // The token precedes the rows, so a feed from it has every change that they lack.
-    Partition pathPartition = PartitionPaths.findPartition(request);
-    CompletableFuture<byte[]> head =
-        pathPartition == null
-            ? queries.readSummary(database).thenApply(DatabaseSummary::changeToken)
-            : queries.readPartitionHead(database, pathPartition).thenApply(PartitionToken::format);
-    return head.thenCompose(token -> listRows(database, partition, parameters, renderer, token));
+    return () ->
+        PartitionScope.findChangeToken(queries, request, parameters)
+            .thenCompose(
+                token -> listRows(database, partition, parameters, renderer, token.orElse(null)));
   }
 
   private CompletableFuture<Response> listRows(
@@ -166,7 +156,7 @@ final class AllDocsHandler implements Handler {
     }
     writer.endObject();
     if (renderer.isIncluded() && winner.isDeleted()) {
-      renderer.recordAccess(document);
+      renderer.recordAccess(document.id());
       writer.writeName("doc").writeNull();
     } else {
       renderer.writeMember(writer, document, winner);

@@ -1,7 +1,10 @@
 package io.purgedb.http.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Response;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import java.util.List;
@@ -12,6 +15,7 @@ import java.util.List;
  */
 final class ChangesFormat {
   private final boolean isContinuous;
+  private final boolean isEventSource;
   private final boolean listsAllLeaves;
   private final RowDocuments renderer;
   private boolean hasHeader;
@@ -19,11 +23,12 @@ final class ChangesFormat {
   /**
    * Creates the format of a feed that has no rows yet.
    *
-   * @param isContinuous selects one object on each line, instead of a {@code results} array
+   * @param feedType the parameter {@code feed}
    * @param renderer renders each row's {@code doc}
    */
-  ChangesFormat(boolean isContinuous, boolean listsAllLeaves, RowDocuments renderer) {
-    this.isContinuous = isContinuous;
+  ChangesFormat(String feedType, boolean listsAllLeaves, RowDocuments renderer) {
+    this.isEventSource = feedType.equals("eventsource");
+    this.isContinuous = isEventSource || feedType.equals("continuous");
     this.listsAllLeaves = listsAllLeaves;
     this.renderer = renderer;
   }
@@ -32,13 +37,35 @@ final class ChangesFormat {
     return isContinuous;
   }
 
+  String getContentType() {
+    return isEventSource ? "text/event-stream" : Response.JSON_CONTENT_TYPE;
+  }
+
+  byte[] formatHeartbeat() {
+    return (isEventSource ? "event: heartbeat\ndata: \n\n" : "\n").getBytes(UTF_8);
+  }
+
   /** The first call also writes the header, and must precede {@link #writeTrailer}. */
   void writeRows(JsonWriter writer, List<ChangeFeed.Row> rows) {
     if (!hasHeader && !isContinuous) {
       writer.beginObject().writeName("results").beginArray();
     }
     hasHeader = true;
-    rows.forEach(row -> writeRow(writer, row));
+    for (ChangeFeed.Row row : rows) {
+      if (isEventSource) {
+        writeEvent(writer, row);
+      } else {
+        writeRow(writer, row);
+      }
+    }
+  }
+
+  private void writeEvent(JsonWriter writer, ChangeFeed.Row row) {
+    writeRow(writer.writeRawValue("data: ".getBytes(UTF_8)).endValue(), row);
+    if (row.token() != null) {
+      writer.writeRawValue(("id: " + new String(row.token(), UTF_8)).getBytes(UTF_8)).endLine();
+    }
+    writer.endLine();
   }
 
   private void writeRow(JsonWriter writer, ChangeFeed.Row row) {
@@ -72,6 +99,9 @@ final class ChangesFormat {
   }
 
   void writeTrailer(JsonWriter writer, ChangeFeed feed) {
+    if (isEventSource) {
+      return;
+    }
     if (isContinuous) {
       writer.beginObject();
     } else {

@@ -32,7 +32,8 @@ import tools.jackson.databind.JsonNode;
 /** {@code GET} and {@code POST} of {@code _changes}, for a database or a partition. */
 final class ChangesHandler implements Handler {
   private static final List<String> STYLES = List.of("main_only", "all_docs");
-  private static final List<String> FEEDS = List.of("normal", "longpoll", "continuous", "live");
+  private static final List<String> FEEDS =
+      List.of("normal", "longpoll", "continuous", "live", "eventsource");
 
   /** Only a write reveals that a client has vanished, so no feed is silent for longer. */
   private static final long MAX_SILENCE_MILLIS = 60_000;
@@ -66,15 +67,15 @@ final class ChangesHandler implements Handler {
     boolean listsAllLeaves = parameters.getChoice("style", STYLES).equals("all_docs");
     RowDocuments renderer =
         new RowDocuments(request, parameters, attachments, findProjection(parameters));
-    ChangesFormat format =
-        new ChangesFormat(feedType.equals("continuous"), listsAllLeaves, renderer);
+    ChangesFormat format = new ChangesFormat(feedType, listsAllLeaves, renderer);
     Partition partition = PartitionScope.findPartition(request, parameters.findString("partition"));
+    boolean hasScript = ScriptFilter.isRequested(parameters);
     ChangeFeed.Options options =
         new ChangeFeed.Options(
             isDescending ? "0" : convertToken(request, partition, parseSince(request, parameters)),
             parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
-            parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
-            renderer.isIncluded(),
+            hasScript ? 1 : parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
+            hasScript || renderer.isIncluded(),
             parseFilter(parameters, request.getDatabase(), listsAllLeaves).withPartition(partition),
             isDescending);
     TimedFeedStream.Policy policy =
@@ -84,6 +85,12 @@ final class ChangesHandler implements Handler {
         .setFeedStateBytes(estimateStateBytes(request.getDatabase(), options.filter(), parameters));
     return queries
         .openChanges(request.getDatabase(), options)
+        .thenCompose(
+            feed ->
+                hasScript
+                    ? ScriptFilter.openFilter(queries, request, parameters, listsAllLeaves)
+                        .thenApply(feed::setRowFilter)
+                    : CompletableFuture.completedFuture(feed))
         .thenApply(
             feed -> {
               if (policy.rowsToAwait() > 0 && policy.timeoutMillis() > 0) {
@@ -96,6 +103,7 @@ final class ChangesHandler implements Handler {
                 feedType.equals("normal") && policy.heartbeatMillis() == 0
                     ? renderer.createResponse(new NormalFeedRenderer(feed, format))
                     : renderer.createStream(
+                        format.getContentType(),
                         new TimedFeedStream(
                             request.getLoop(), request.getResources(), feed, format, policy)));
   }
@@ -150,7 +158,7 @@ final class ChangesHandler implements Handler {
     long timeoutMillis = parameters.getLong("timeout", MAX_SILENCE_MILLIS, 0, Long.MAX_VALUE);
     long rowsToAwait =
         switch (feedType) {
-          case "continuous" -> limit;
+          case "continuous", "eventsource" -> limit;
           case "longpoll" -> Math.min(limit, 1);
           default -> 0;
         };
@@ -203,9 +211,13 @@ final class ChangesHandler implements Handler {
         }
         yield new ChangeFilter(null, Selector.parse(selector), testsAllLeaves);
       }
-      default ->
-          throw CompatibilityRoutes.createJavaScriptError(
-              "This `filter`", "`_selector`, `_doc_ids` or `_design`");
+      default -> {
+        if (!ScriptFilter.isRequested(parameters)) {
+          throw DatabaseException.createBadRequest(
+              "`filter` must be `_selector`, `_doc_ids`, `_design`, `_view` or `design/function`.");
+        }
+        yield new ChangeFilter(null, null, testsAllLeaves);
+      }
     };
   }
 

@@ -24,7 +24,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
-/** The small endpoints that CouchDB's clients expect, and the refusals of JavaScript functions. */
+/** The small endpoints that CouchDB's clients expect, and the refusals of unsupported functions. */
 public final class CompatibilityRoutes {
   public static final String PURGED_INFOS_LIMIT = "purged_infos_limit";
   private static final int DEFAULT_PURGED_INFOS_LIMIT = 1000;
@@ -33,8 +33,6 @@ public final class CompatibilityRoutes {
 
   private static final List<String> FUNCTION_PATHS =
       List.of(
-          "_view/{view}",
-          "_view/{view}/queries",
           "_search/{index}",
           "_show/{function}",
           "_show/{function}/{id}",
@@ -84,6 +82,7 @@ public final class CompatibilityRoutes {
             new MetadataCommand.SetDatabaseProperty(
                 database.id(), PURGED_INFOS_LIMIT, limit.toString()));
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST, HttpMethod.PUT)) {
+      // The status is not 501, because clients retry a 5xx.
       for (String path : FUNCTION_PATHS) {
         routes.add(
             method,
@@ -91,22 +90,14 @@ public final class CompatibilityRoutes {
             Access.MEMBER,
             request ->
                 CompletableFuture.failedFuture(
-                    createJavaScriptError(
-                        "`" + request.getSegments().get(3) + "`",
-                        "`_find`, `_nouveau` or `_all_docs`")));
+                    new DatabaseException(
+                        400,
+                        "not_implemented",
+                        "`"
+                            + request.getSegments().get(3)
+                            + "` is not supported. Use `_view`, `_find` or `_nouveau`.")));
       }
     }
-  }
-
-  /** The status is not 501, because clients retry a 5xx. */
-  static DatabaseException createJavaScriptError(String feature, String alternatives) {
-    return new DatabaseException(
-        400,
-        "not_implemented",
-        feature
-            + " is not supported, because PurgeDB runs no JavaScript. Use "
-            + alternatives
-            + ".");
   }
 
   private void addLimitRoutes(

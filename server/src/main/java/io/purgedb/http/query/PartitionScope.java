@@ -1,13 +1,17 @@
 package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.Parameters;
 import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
+import io.purgedb.shard.PartitionToken;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -72,6 +76,24 @@ final class PartitionScope {
   static IdRange restrictRange(IdRange range, Partition partition) {
     return range.restrictToScope(
         new IdRange.Scope(partition.getLowerBound(), partition.getUpperBound()), false);
+  }
+
+  /**
+   * Returns the {@code update_seq} of a listing. It precedes the rows, so a feed from it has every
+   * change that they lack.
+   */
+  static CompletableFuture<Optional<byte[]>> findChangeToken(
+      QueryService queries, Request request, Parameters parameters) {
+    if (!parameters.getBoolean("update_seq", false)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Partition partition = PartitionPaths.findPartition(request);
+    return (partition == null
+            ? queries.readSummary(request.getDatabase()).thenApply(DatabaseSummary::changeToken)
+            : queries
+                .readPartitionHead(request.getDatabase(), partition)
+                .thenApply(PartitionToken::format))
+        .thenApply(Optional::of);
   }
 
   static CompletableFuture<Long> countDocuments(

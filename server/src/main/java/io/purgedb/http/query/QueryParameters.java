@@ -30,7 +30,11 @@ final class QueryParameters {
       return request.getParameters();
     }
     request.requireJsonContentType();
-    byte[] body = request.getBody();
+    return request.getParameters().withDefaults(readBody(request.getBody(), knownNames));
+  }
+
+  /** Returns the members of a JSON object, in the form that they have in a URL. */
+  static Map<String, String> readBody(byte[] body, Set<String> knownNames) {
     Json.validateText(body);
     JsonScanner scanner = new JsonScanner(body);
     if (scanner.peekByte() != '{') {
@@ -45,12 +49,12 @@ final class QueryParameters {
           firstByte == '"' && !JSON_NAMES.contains(name)
               ? scanner.readString()
               : new String(scanner.readRawValue(), StandardCharsets.UTF_8));
-      if (firstByte == 'n') {
+      if (firstByte == 'n' && !JSON_NAMES.contains(name)) {
         bodyValues.remove(name);
       }
     }
     RouteParameters.checkNames(bodyValues.keySet(), knownNames);
-    return request.getParameters().withDefaults(bodyValues);
+    return bodyValues;
   }
 
   /** Returns a handler that parses and plans a large request on another thread. */

@@ -32,31 +32,15 @@ public final class QueryRoutes {
     new DatabaseInfoRoutes(queries).addTo(routes);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
 
+    routes.add(
+        HttpMethod.POST, "/{db}/_compact/{name}", Access.DATABASE_ADMIN, this::startCompaction);
+    new ViewRoutes(queries, attachments).addTo(routes);
+    new AllDocsHandler(queries, attachments, IdScope.ALL)
+        .addTo(routes, PartitionScope.PATH + "/_all_docs");
+    new AllDocsHandler(queries, attachments, IdScope.ALL).addTo(routes, "/{db}/_all_docs");
+    new AllDocsHandler(queries, attachments, IdScope.DESIGN).addTo(routes, "/{db}/_design_docs");
+    new AllDocsHandler(queries, attachments, IdScope.LOCAL).addTo(routes, "/{db}/_local_docs");
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
-      routes.add(
-          method,
-          PartitionScope.PATH + "/_all_docs",
-          Access.MEMBER,
-          QueryParameters.offloadLargeRequests(
-              new AllDocsHandler(queries, attachments, IdScope.ALL)));
-      routes.add(
-          method,
-          "/{db}/_all_docs",
-          Access.MEMBER,
-          QueryParameters.offloadLargeRequests(
-              new AllDocsHandler(queries, attachments, IdScope.ALL)));
-      routes.add(
-          method,
-          "/{db}/_design_docs",
-          Access.MEMBER,
-          QueryParameters.offloadLargeRequests(
-              new AllDocsHandler(queries, attachments, IdScope.DESIGN)));
-      routes.add(
-          method,
-          "/{db}/_local_docs",
-          Access.MEMBER,
-          QueryParameters.offloadLargeRequests(
-              new AllDocsHandler(queries, attachments, IdScope.LOCAL)));
       for (String prefix : PartitionPaths.ENDPOINT_PREFIXES) {
         routes.add(
             method,

@@ -59,13 +59,13 @@ final class RowDocuments {
     return isIncluded;
   }
 
-  void recordAccess(Document document) {
-    request.recordAccess(document.id());
+  void recordAccess(byte[] id) {
+    request.recordAccess(id);
   }
 
   /** Records the access, and writes nothing unless {@link #isIncluded}. */
   void writeMember(JsonWriter writer, Document document, Leaf leaf) {
-    recordAccess(document);
+    recordAccess(document.id());
     if (leafWriter != null) {
       leafWriter.writeJson(writer.writeName("doc"), document, leaf, List.of());
     } else if (isIncluded && projection != null) {
@@ -78,12 +78,13 @@ final class RowDocuments {
   }
 
   CompletableFuture<Response> createResponse(RowStream.BatchRenderer rows) {
-    return leafWriter == null ? RowStream.createResponse(rows) : createStream(new RowStream(rows));
+    return leafWriter == null
+        ? RowStream.createResponse(rows)
+        : createStream(Response.JSON_CONTENT_TYPE, new RowStream(rows));
   }
 
-  CompletableFuture<Response> createStream(BodySource rows) {
+  CompletableFuture<Response> createStream(String contentType, BodySource rows) {
     BodySource body = leafWriter == null ? rows : leafWriter.insertAttachments(rows);
-    return CompletableFuture.completedFuture(
-        Response.createStream(200, Response.JSON_CONTENT_TYPE, body));
+    return CompletableFuture.completedFuture(Response.createStream(200, contentType, body));
   }
 }

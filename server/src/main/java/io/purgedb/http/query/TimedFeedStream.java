@@ -26,8 +26,6 @@ final class TimedFeedStream implements BodySource {
    */
   record Policy(long rowsToAwait, long heartbeatMillis, long timeoutMillis) {}
 
-  private static final byte[] HEARTBEAT = {'\n'};
-
   /** A busy longpoll gets its rows within this time, and then takes one socket write. */
   private static final long MAX_HEAD_DELAY_MILLIS = 1000;
 
@@ -189,7 +187,7 @@ final class TimedFeedStream implements BodySource {
 
   /** A row with attachments may be partly sent, so its rest replaces the heartbeat. */
   private void sendHeartbeat() {
-    sendChunk(writer.getSizeBytes() > 0 ? writer.takeBytes() : HEARTBEAT);
+    sendChunk(writer.getSizeBytes() > 0 ? writer.takeBytes() : format.formatHeartbeat());
   }
 
   private void sendChunk(byte[] chunk) {

@@ -186,7 +186,7 @@ public final class IndexAudit {
     return result;
   }
 
-  private static long sumOccurrenceHashes(TermList terms) {
+  private long sumOccurrenceHashes(TermList terms) {
     terms.expandWords();
 
     long sum = 0;
@@ -194,7 +194,7 @@ public final class IndexAudit {
       long hash =
           Bytes.computeHash(
               terms.content.bytes, terms.getOffset(index), terms.getLength(index), HASH_SEED);
-      sum += computeOccurrenceHash(hash, index);
+      sum += computeOccurrenceHash(hash, analyzer.isOrderedByTerm() ? 0 : index);
     }
     return sum;
   }

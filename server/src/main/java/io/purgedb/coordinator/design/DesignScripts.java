@@ -1,0 +1,191 @@
+package io.purgedb.coordinator.design;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.view.BuiltInReducer;
+import io.purgedb.index.view.ViewDefinition;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.script.Script;
+import io.purgedb.selector.JsonTrees;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Finds the JavaScript functions of a design document. */
+public final class DesignScripts {
+  static final String VALIDATION = "validate_doc_update";
+
+  /** These keep the definitions of one design document within the limits of the metadata. */
+  private static final int MAX_VIEW_BYTES = 128 << 10;
+
+  private static final int MAX_VALIDATION_BYTES = 96 << 10;
+  private static final int MAX_VIEW_COUNT = 200;
+
+  private static final Pattern REQUIRE = Pattern.compile("\\brequire\\b");
+  private static final Pattern REQUIRE_OR_THIS = Pattern.compile("\\b(require|this)\\b");
+  private static final Set<String> FUNCTION_MEMBERS =
+      Set.of("views", "filters", "shows", "lists", "updates", "rewrites", "nouveau", VALIDATION);
+
+  private DesignScripts() {}
+
+  static boolean isJavaScript(JsonNode root) {
+    return root.path("language").stringValue("javascript").equalsIgnoreCase("javascript");
+  }
+
+  /**
+   * Returns the function {@code name} in the {@code filters} of {@code body}, or throws status 404.
+   */
+  public static Script getFilter(long databaseId, byte[] body, String name) {
+    JsonNode root = JsonTrees.parseMembers(body, Set.of("language", "filters")::contains);
+    String source = root.path("filters").path(name).stringValue(null);
+    if (source == null || !isJavaScript(root)) {
+      throw DatabaseException.createNotFound("The design document has no such JavaScript filter.");
+    }
+    return new Script(databaseId, Script.Kind.FILTER, source, formatModules(body, source));
+  }
+
+  /** Returns the functions of {@code definition}. */
+  public static List<Script> listScripts(long databaseId, IndexDefinition definition) {
+    List<String> fields = definition.fields();
+    return switch (definition.type()) {
+      case SCRIPT_VALIDATION ->
+          List.of(
+              new Script(databaseId, Script.Kind.VALIDATION, fields.getFirst(), fields.getLast()));
+      case VIEW -> {
+        ViewDefinition view = ViewDefinition.parseFields(fields);
+        yield Stream.concat(
+                Stream.of(view.createMapScript(databaseId)),
+                Stream.ofNullable(view.findReduceScript(databaseId)))
+            .toList();
+      }
+      default -> List.of();
+    };
+  }
+
+  static List<IndexDefinition> parseValidation(
+      String designId, byte[] body, JsonNode root, Consumer<String> reportError) {
+    String source = root.path(VALIDATION).stringValue();
+    IndexDefinition definition =
+        new IndexDefinition(
+            0,
+            designId,
+            VALIDATION,
+            IndexDefinition.Type.SCRIPT_VALIDATION,
+            normalizeFields(List.of(source, formatModules(body, source))));
+    if (!isJavaScript(root)) {
+      reportError.accept("A function as `validate_doc_update` needs the `language` javascript.");
+    } else if (measureDefinition(definition) > MAX_VALIDATION_BYTES) {
+      reportError.accept(
+          "`validate_doc_update` and its modules exceed " + MAX_VALIDATION_BYTES + " bytes.");
+    } else {
+      return List.of(definition);
+    }
+    return List.of();
+  }
+
+  static List<IndexDefinition> parseViews(
+      String designId, JsonNode root, Consumer<String> reportError) {
+    JsonNode views = root.path("views");
+    if (!isJavaScript(root) || views.isMissingNode()) {
+      return List.of();
+    }
+    if (!views.isObject()) {
+      reportError.accept("`views` must be an object.");
+    }
+    List<IndexDefinition> definitions = new ArrayList<>();
+    long sizeBytes = 0;
+    int memberCount = 0;
+    for (Map.Entry<String, JsonNode> member : views.properties()) {
+      String name = member.getKey();
+      boolean isLibrary = name.equals("lib") && !member.getValue().has("map");
+      ViewDefinition view =
+          isLibrary
+              ? null
+              : parseView(
+                  member.getValue(),
+                  root,
+                  reason -> reportError.accept("The view `" + name + "` " + reason));
+      if (view != null) {
+        definitions.add(
+            new IndexDefinition(
+                0,
+                designId,
+                name,
+                IndexDefinition.Type.VIEW,
+                normalizeFields(view.formatFields())));
+        sizeBytes += measureDefinition(definitions.getLast());
+      }
+      if (sizeBytes > MAX_VIEW_BYTES || ++memberCount > MAX_VIEW_COUNT) {
+        reportError.accept(
+            "`views` exceeds %d views, or %d bytes with the modules of each."
+                .formatted(MAX_VIEW_COUNT, MAX_VIEW_BYTES));
+        return List.of();
+      }
+    }
+    return definitions;
+  }
+
+  private static @Nullable ViewDefinition parseView(
+      JsonNode view, JsonNode root, Consumer<String> reportError) {
+    JsonNode options = root.path("options");
+    String map = view.path("map").stringValue("");
+    String reduce = view.path("reduce").stringValue("").strip();
+    if (map.isEmpty() || (view.hasNonNull("reduce") && !view.path("reduce").isString())) {
+      reportError.accept("needs a string as `map`, and a string or nothing as `reduce`.");
+    } else if (reduce.startsWith("_") && BuiltInReducer.findByName(reduce).isEmpty()) {
+      reportError.accept("has the unknown built-in reducer `" + reduce + "`.");
+    } else if (view.path("options").has("collation")
+        || options.path("local_seq").booleanValue(false)) {
+      reportError.accept("has one of the unsupported options `collation` and `local_seq`.");
+    } else {
+      return new ViewDefinition(
+          map,
+          REQUIRE.matcher(map).find()
+              ? addLibrary(JsonNodeFactory.instance.objectNode(), root)
+              : Script.NO_MODULES,
+          reduce,
+          !options.path("partitioned").booleanValue(true),
+          options.path("include_design").booleanValue(false));
+    }
+    return null;
+  }
+
+  /** Returns the design document without its other functions, if {@code source} can refer to it. */
+  private static String formatModules(byte[] body, String source) {
+    return REQUIRE_OR_THIS.matcher(source).find()
+        ? addLibrary(
+            JsonTrees.parseMembers(body, name -> !FUNCTION_MEMBERS.contains(name)),
+            JsonTrees.parseMembers(body, "views"::equals))
+        : Script.NO_MODULES;
+  }
+
+  private static String addLibrary(ObjectNode modules, JsonNode root) {
+    if (root.path("views").has("lib")) {
+      modules.putObject("views").set("lib", root.path("views").path("lib"));
+    }
+    return modules.toString();
+  }
+
+  /**
+   * Replaces unpaired surrogates as the metadata does, so that a stored definition equals its
+   * source.
+   */
+  private static List<String> normalizeFields(List<String> fields) {
+    return fields.stream().map(field -> new String(field.getBytes(UTF_8), UTF_8)).toList();
+  }
+
+  private static int measureDefinition(IndexDefinition definition) {
+    return (definition.designDocumentId() + definition.name() + definition.fields())
+        .getBytes(UTF_8)
+        .length;
+  }
+}

@@ -1,0 +1,83 @@
+package io.purgedb.http.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.query.QueryCluster;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.SimulatedClient;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ViewRoutesTest {
+  private final QueryCluster cluster = new QueryCluster(3, 4, true);
+  private final RouteTable routes = new RouteTable();
+  private final SimulatedClient client =
+      new SimulatedClient(cluster.scheduler, routes, cluster::getDatabase);
+
+  @BeforeEach
+  void defineViews() {
+    new QueryRoutes(
+            cluster.getQueries(1), cluster.createAttachmentService(1), cluster.createPipeline(1))
+        .addTo(routes);
+    String views =
+        "\"views\":{\"rows\":{\"reduce\":\"_count\",\"map\":\"function (doc) { for (var row = 0; row < doc.count; row++) emit(row, doc.value); }\"}}";
+    cluster.write("_design/global", "{\"options\":{\"partitioned\":false}," + views + "}");
+    cluster.write("_design/local", "{" + views + "}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagesThroughRowsGroupsAndKeys(boolean isDescending) {
+    cluster.write(List.of("a:1", "a:2", "b:1"), "{\"count\":9000}");
+    String path = "/patients/_design/global/_view/rows?descending=" + isDescending;
+    List<Integer> keys = IntStream.range(0, 9000).boxed().toList();
+    List<Integer> ordered = isDescending ? keys.reversed() : keys;
+
+    for (String body : List.of("{}", "{\"keys\":" + keys + "}")) {
+      assertThat(listNumbers(client.sendPost(path + "&reduce=false&skip=8200", body), "key"))
+          .isEqualTo(ordered.stream().flatMap(key -> Stream.of(key, key, key)).skip(8200).toList());
+      SimulatedClient.Reply groups = client.sendPost(path + "&group=true", body);
+      assertThat(listNumbers(groups, "key")).isEqualTo(ordered);
+      assertThat(listNumbers(groups, "value")).containsOnly(3);
+    }
+  }
+
+  @Test
+  void aPartitionQueryNeitherCountsNorIncludesOtherPartitions() {
+    cluster.write("a:1", "{\"count\":1,\"value\":{\"_id\":\"b:1\"}}");
+    cluster.write(List.of("b:1", "c:1", "d:1", "e:1", "f:1", "g:1"), "{\"count\":1}");
+
+    assertThat(
+            client
+                .sendGet(
+                    "/patients/_partition/a/_design/local/_view/rows?reduce=false&include_docs=true")
+                .json()
+                .toString())
+        .isEqualTo(
+            "{\"total_rows\":1,\"offset\":0,\"rows\":[{\"id\":\"a:1\",\"key\":0,\"value\":{\"_id\":\"b:1\"},\"doc\":null}]}");
+  }
+
+  @Test
+  void aChangedFunctionAppliesToTheNextQuery() {
+    cluster.write("a:1", "{\"count\":2}");
+    assertThat(
+            listNumbers(client.sendGet("/patients/_partition/a/_design/local/_view/rows"), "value"))
+        .containsExactly(2);
+
+    cluster.write(
+        "_design/local", "{\"views\":{\"rows\":{\"map\":\"function (doc) { emit(1, 7); }\"}}}");
+
+    assertThat(
+            listNumbers(client.sendGet("/patients/_partition/a/_design/local/_view/rows"), "value"))
+        .containsExactly(7);
+  }
+
+  private static List<Integer> listNumbers(SimulatedClient.Reply reply, String name) {
+    return reply.json().path("rows").valueStream().map(row -> row.path(name).asInt()).toList();
+  }
+}

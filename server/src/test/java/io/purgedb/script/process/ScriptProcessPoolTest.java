@@ -1,0 +1,96 @@
+package io.purgedb.script.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.script.Script;
+import io.purgedb.script.ScriptResult;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScriptProcessPoolTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      while (true) { try { for (;;); } catch (error) {} } | CPU time
+      var kept = []; for (;;) { try { kept.push(new Float64Array(1e6)); } catch (error) {} } | memory
+      for (var index = 0; index <= 1e4; index++) emit() | rows
+      emit('x'.repeat(2e6)) | bytes
+      """)
+  void abortsOnlyTheCallThatExceedsALimit(String statement, String expectedReason) {
+    Script script = createMap("if (doc.isHostile) { " + statement + " } emit(1)");
+    List<ScriptResult> results = new ArrayList<>();
+    List<byte[]> inputs =
+        Stream.of("[{}]", "[{\"isHostile\":true}]", "[{}]")
+            .map(text -> text.getBytes(UTF_8))
+            .toList();
+    while (results.size() < inputs.size()) {
+      results.addAll(
+          ScriptProcessPool.INSTANCE.callPrefix(
+              script, inputs.subList(results.size(), inputs.size())));
+    }
+
+    assertThat(results)
+        .extracting(ScriptResult::status)
+        .containsExactly(
+            ScriptResult.Status.RETURNED,
+            ScriptResult.Status.ABORTED,
+            ScriptResult.Status.RETURNED);
+    assertThat(new String(results.get(1).output(), UTF_8)).contains(expectedReason);
+  }
+
+  @Test
+  void exposesNoHostObject() {
+    assertThat(
+            callTwice(
+                "emit(['Java', 'java', 'Packages', 'Polyglot', 'load', 'read', 'quit', 'process'].filter(name => name in globalThis)); print('x'); console.log('x')"))
+        .containsOnly("[]\nnull\n");
+  }
+
+  @Test
+  void keepsNoVariableBetweenDocumentsAndFixesTheClock() {
+    assertThat(
+            callTwice(
+                "emit(typeof previous, [sum([1]), Date.now(), +new Date(), Math.random()]); previous = doc; sum = 5"))
+        .containsOnly("\"undefined\"\n[1,0,0,0.5]\n");
+  }
+
+  @Test
+  void sharesNoBuiltInObjectBetweenDatabases() {
+    String source = "function (doc) { emit(Object.secret); Object.secret = 1; }";
+    for (long databaseId : List.of(71L, 72L)) {
+      Script script = new Script(databaseId, Script.Kind.MAP, source, Script.NO_MODULES);
+      assertThat(
+              ScriptProcessPool.INSTANCE
+                  .callAll(script, List.of("[{}]".getBytes(UTF_8)))
+                  .getFirst())
+          .asString(UTF_8)
+          .isEqualTo("null\nnull\n");
+    }
+  }
+
+  @Test
+  void treatsEndlessRecursionAsAnException() {
+    assertThat(callTwice("emit(1); (function recurse() { recurse(); })()")).containsOnly("");
+  }
+
+  private static List<String> callTwice(String statements) {
+    return ScriptProcessPool.INSTANCE
+        .callAll(createMap(statements), Collections.nCopies(2, "[{}]".getBytes(UTF_8)))
+        .stream()
+        .map(output -> new String(output, UTF_8))
+        .toList();
+  }
+
+  private static Script createMap(String statements) {
+    return new Script(
+        1, Script.Kind.MAP, "function (doc) { " + statements + " }", Script.NO_MODULES);
+  }
+}
