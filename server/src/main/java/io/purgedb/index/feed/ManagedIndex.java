@@ -181,7 +181,7 @@ public final class ManagedIndex {
                 }
               }));
     }
-    if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
+    if ((nowNanos - nextCommitNanos >= 0 || segments.awaitsSpareFile()) && commitLock.isIdle()) {
       nextCommitNanos = nowNanos + config.commitIntervalNanos();
       handleOutcome(commitIfChanged());
     }

@@ -369,6 +369,11 @@ public final class SegmentIndex {
     return files.hasReleasedFiles() || parts.segments.stream().anyMatch(each -> each.needsErasure);
   }
 
+  /** Returns whether a commit would release a file that the running erasure pass can overwrite. */
+  public boolean awaitsSpareFile() {
+    return files.hasReleasedFiles() && maintenance.hasLargeRewrite();
+  }
+
   /** Returns whether a new manifest would save replay work or release files. */
   public boolean needsCommit() {
     // Removals alone start no work, so this is where mostly dead segments are noticed.

@@ -177,7 +177,10 @@ final class SegmentMaintenance {
     if (!isMerging && !selectMergeInputs().isEmpty()) {
       isMerging = true;
       finishJob(
-          resources.merges.submitTask(() -> rewriteParts(selectMergeInputs())),
+          resources
+              .merges
+              .submitTask(() -> rewriteParts(selectMergeInputs()))
+              .thenCompose(_ -> awaitSpareFile()),
           () -> isMerging = false);
     }
     if (erasure != null
@@ -185,6 +188,19 @@ final class SegmentMaintenance {
         && parts.segments.stream().noneMatch(segment -> segment.needsErasure)) {
       finishErasure(null);
     }
+  }
+
+  boolean hasLargeRewrite() {
+    return parts.segments.stream()
+        .anyMatch(
+            next -> next.needsErasure && next.liveCount > MergePolicy.LARGE_DOCUMENT_COUNT / 2);
+  }
+
+  /** Lets the next commit release the inputs of a merge, if a large rewrite can then reuse one. */
+  private CompletableFuture<Void> awaitSpareFile() {
+    return hasLargeRewrite()
+        ? resources.loop.delay(2 * resources.config.pollIntervalNanos())
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> flushBuffer(PostingBuffer buffer) {

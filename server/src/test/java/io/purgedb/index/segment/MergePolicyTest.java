@@ -2,7 +2,9 @@ package io.purgedb.index.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.IdAnalyzer;
+import io.purgedb.index.analysis.TextAnalyzer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +32,28 @@ class MergePolicyTest {
     assertThat(mergedCount).isLessThanOrEqualTo(3 * flushedCount);
   }
 
+  @Test
+  void erasureKeepsSeveralSegmentsOfALargeTextIndexAndRewritesAnOversizedOne() {
+    List<Segment> segments = new ArrayList<>();
+    for (int documentCount : List.of(100_000, 800_000, 900_000, 3_000_000)) {
+      segments.add(createSegment(new TextAnalyzer(List.of("*")), documentCount));
+      segments.getLast().needsErasure = true;
+    }
+
+    for (List<Segment> expected :
+        List.of(segments.subList(0, 2), segments.subList(2, 3), segments.subList(3, 4))) {
+      assertThat(MergePolicy.selectInputs(segments, 4)).isEqualTo(expected);
+      expected.forEach(segment -> segment.needsErasure = false);
+    }
+  }
+
   private static Segment createSegment(int documentCount) {
+    return createSegment(IdAnalyzer.INSTANCE, documentCount);
+  }
+
+  private static Segment createSegment(Analyzer analyzer, int documentCount) {
     Segment segment =
-        new Segment(
-            Path.of("0.segment"), null, 0, Segment.getVersion(IdAnalyzer.INSTANCE), new byte[64]);
+        new Segment(Path.of("0.segment"), null, 0, Segment.getVersion(analyzer), new byte[64]);
     segment.documentCount = documentCount;
     segment.liveCount = documentCount;
     return segment;
