@@ -38,6 +38,19 @@ public final class BloomFilter {
     return result != 0;
   }
 
+  /**
+   * Returns a filter of half the size that passes the same keys, and more others. {@code words} has
+   * an even number of blocks.
+   */
+  public static long[] halveFilter(long[] words) {
+    long[] halved = new long[words.length / 2];
+    for (int index = 0; index < words.length; index++) {
+      halved[index / (2 * BLOCK_WORD_COUNT) * BLOCK_WORD_COUNT + index % BLOCK_WORD_COUNT] |=
+          words[index];
+    }
+    return halved;
+  }
+
   private static int getBlockOffset(long[] words, long fingerprint) {
     return (int) Math.unsignedMultiplyHigh(fingerprint, words.length / BLOCK_WORD_COUNT)
         * BLOCK_WORD_COUNT;

@@ -32,13 +32,15 @@ public abstract sealed class PostingBuffer extends IndexPart
   public static final int MAX_DOCUMENT_COUNT = Character.MAX_VALUE;
 
   private final Map<MemberId, SequenceRange> ranges = new HashMap<>(2);
+  private int[] ordinals = new int[16];
   private long[] keys = new long[2 * ordinals.length];
   private char[] shards = new char[ordinals.length];
 
   private int[] partitionHashes = new int[ordinals.length];
 
   PostingBuffer() {
-    super(new int[16], 0);
+    super(0);
+    liveBits = new long[Bitmaps.getWordCount(ordinals.length)];
     lengthCodes = new byte[ordinals.length];
     keyPrefixes = new char[ordinals.length];
   }
@@ -97,6 +99,11 @@ public abstract sealed class PostingBuffer extends IndexPart
   public final long getUpdateSequence(int shard, long buildId) {
     SequenceRange range = ranges.get(new MemberId(shard, buildId));
     return range == null ? 0 : range.updateSequence;
+  }
+
+  @Override
+  public final int getOrdinal(int number) {
+    return ordinals[number];
   }
 
   @Override

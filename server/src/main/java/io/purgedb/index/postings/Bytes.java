@@ -29,7 +29,7 @@ public final class Bytes {
     return (int) INT.get(bytes, offset);
   }
 
-  static void setInt(byte[] bytes, int offset, int value) {
+  public static void setInt(byte[] bytes, int offset, int value) {
     INT.set(bytes, offset, value);
   }
 

@@ -8,9 +8,6 @@ import java.util.function.IntUnaryOperator;
  * the mutable fields here; an offloaded task works on a copy of {@link #liveBits}.
  */
 public abstract class IndexPart {
-  /** For each document number, the ordinal in its copy. */
-  public int[] ordinals;
-
   public int documentCount;
 
   /** The documents that have been neither replaced nor removed. */
@@ -33,11 +30,13 @@ public abstract class IndexPart {
   /** The part's identifier in its index. */
   public int slot;
 
-  protected IndexPart(int[] ordinals, int documentCount) {
-    this.ordinals = ordinals;
+  protected IndexPart(int documentCount) {
     this.documentCount = documentCount;
-    this.liveBits = new long[Bitmaps.getWordCount(ordinals.length)];
+    this.liveBits = new long[Bitmaps.getWordCount(documentCount)];
   }
+
+  /** Returns the ordinal of a document in its copy. */
+  public abstract int getOrdinal(int number);
 
   /** Returns two words for each document number: the high and the low half of its key. Blocks. */
   public abstract long[] readKeys() throws IOException;

@@ -1,6 +1,7 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.model.DocumentKey;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
@@ -25,7 +26,7 @@ final class HitCollector {
   }
 
   /** The key of {@code hit} is only a prefix. */
-  private record Candidate(SearchResult.Hit hit, int ordinal) {}
+  private record Candidate(SearchResult.Hit hit, IndexPart part, int number) {}
 
   /** Up to this many times the count limit, verifying all documents is cheap enough. */
   private static final int VERIFICATIONS_PER_COUNTED_MATCH = 8;
@@ -229,7 +230,7 @@ final class HitCollector {
     SearchResult.Hit hit =
         new SearchResult.Hit(
             part.getShard.applyAsInt(number), position, lengthCode, frequencies.clone());
-    (startOrder == 0 ? startCandidates : candidates).add(new Candidate(hit, part.ordinals[number]));
+    (startOrder == 0 ? startCandidates : candidates).add(new Candidate(hit, part.part, number));
     if (candidates.size() > maxCandidateCount) {
       truncateCandidates();
     }
@@ -259,7 +260,7 @@ final class HitCollector {
           new SortOrder.Position(
               hit.position().score(),
               hit.position().values(),
-              keys.getKey(hit.shard(), candidate.ordinal));
+              keys.getKey(hit.shard(), candidate.part.getOrdinal(candidate.number)));
       if (after == null || order.compare(position, after) > 0) {
         hits.add(new SearchResult.Hit(hit.shard(), position, hit.lengthCode(), hit.frequencies()));
       }

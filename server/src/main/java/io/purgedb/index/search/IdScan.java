@@ -96,7 +96,7 @@ public final class IdScan {
           rank++) {
         int number = buffer.records.getValue(records[rank]);
         if (Bitmaps.isSet(buffer.liveBits, number)) {
-          ordinals.add(buffer.ordinals[number]);
+          ordinals.add(buffer.getOrdinal(number));
         }
       }
     }
@@ -109,7 +109,7 @@ public final class IdScan {
               IntArrayList selected = new IntArrayList(Math.max(0, endRank - startRank));
               for (int number = startRank; number < endRank; number++) {
                 if (Bitmaps.isSet(liveBits, number)) {
-                  selected.add(segment.ordinals[number]);
+                  selected.add(segment.getOrdinal(number));
                 }
               }
               return selected;
@@ -156,7 +156,7 @@ public final class IdScan {
     Arrays.setAll(ranks, bound -> buffer.findRank(bounds[bound], 0, getBoundLength(bound)));
     List<Entry> entries = new ArrayList<>();
     for (int rank : selectRanks(ranks, candidate -> Bitmaps.isSet(liveRanks, candidate))) {
-      int ordinal = buffer.ordinals[buffer.records.getValue(records[rank])];
+      int ordinal = buffer.getOrdinal(buffer.records.getValue(records[rank]));
       entries.add(new Entry(buffer.records.copyTerm(records[rank], 1), ordinal));
     }
     return new PartResult(countLive(ranks, liveRanks), entries);
@@ -175,7 +175,7 @@ public final class IdScan {
       cursor.seekIndex(number);
       entries.add(
           new Entry(
-              Arrays.copyOfRange(cursor.term, 1, cursor.termLength), segment.ordinals[number]));
+              Arrays.copyOfRange(cursor.term, 1, cursor.termLength), segment.getOrdinal(number)));
     }
     return new PartResult(countLive(ranks, liveBits), entries);
   }

@@ -41,7 +41,9 @@ final class PartMatches {
     }
   }
 
-  final int[] ordinals;
+  /** Only the event loop may use it. */
+  final IndexPart part;
+
   final byte[] lengthCodes;
   final char[] keyPrefixes;
   final IntUnaryOperator getShard;
@@ -71,7 +73,7 @@ final class PartMatches {
       PartReader reader,
       SearchScope shardScope)
       throws IOException {
-    this.ordinals = part.ordinals;
+    this.part = part;
     this.lengthCodes = part.lengthCodes;
     this.keyPrefixes = part.keyPrefixes;
     this.getShard = part.createShardLookup();

@@ -104,7 +104,7 @@ public final class IndexAudit {
       boolean isAudited =
           audit != null
               && Bitmaps.isSet(liveBits, number)
-              && audit.coversOrdinal(part.ordinals[number]);
+              && audit.coversOrdinal(part.getOrdinal(number));
       owners[number] = isAudited ? audit : null;
       numbers[number] = isAudited ? number : PostingCursor.END;
     }
@@ -116,7 +116,7 @@ public final class IndexAudit {
     for (int number = 0; number < numbers.length; number++) {
       IndexAudit owner = owners[number];
       if (owner != null) {
-        owner.fingerprints[part.ordinals[number] - owner.firstOrdinal] +=
+        owner.fingerprints[part.getOrdinal(number) - owner.firstOrdinal] +=
             (keys[2 * number] ^ keys[2 * number + 1]) + sums[number];
       }
     }

@@ -53,7 +53,7 @@ final class LivenessRestorer {
     // The commit is validated again, because the copy may have lost records since the last task.
     if (member != null && member.tryResume(Objects.requireNonNull(commits.get(member.shard)))) {
       for (int number = slice.start; number < slice.end; number++) {
-        int ordinal = slice.segment.ordinals[number];
+        int ordinal = slice.segment.getOrdinal(number);
         if (member.isCurrent(ordinal, slice.section)
             && !PartSet.isLiveElsewhere(member, ordinal, slice.segment)) {
           parts.markLive(member, slice.segment, number);

@@ -7,6 +7,7 @@ import io.purgedb.index.postings.LengthCodes;
 import io.purgedb.index.segment.Segment.Section;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * slot of its part above its document number. Slot 0 is never assigned.
  */
 public final class PartSet {
-  private static final int NUMBER_BITS = 22;
+  static final int NUMBER_BITS = 22;
   private static final int SLOT_COUNT = 1 << (Integer.SIZE - NUMBER_BITS);
 
   /** Bounds the memory and the duration of one merge. */
@@ -138,14 +139,14 @@ public final class PartSet {
   }
 
   private static void setLocation(IndexMember member, IndexPart part, int number) {
-    int previous = member.locations.getLocation(part.ordinals[number]);
+    int previous = member.locations.getLocation(part.getOrdinal(number));
     if (previous >>> NUMBER_BITS == part.slot) {
       if (part.previousRows.length <= number) {
-        part.previousRows = Arrays.copyOf(part.previousRows, part.ordinals.length);
+        part.previousRows = IntArrays.grow(part.previousRows, part.documentCount);
       }
       part.previousRows[number] = (previous & (MAX_PART_DOCUMENT_COUNT - 1)) + 1;
     }
-    member.locations.setLocation(part.ordinals[number], part.slot << NUMBER_BITS | number);
+    member.locations.setLocation(part.getOrdinal(number), part.slot << NUMBER_BITS | number);
     Bitmaps.setBit(part.liveBits, number);
     part.liveCount++;
   }
@@ -162,7 +163,7 @@ public final class PartSet {
     for (Section section : output.sections) {
       IndexMember member = findMember(section);
       for (int number = section.start(); member != null && number < section.end(); number++) {
-        if (isInputSlot[member.locations.getLocation(output.ordinals[number]) >>> NUMBER_BITS]) {
+        if (isInputSlot[member.locations.getLocation(output.getOrdinal(number)) >>> NUMBER_BITS]) {
           setLocation(member, output, number);
         }
       }

@@ -4,6 +4,7 @@ import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.PackedLongs;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.model.BloomFilter;
@@ -89,11 +90,8 @@ public final class Segment extends IndexPart {
   /** Is empty if the segment has no filter. */
   private final long[] bloomWords;
 
-  final long[] blockOffsets;
-  final int[] blockLengths;
-
-  /** Has one more element than there are blocks, which is the number of terms. */
-  final int[] firstTermIndexes;
+  final BlockIndex blocks;
+  private final PackedLongs ordinals;
 
   /** In shard order. Queries use the two arrays, which take fewer cache misses. */
   public final List<Section> sections;
@@ -108,13 +106,6 @@ public final class Segment extends IndexPart {
 
   private final long keysOffset;
   private final int stemCount;
-  private final int[] separatorOffsets;
-
-  /** For each block, the shortest prefix of its first term that exceeds every earlier term. */
-  private final byte[] separators;
-
-  /** The first eight bytes of each separator, which decide most steps of a search. */
-  private final long[] separatorPrefixes;
 
   /** Parses the verified {@code metadataBytes}. */
   Segment(Path path, FileHandle file, long sizeBytes, int version, byte[] metadataBytes) {
@@ -125,8 +116,9 @@ public final class Segment extends IndexPart {
     for (int count = metadata.getInt(); count > 0; count--) {
       storedSections.add(Section.read(metadata));
     }
-    int[] storedOrdinals = readInts(metadata);
-    super(storedOrdinals, storedOrdinals.length);
+    PackedLongs storedOrdinals = readPackedInts(metadata);
+    super(storedOrdinals.getLength());
+    ordinals = storedOrdinals;
     this.path = path;
     this.file = file;
     this.sizeBytes = sizeBytes;
@@ -137,18 +129,7 @@ public final class Segment extends IndexPart {
         IntStream.concat(sections.stream().mapToInt(Section::start), IntStream.of(documentCount))
             .toArray();
     bloomWords = readLongs(metadata, metadata.getInt());
-    blockOffsets = readLongs(metadata, metadata.getInt());
-    blockLengths = readInts(metadata);
-    firstTermIndexes = readInts(metadata);
-    separatorOffsets = readInts(metadata);
-    separators = new byte[metadata.getInt() + Bytes.PADDING];
-    metadata.get(separators, 0, separators.length - Bytes.PADDING);
-    separatorPrefixes = new long[blockOffsets.length];
-    for (int block = 0; block < separatorPrefixes.length; block++) {
-      int offset = separatorOffsets[block];
-      separatorPrefixes[block] =
-          Bytes.getSortPrefix(separators, offset, separatorOffsets[block + 1] - offset);
-    }
+    blocks = new BlockIndex(metadata);
     partitionHashesOffset = hasPositions ? metadata.getLong() : 0;
     lengthCodes = new byte[hasPositions ? documentCount : 0];
     keyPrefixes = new char[lengthCodes.length];
@@ -185,27 +166,9 @@ public final class Segment extends IndexPart {
     return new Segment(path, file, sizeBytes, version, metadata);
   }
 
-  /** Returns the last block whose separator is at most the padded term, or 0. */
-  int findBlock(byte[] term, int length) {
-    long prefix = Bytes.getSortPrefix(term, 0, length);
-    int low = 0;
-    int high = blockOffsets.length - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      int order = Long.compareUnsigned(separatorPrefixes[middle], prefix);
-      if (order == 0) {
-        int offset = separatorOffsets[middle];
-        order =
-            Bytes.compare(
-                separators, offset, separatorOffsets[middle + 1] - offset, term, 0, length);
-      }
-      if (order <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
+  @Override
+  public int getOrdinal(int number) {
+    return ordinals.getInt(number);
   }
 
   boolean mightContainStem(long stemHash) {
@@ -266,12 +229,11 @@ public final class Segment extends IndexPart {
 
   @Override
   public long getHeapSizeBytes() {
-    return 4L * documentCount
+    return ordinals.getHeapSizeBytes()
         + 3L * lengthCodes.length
         + 12L * valuePages.offsets().length
         + 8L * (liveBits.length + bloomWords.length)
-        + 28L * blockOffsets.length
-        + separators.length;
+        + blocks.getHeapSizeBytes();
   }
 
   private static int[] readInts(ByteBuffer buffer) {
@@ -281,7 +243,12 @@ public final class Segment extends IndexPart {
     return values;
   }
 
-  private static long[] readLongs(ByteBuffer buffer, int count) {
+  static PackedLongs readPackedInts(ByteBuffer buffer) {
+    int[] values = readInts(buffer);
+    return new PackedLongs(values.length, index -> values[index]);
+  }
+
+  static long[] readLongs(ByteBuffer buffer, int count) {
     long[] values = new long[count];
     buffer.asLongBuffer().get(values);
     buffer.position(buffer.position() + count * Long.BYTES);

@@ -22,10 +22,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * a merge has segments. The constructor takes a snapshot on the event loop; {@link #build} blocks.
  */
 final class SegmentBuilder {
-  /** These bound the heap of a Bloom filter, at 56 KiB plus 7 bytes for each document. */
-  private static final int BASE_FILTER_STEM_COUNT = 1 << 15;
+  /** These bound the heap of a Bloom filter, at 168 KiB plus 3.5 bytes for each document. */
+  private static final int BASE_FILTER_STEM_COUNT = 3 << 15;
 
-  private static final int FILTER_STEMS_PER_DOCUMENT = 4;
+  private static final int FILTER_STEMS_PER_DOCUMENT = 2;
 
   private final Analyzer analyzer;
   private final List<? extends IndexPart> inputs;
@@ -105,7 +105,7 @@ final class SegmentBuilder {
         analyzer.isOrderedByTerm() ? 0 : inputs.stream().mapToLong(IndexPart::getStemCount).sum();
     int capacity =
         (int) Math.min(stemCount, BASE_FILTER_STEM_COUNT + FILTER_STEMS_PER_DOCUMENT * outputCount);
-    return new long[BloomFilter.computeWordCount(capacity)];
+    return new long[2 * BloomFilter.computeWordCount(Math.ceilDiv(capacity, 2))];
   }
 
   private ByteBuilder finishTerms(SegmentWriter writer, int[] sources, List<Section> sections)
@@ -119,7 +119,7 @@ final class SegmentBuilder {
     for (int newNumber = 0; newNumber < outputCount; newNumber++) {
       int input = getInput(sources[newNumber]);
       int number = getNumber(sources[newNumber]);
-      ordinals[newNumber] = inputs.get(input).ordinals[number];
+      ordinals[newNumber] = inputs.get(input).getOrdinal(number);
       keys.appendLong(inputKeys[input][2 * number]);
       keys.appendLong(inputKeys[input][2 * number + 1]);
     }

@@ -51,10 +51,10 @@ public final class SegmentCursor extends TermIterator {
 
   /** Moves to the first term at or above a padded term, or returns false if there is none. */
   public boolean seekTerm(byte[] target, int length) throws IOException {
-    if (segment.blockOffsets.length == 0) {
+    if (segment.blocks.getCount() == 0) {
       return false;
     }
-    loadBlock(segment.findBlock(target, length));
+    loadBlock(segment.blocks.findBlock(target, length));
     while (advanceTerm()) {
       if (Bytes.compare(term, 0, termLength, target, 0, length) >= 0) {
         return true;
@@ -65,9 +65,9 @@ public final class SegmentCursor extends TermIterator {
 
   /** Moves to the existing term number {@code targetIndex}. */
   public void seekIndex(int targetIndex) throws IOException {
-    if (targetIndex < termIndex || targetIndex >= segment.firstTermIndexes[blockIndex + 1]) {
-      int index = Arrays.binarySearch(segment.firstTermIndexes, targetIndex);
-      loadBlock(index >= 0 ? index : -index - 2);
+    if (targetIndex < termIndex
+        || targetIndex >= segment.blocks.firstTermIndexes.getInt(blockIndex + 1)) {
+      loadBlock(segment.blocks.findBlock(targetIndex));
     }
     while (termIndex < targetIndex) {
       advanceTerm();
@@ -81,7 +81,7 @@ public final class SegmentCursor extends TermIterator {
   @Override
   public boolean advanceTerm() throws IOException {
     if (position == blockLength) {
-      if (blockIndex + 1 == segment.blockOffsets.length) {
+      if (blockIndex + 1 == segment.blocks.getCount()) {
         return false;
       }
       loadBlock(blockIndex + 1);
@@ -139,12 +139,12 @@ public final class SegmentCursor extends TermIterator {
 
   private void loadBlock(int index) throws IOException {
     if (index != blockIndex) {
-      blockLength = segment.blockLengths[index];
-      block = reader.read(segment, segment.blockOffsets[index], blockLength);
+      blockLength = segment.blocks.lengths.getInt(index);
+      block = reader.read(segment, segment.blocks.offsets.getLong(index), blockLength);
       blockIndex = index;
     }
     position = 0;
-    termIndex = segment.firstTermIndexes[index] - 1;
+    termIndex = segment.blocks.firstTermIndexes.getInt(index) - 1;
   }
 
   private long readVarLong() {

@@ -127,7 +127,7 @@ final class SegmentMaintenance {
       for (int number = liveNumbers.nextClearBit(section.start());
           number < section.end() && !ordinals.isEmpty() && !segment.needsErasure;
           number = liveNumbers.nextClearBit(number + 1)) {
-        segment.needsErasure = ordinals.contains(segment.ordinals[number]);
+        segment.needsErasure = ordinals.contains(segment.getOrdinal(number));
       }
     }
   }

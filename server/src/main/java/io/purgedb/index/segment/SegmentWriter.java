@@ -16,6 +16,9 @@ final class SegmentWriter {
 
   private static final int HASH_GROUP_SIZE = 256;
 
+  /** About 3% of the absent stems then pass. */
+  private static final int MIN_FILTER_BITS_PER_STEM = 8;
+
   private final RegionWriter output;
   private final PostingWriter postings;
   private final int blockSizeBytes;
@@ -114,7 +117,10 @@ final class SegmentWriter {
     metadata.appendInt(sections.size());
     sections.forEach(section -> section.write(metadata));
     appendInts(metadata, ordinals);
-    appendLongs(metadata, bloomWords);
+    // The capacity counts a stem once for each input that has it.
+    boolean isOversized =
+        (long) stemCount * MIN_FILTER_BITS_PER_STEM <= (long) bloomWords.length * Long.SIZE / 2;
+    appendLongs(metadata, isOversized ? BloomFilter.halveFilter(bloomWords) : bloomWords);
     appendLongs(metadata, blockOffsets.toLongArray());
     appendInts(metadata, blockLengths.toIntArray());
     appendInts(metadata, firstTermIndexes.toIntArray());
