@@ -101,7 +101,7 @@ async function applyChanges(mirror) {
 async function applyPurges(mirror) {
   let batch;
   do {
-    batch = await sendRequest('GET', `${consumerPath}/purges?cursor=${mirror.cursor}`);
+    batch = await sendRequest('POST', `${consumerPath}/purges`, {cursor: mirror.cursor});
     // An id may repeat, keep other leaves, or have been created anew, so its current state decides.
     while (batch.ids.length > 0) {
       const keys = batch.ids.splice(0, MAX_KEY_COUNT);

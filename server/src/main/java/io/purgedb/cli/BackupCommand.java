@@ -45,6 +45,7 @@ class BackupCommand implements Callable<Integer> {
               BackupPreamble.writePage(scanner, writer, progress, preamble.selectStates(states)));
       writer.writeFrame(FrameType.END, new byte[0]);
       file.commitFile();
+      scanner.reportCompletion(getScope() == StateScan.Scope.REGISTRY);
       System.out.printf(
           "Wrote %d entries of %s to %s, with every purge saved before %s.%n",
           progress.getCount(), options.database, options.path, scanner.getHeader().time());

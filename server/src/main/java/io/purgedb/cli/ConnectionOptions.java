@@ -69,17 +69,17 @@ final class ConnectionOptions {
 
   private static URI parseUrl(String url) {
     // The message omits the value, which may hold a password.
-    if (url.matches("https?://[^/?#@\\s]+/?")) {
+    if (url.matches("https?://[^/?#@\\s]+(/[^?#@\\s]*)?")) {
       try {
         URI uri = URI.create(url.replaceFirst("/$", ""));
         if (uri.getHost() != null) {
           return uri;
         }
       } catch (IllegalArgumentException malformed) {
-        throw new ConfigException("--url has an invalid host or port");
+        throw new ConfigException("--url has an invalid host, port or path");
       }
     }
     throw new ConfigException(
-        "--url must be http://HOST:PORT or https://HOST:PORT, without a path or credentials");
+        "--url must be http://HOST:PORT or https://HOST:PORT, with at most a proxy's path prefix, and without credentials");
   }
 }

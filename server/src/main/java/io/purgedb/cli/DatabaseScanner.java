@@ -53,6 +53,19 @@ final class DatabaseScanner {
     return header.withBackupNumber(Json.parse(response).required("number").intValue());
   }
 
+  /** Tells the cluster that the file is complete. The file is valid even if that fails. */
+  void reportCompletion(boolean isRegistryExport) throws InterruptedException {
+    String query =
+        "?id=%d&time=%d&registry=%b"
+            .formatted(header.databaseId(), header.time().getEpochSecond(), isRegistryExport);
+    try {
+      client.sendBytes("PUT", path + "/completion" + query, new byte[0]);
+    } catch (IOException failure) {
+      System.err.println(
+          "Warning: the status page will not show this backup: " + failure.getMessage());
+    }
+  }
+
   /** Passes every state that was saved before the call, or a newer one, at least once. */
   void scanStates(StateScan.Scope scope, PageConsumer consumer)
       throws IOException, InterruptedException {

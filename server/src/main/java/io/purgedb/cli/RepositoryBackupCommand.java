@@ -79,6 +79,7 @@ final class RepositoryBackupCommand implements Callable<Integer> {
       String serverId =
           Retries.callWithRetries(() -> client.getJson("/")).required("uuid").asString();
       writeBackup(repository, scanner, serverId + "/" + scanner.getHeader().databaseId());
+      scanner.reportCompletion(false);
       return 0;
     }
   }

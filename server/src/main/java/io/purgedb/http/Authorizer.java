@@ -3,8 +3,10 @@ package io.purgedb.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
@@ -262,6 +264,10 @@ public final class Authorizer {
     return confirmedState.thenApply(
         state -> {
           request.database = findServingDatabase(state, name);
+          if (request.database == null && caller.isServerAdmin() && readsReceipts(route)) {
+            DeletionRules.checkNotDeleting(state, name);
+            request.database = DeletionRules.findRetained(state, name);
+          }
           // An anonymous caller does not learn which databases exist.
           if (request.database == null && caller.account() != null) {
             LinkRules.checkNotStandby(state, name);
@@ -269,6 +275,11 @@ public final class Authorizer {
           }
           return authorizeRequest(route, request);
         });
+  }
+
+  /** Receipts outlive their database, in its retained registry. */
+  private static boolean readsReceipts(Route route) {
+    return route.method().equals(HttpMethod.GET) && route.pattern().startsWith("/{db}/_erasures");
   }
 
   private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {

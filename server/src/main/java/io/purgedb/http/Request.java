@@ -66,7 +66,7 @@ public final class Request {
   }
 
   /** Returns the request target as it was sent. */
-  String getTarget() {
+  public String getTarget() {
     return head.uri();
   }
 

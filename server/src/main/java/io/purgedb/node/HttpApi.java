@@ -37,6 +37,7 @@ import io.purgedb.http.backup.StandbyRoutes;
 import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.http.device.DeviceRoutes;
 import io.purgedb.http.document.DocumentRoutes;
+import io.purgedb.http.erasure.ComplianceRoutes;
 import io.purgedb.http.erasure.ErasureRoutes;
 import io.purgedb.http.erasure.LegalHoldRoutes;
 import io.purgedb.http.erasure.PurgeFeedRoutes;
@@ -110,6 +111,7 @@ final class HttpApi {
             erasures, new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()))
         .addTo(routes);
     new LegalHoldRoutes(new LegalHoldService(loops.getFirst(), metadata, erasures)).addTo(routes);
+    new ComplianceRoutes(metadata).addTo(routes);
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);
     List<Replication> replications = workers.stream().map(Worker::getReplication).toList();

@@ -36,6 +36,9 @@ final class ChangeScan {
     }
   }
 
+  /** Up to this many changes, the pending count omits local and purged documents. */
+  private static final int MAX_COUNTED_CHANGE_COUNT = 256;
+
   private final ShardStore copy;
   private final int copyIndex;
   private final ShardRange range;
@@ -212,9 +215,22 @@ final class ChangeScan {
 
   /** The count of a partition must not depend on the other partitions of the shard. */
   private long countPendingRows(long cursor, int minShardCount) {
-    return partition != null
-        ? partition.streamMembers().filter(ordinal -> isAfterCursor(ordinal, cursor)).count()
-        : Math.max(minShardCount, copy.estimateChangeCount(isDescending ? 0 : cursor));
+    if (partition != null) {
+      return partition.streamMembers().filter(ordinal -> isAfterCursor(ordinal, cursor)).count();
+    }
+    long changeCount = copy.estimateChangeCount(isDescending ? 0 : cursor);
+    // After a sweep, any change must count, because 0 means that the reader is at the head.
+    if (minShardCount == 0 || isDescending || changeCount > MAX_COUNTED_CHANGE_COUNT) {
+      return Math.max(minShardCount, changeCount);
+    }
+    int[] rowCount = {0};
+    copy.scanChanges(
+        cursor,
+        (_, ordinal) -> {
+          rowCount[0] += isHidden(copy, ordinal) ? 0 : 1;
+          return true;
+        });
+    return Math.max(minShardCount, rowCount[0]);
   }
 
   /** Returns whether the scan continues. */

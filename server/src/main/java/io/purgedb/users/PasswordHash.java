@@ -15,20 +15,24 @@ import javax.crypto.spec.PBEKeySpec;
  * A salted PBKDF2 hash. Its text form is {@code pbkdf2-<digest>:<iterations>:<salt>:<key>}. New
  * hashes use SHA-256; the other digests occur in users that were replicated from CouchDB.
  *
+ * @param hasSha1Input whether the input of PBKDF2 is the salted SHA-1 of the password, as in
+ *     CouchDB's {@code simple+pbkdf2}
  * @param digestName {@code sha1}, {@code sha224}, {@code sha256}, {@code sha384} or {@code sha512}
  * @param salt in hexadecimal
  * @param derivedKey in hexadecimal
  */
-public record PasswordHash(String digestName, int iterationCount, String salt, String derivedKey) {
+public record PasswordHash(
+    boolean hasSha1Input, String digestName, int iterationCount, String salt, String derivedKey) {
   public static final int DEFAULT_ITERATION_COUNT = 600_000;
 
   private static final String DEFAULT_DIGEST_NAME = "sha256";
+  private static final String SHA1_INPUT_PREFIX = "simple+";
   private static final int SALT_BYTES = 16;
   private static final int KEY_BYTES = 32;
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern TEXT_FORM =
       Pattern.compile(
-          "pbkdf2-(sha(?:1|224|256|384|512)):([1-9][0-9]{0,6}):((?:[0-9a-f]{2}){1,128})"
+          "(?:simple\\+)?pbkdf2-(sha(?:1|224|256|384|512)):([1-9][0-9]{0,6}):((?:[0-9a-f]{2}){1,128})"
               + ":((?:[0-9a-f]{2}){20,64})");
 
   /** Hashes {@code password} with a new salt. Takes some hundred milliseconds. */
@@ -43,7 +47,7 @@ public record PasswordHash(String digestName, int iterationCount, String salt, S
     byte[] salt = HEX.formatHex(randomBytes).getBytes(StandardCharsets.US_ASCII);
     byte[] key = deriveKey(DEFAULT_DIGEST_NAME, password, salt, iterationCount, KEY_BYTES);
     return new PasswordHash(
-        DEFAULT_DIGEST_NAME, iterationCount, HEX.formatHex(salt), HEX.formatHex(key));
+        false, DEFAULT_DIGEST_NAME, iterationCount, HEX.formatHex(salt), HEX.formatHex(key));
   }
 
   /** Parses the text form, or throws an {@link IllegalArgumentException}. */
@@ -54,11 +58,23 @@ public record PasswordHash(String digestName, int iterationCount, String salt, S
           "a password hash must have the form pbkdf2-<digest>:<iterations>:<salt>:<key>");
     }
     return new PasswordHash(
-        matcher.group(1), Integer.parseInt(matcher.group(2)), matcher.group(3), matcher.group(4));
+        text.startsWith(SHA1_INPUT_PREFIX),
+        matcher.group(1),
+        Integer.parseInt(matcher.group(2)),
+        matcher.group(3),
+        matcher.group(4));
   }
 
   public String format() {
-    return "pbkdf2-" + digestName + ":" + iterationCount + ":" + salt + ":" + derivedKey;
+    return (hasSha1Input ? SHA1_INPUT_PREFIX : "")
+        + "pbkdf2-"
+        + digestName
+        + ":"
+        + iterationCount
+        + ":"
+        + salt
+        + ":"
+        + derivedKey;
   }
 
   /** Takes as long as {@link #create}. */
@@ -66,12 +82,27 @@ public record PasswordHash(String digestName, int iterationCount, String salt, S
     byte[] expectedKey = HEX.parseHex(derivedKey);
     return MessageDigest.isEqual(
         expectedKey,
-        deriveKey(digestName, password, HEX.parseHex(salt), iterationCount, expectedKey.length));
+        deriveKey(
+            digestName,
+            hasSha1Input ? computeSha1(password) : password,
+            HEX.parseHex(salt),
+            iterationCount,
+            expectedKey.length));
   }
 
   @Override
   public String toString() {
     return "PasswordHash[" + digestName + "]";
+  }
+
+  private String computeSha1(String password) {
+    try {
+      MessageDigest sha1 = MessageDigest.getInstance("SHA-1");
+      sha1.update(password.getBytes(StandardCharsets.UTF_8));
+      return HEX.formatHex(sha1.digest(HEX.parseHex(salt)));
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("the JDK lacks SHA-1", exception);
+    }
   }
 
   private static byte[] deriveKey(

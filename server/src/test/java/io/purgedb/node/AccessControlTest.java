@@ -114,6 +114,8 @@ final class AccessControlTest {
             "GET /_utils/status.css",
             "GET /_utils/status.js",
             "GET /_utils/elements.js",
+            "GET /_utils/compliance.js",
+            "GET /_utils/orders.js",
             "GET /_utils/latency.js",
             "GET /_utils/receipts.js",
             "GET /_utils/session.js");

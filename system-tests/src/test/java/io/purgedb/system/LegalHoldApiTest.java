@@ -133,6 +133,11 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
     sendRequest(
         "PUT", "_security", "{'members':{'names':['nurse']},'admins':{'names':['owner']}}", 200);
     saveScan("c1:scan", "p1");
+    sendRequest(
+        "PUT",
+        "_design/report",
+        "{'options':{'partitioned':false},'views':{'patients':{'map':'function(doc){emit(doc.patient)}','reduce':'_count'}}}",
+        201);
     sendRequest(nurse, "PUT", "_legal_holds/case", "{'partition':'c1'}", 401);
     sendRequest(
         owner, "PUT", "_legal_holds/case", "{'selector':{'patient':'p1'},'block_reads':true}", 201);
@@ -152,6 +157,7 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
                 assertThat(result).containsAnyOf("c2:c", "p2").doesNotContain("c1:", "\"p1\""));
     assertThat(sendRequest(nurse, "GET", "_partition/c1/_changes", null, 200).required("results"))
         .isEmpty();
+    sendRequest(nurse, "GET", "_design/report/_view/patients?group=true", null, 403);
     sendRequest(owner, "GET", "c1:a", null, 200);
 
     sendRequest(owner, "DELETE", "_legal_holds/case", null, 401);
@@ -163,6 +169,8 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
   private List<String> runQueries(HttpEndpoint user) {
     return Stream.of(
             sendRequest(user, "GET", "_all_docs", null, 200),
+            sendRequest(
+                user, "GET", "_design/report/_view/patients?reduce=false&limit=1", null, 200),
             sendRequest(user, "GET", "_changes?include_docs=true", null, 200),
             sendRequest(user, "GET", "_design/search/_nouveau/text?q=*:*", null, 200),
             sendRequest(

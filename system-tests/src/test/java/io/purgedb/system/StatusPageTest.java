@@ -3,13 +3,25 @@ package io.purgedb.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import com.sun.security.auth.module.UnixSystem;
+import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestDocument;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.harness.ThreeNodeTestBase;
 import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -102,6 +115,8 @@ class StatusPageTest extends ThreeNodeTestBase {
 
     waitForText("#summary", "cannot be reached");
     assertThat(browser.findElement(By.id("shards")).isDisplayed()).isTrue();
+    waitForText("#checkpoints", "Nodes 1 and 2 reported no checkpoints.");
+    assertThat(getText("#checkpoints")).doesNotContain("Every consumer");
   }
 
   @Test
@@ -166,6 +181,129 @@ class StatusPageTest extends ThreeNodeTestBase {
                   arguments[0](`${response.status} ${response.headers.get('WWW-Authenticate')}`));
                 """))
         .isEqualTo("401 null");
+  }
+
+  @Test
+  void previewsSubmitsFindsDownloadsAndReleasesAnOrder(@TempDir Path directory) throws IOException {
+    database.createDocuments(node, "visit", 3);
+    node.sendUntilDefinite(
+            "PUT", database.getPath("_legal_holds/court-17"), Map.of("ids", List.of("visit0")))
+        .expectStatus(201);
+    node.runCommand(0, "backup", database.getName(), directory.resolve("backup").toString());
+    submitOrder(database.getPath("_erasures"), "visit2", "another case");
+    waitForText("#holds", "court-17 " + database.getName());
+    Polling.waitUntil(
+        "the backup's age",
+        () -> getText("#backups"),
+        text -> text.matches(".*" + database.getName() + " \\d+ s.*"));
+    waitForText("#order-database", database.getName());
+
+    browser.findElement(By.cssSelector("option[value='" + database.getName() + "']")).click();
+    browser.findElement(By.name("reference")).sendKeys("case 44");
+    browser.findElement(By.name("targets")).sendKeys("visit0\nvisit1\n");
+    browser.findElement(By.id("preview-order")).click();
+    waitForText("#order-result", "Matching documents: 2 (visit0, visit1)");
+    browser.findElement(By.name("targets")).sendKeys("\n");
+    assertThat(browser.findElement(By.id("submit-order")).isDisplayed()).isFalse();
+    browser.findElement(By.id("preview-order")).click();
+    waitForText("#order-result", "Matching documents: 2");
+    browser.findElement(By.id("submit-order")).click();
+    waitForText("#receipts", "held " + database.getName() + " case 44");
+
+    browser.findElement(By.name("search")).sendKeys("case 44\n");
+    waitForText("#receipts", "1 retained under legal hold: court-17.");
+    assertThat(getText("#receipts")).doesNotContain("another case");
+    browser.executeCdpCommand(
+        "Browser.setDownloadBehavior",
+        Map.of("behavior", "allow", "downloadPath", directory.toString()));
+    browser.findElement(By.className("download")).click();
+    Path receipt = directory.resolve("receipt-" + getText("#receipts code") + ".json");
+    Polling.waitUntil("the download", () -> receipt.toFile().length(), sizeBytes -> sizeBytes > 0);
+    assertThat(Files.readString(receipt)).contains("case 44", "signature");
+
+    browser.executeScript("getSelection().selectAllChildren(receipts.querySelector('code'))");
+    browser.findElement(By.className("release")).click();
+    browser.switchTo().alert().accept();
+    waitForText("#receipts", "Released by admin");
+    assertThat(browser.executeScript("return String(getSelection())"))
+        .isEqualTo(getText("#receipts code"));
+
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 844, "deviceScaleFactor", 1, "mobile", true));
+    assertThat(browser.executeScript("return receipts.scrollWidth - receipts.clientWidth"))
+        .isEqualTo(0L);
+    assertThat(browser.findElement(By.cssSelector("#receipts .text")).getSize().width)
+        .isGreaterThan(200);
+  }
+
+  @Test
+  void keepsTheOrdersOfADeletedDatabase() {
+    database.createDocuments(node, "visit", 1);
+    cluster.getNode(2).killProcess();
+    submitOrder(database.getPath("_erasures"), "visit0", "case 45");
+    waitForText("#receipts", "saved " + database.getName() + " case 45");
+
+    node.sendUntilDefinite("DELETE", "/" + database.getName(), null);
+
+    waitForText("#receipts", "saved " + database.getName() + " (deleted) case 45");
+    String orderId =
+        node.sendUntilDefinite("GET", database.getPath("_erasures"), null)
+            .expectStatus(200)
+            .requiredAt("/erasures/0/id")
+            .stringValue();
+    assertThat(
+            node.sendUntilDefinite("GET", database.getPath("_erasures/" + orderId), null)
+                .expectStatus(200)
+                .required("database")
+                .stringValue())
+        .isEqualTo(database.getName());
+  }
+
+  @Test
+  void keepsTheWarningOfASignOutWithoutAQuorum() {
+    cluster.getNode(1).killProcess();
+    cluster.getNode(2).killProcess();
+
+    browser.findElement(By.id("sign-out")).click();
+
+    waitForText("#session-error", "This browser is signed out.");
+    browser.navigate().refresh();
+    waitForText("#session-error", "This browser is signed out.");
+  }
+
+  @Test
+  void worksBehindAProxyWithAPathPrefix() throws IOException {
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try (HttpClient client = HttpEndpoint.createClient()) {
+      proxy.createContext("/db", exchange -> forwardRequest(client, exchange));
+      proxy.start();
+      String url = "http://127.0.0.1:" + proxy.getAddress().getPort() + "/db";
+
+      browser.get(url + "/_utils");
+
+      waitForText("#summary", "All copies are serving");
+      assertThat(browser.findElement(By.id("sign-in")).isDisplayed()).isFalse();
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private void forwardRequest(HttpClient client, HttpExchange exchange) throws IOException {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(
+                    node.getUrl() + exchange.getRequestURI().toString().substring("/db".length())))
+            .header("Cookie", exchange.getRequestHeaders().getFirst("Cookie"))
+            .build();
+    HttpResponse<byte[]> response =
+        client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+    exchange.getResponseHeaders().putAll(response.headers().map());
+    exchange.sendResponseHeaders(response.statusCode(), response.body().length);
+    try (exchange) {
+      exchange.getResponseBody().write(response.body());
+    }
   }
 
   private void submitPassword(String password) {

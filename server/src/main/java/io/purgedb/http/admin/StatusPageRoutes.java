@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.http.Access;
+import io.purgedb.http.Handler;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import java.io.IOException;
@@ -24,28 +25,44 @@ public final class StatusPageRoutes {
   private StatusPageRoutes() {}
 
   public static void addTo(RouteTable routes) throws IOException {
-    addFile(routes, "/_utils", "index.html", "text/html");
+    Handler page = createFileHandler("index.html", "text/html");
+    // The page's links are relative, so that it works behind a path prefix. They need the slash.
+    routes.add(
+        HttpMethod.GET,
+        "/_utils",
+        Access.PUBLIC,
+        request ->
+            request.getTarget().matches("[^?]*/(\\?.*)?")
+                ? page.handle(request)
+                : completedFuture(Response.createOk(301).addHeader("Location", "_utils/")));
     addFile(routes, "/_utils/status.css", "status.css", "text/css");
     for (String script :
-        List.of("status.js", "elements.js", "latency.js", "receipts.js", "session.js")) {
+        List.of(
+            "status.js",
+            "compliance.js",
+            "orders.js",
+            "elements.js",
+            "latency.js",
+            "receipts.js",
+            "session.js")) {
       addFile(routes, "/_utils/" + script, script, "text/javascript");
     }
   }
 
   private static void addFile(RouteTable routes, String path, String resource, String mediaType)
       throws IOException {
+    routes.add(HttpMethod.GET, path, Access.PUBLIC, createFileHandler(resource, mediaType));
+  }
+
+  private static Handler createFileHandler(String resource, String mediaType) throws IOException {
     byte[] content;
     try (InputStream stream = StatusPageRoutes.class.getResourceAsStream(resource)) {
       content = Objects.requireNonNull(stream, resource).readAllBytes();
     }
-    routes.add(
-        HttpMethod.GET,
-        path,
-        Access.PUBLIC,
-        _ ->
-            completedFuture(
-                Response.create(200, mediaType + "; charset=utf-8", content)
-                    .addHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
-                    .addHeader("X-Content-Type-Options", "nosniff")));
+    return _ ->
+        completedFuture(
+            Response.create(200, mediaType + "; charset=utf-8", content)
+                .addHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+                .addHeader("X-Content-Type-Options", "nosniff"));
   }
 }

@@ -52,11 +52,12 @@ public final class LegalHoldRoutes {
 
   private static CompletableFuture<Response> listHolds(Request request) {
     requireNoParameters(request);
-    List<ObjectNode> rows =
-        request.getDatabase().getHolds().listHolds().stream()
-            .map(LegalHoldRoutes::describeHold)
-            .toList();
-    return completedFuture(Response.serializeJson(200, Map.of("legal_holds", rows)));
+    return completedFuture(
+        Response.serializeJson(200, Map.of("legal_holds", describeHolds(request.getDatabase()))));
+  }
+
+  static List<ObjectNode> describeHolds(DatabaseInfo database) {
+    return database.getHolds().listHolds().stream().map(LegalHoldRoutes::describeHold).toList();
   }
 
   private static CompletableFuture<Response> getHold(Request request) {

@@ -9,6 +9,7 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Serves {@code /{db}/_purge_consumers}. */
@@ -45,7 +46,16 @@ public final class PurgeFeedRoutes {
             feed.unregisterConsumer(request.getDatabase(), getName(request))
                 .thenApply(_ -> Response.createOk(200)));
     routes.add(
-        HttpMethod.GET, CONSUMER_PATTERN + "/purges", Access.DATABASE_ADMIN, this::readBatch);
+        HttpMethod.GET,
+        CONSUMER_PATTERN + "/purges",
+        Access.DATABASE_ADMIN,
+        request -> readBatch(request, request.getParameters().findString("cursor")));
+    // The cursor of many shards exceeds the URL limit of common proxies.
+    routes.add(
+        HttpMethod.POST,
+        CONSUMER_PATTERN + "/purges",
+        Access.DATABASE_ADMIN,
+        request -> readBatch(request, parseCursor(request)));
     routes.add(
         HttpMethod.PUT,
         CONSUMER_PATTERN + "/checkpoint",
@@ -53,8 +63,7 @@ public final class PurgeFeedRoutes {
         this::commitCheckpoint);
   }
 
-  private CompletableFuture<Response> readBatch(Request request) {
-    String cursor = request.getParameters().findString("cursor");
+  private CompletableFuture<Response> readBatch(Request request, @Nullable String cursor) {
     if (cursor == null) {
       throw DatabaseException.createBadRequest("The parameter `cursor` is required.");
     }
@@ -63,12 +72,16 @@ public final class PurgeFeedRoutes {
         .thenApply(ErasureRoutes::createResponse);
   }
 
-  private CompletableFuture<Response> commitCheckpoint(Request request) {
+  private static String parseCursor(Request request) {
     JsonNode cursor = request.parseJsonObject().path("cursor");
     if (!cursor.isString()) {
       throw DatabaseException.createBadRequest("`cursor` must be a string.");
     }
-    return feed.commitCheckpoint(request.getDatabase(), getName(request), cursor.stringValue())
+    return cursor.stringValue();
+  }
+
+  private CompletableFuture<Response> commitCheckpoint(Request request) {
+    return feed.commitCheckpoint(request.getDatabase(), getName(request), parseCursor(request))
         .thenApply(_ -> Response.createOk(200));
   }
 

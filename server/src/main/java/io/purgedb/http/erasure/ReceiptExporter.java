@@ -33,7 +33,7 @@ public final class ReceiptExporter {
 
   CompletableFuture<ObjectNode> exportReceipt(DatabaseInfo database, Receipt receipt) {
     ObjectNode json = AdminJson.MAPPER.valueToTree(receipt);
-    json.put("database", database.name())
+    json.put("database", database.getPublicName())
         .put(
             ReceiptSigner.DIGEST_KEY_MEMBER,
             DigestKey.deriveForOrder(database.hashKey(), receipt.id()).formatHex());

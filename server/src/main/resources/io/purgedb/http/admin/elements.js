@@ -16,6 +16,27 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
+/** Keeps the unchanged nodes, and so their selection and focus. @type {(elementId: string, ...children: Content[]) => void} */
+export function setContent(elementId, ...children) {
+  patchChildren(/** @type {Node} */ (document.getElementById(elementId)), createElement('div', '', ...children));
+}
+
+/** @type {(target: Node, source: Node) => void} */
+function patchChildren(target, source) {
+  const children = [...source.childNodes];
+  [...target.childNodes].slice(children.length).forEach((child) => child.remove());
+  children.forEach((child, index) => {
+    const current = target.childNodes[index];
+    if (current === undefined) {
+      target.appendChild(child);
+    } else if (current.cloneNode().isEqualNode(child.cloneNode())) {
+      patchChildren(current, child);
+    } else {
+      current.replaceWith(child);
+    }
+  });
+}
+
 /**
  * @param {string} state selects the color
  * @param {string} [label]
@@ -47,8 +68,11 @@ export function createTable(headings, rows, emptyText) {
     return createElement('p', 'note', emptyText);
   }
   /** @type {(tagName: string, cells: Content[]) => HTMLElement} */
-  const createRow = (tagName, cells) => createElement('tr', '', ...headings.map((heading, column) =>
-    createElement(tagName, heading.startsWith('#') ? 'number' : '', cells[column] ?? '')));
+  const createRow = (tagName, cells) => createElement('tr', '', ...headings.map((heading, column) => {
+    const cell = createElement(tagName, heading.startsWith('#') ? 'number' : '', cells[column] ?? '');
+    cell.dataset.heading = heading.replace('#', '');
+    return cell;
+  }));
   return createElement('table', '',
     createRow('th', headings.map((heading) => heading.replace('#', ''))),
     ...rows.map((row) => createRow('td', row)));
@@ -74,6 +98,9 @@ export function formatSeconds(seconds) {
   }
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
+
+/** @type {(time: string | null) => string} */
+export const formatTime = (time) => time === null ? '–' : new Date(time).toLocaleString();
 
 /** Returns the start of a sentence, such as "Nodes 0 and 2". @type {(nodeIds: number[]) => string} */
 export function formatNodes(nodeIds) {

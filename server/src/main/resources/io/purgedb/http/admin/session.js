@@ -3,10 +3,17 @@
 // a metadata leader cannot confirm a session, so the page then asks for the password and sends that.
 
 const REQUEST_TIMEOUT_MILLIS = 15_000;
+/** A preview may scan a database, and a sign-out waits for a metadata leader. */
+const COMMAND_TIMEOUT_MILLIS = 300_000;
+/** Keeps the path prefix of a proxy, and omits the credentials of the page's URL, which fetch refuses. */
+const BASE_URL = location.origin + new URL('..', import.meta.url).pathname.slice(0, -1);
+/** The key in `sessionStorage` of a warning that must outlive the reload. */
+const WARNING_KEY = 'signOutWarning';
 
 /** The Basic credentials that replace the cookie until the page is reloaded. @type {{Authorization?: string}} */
 let passwordHeaders = {};
 let isSessionUnconfirmed = false;
+let isSigningOut = false;
 
 /** A response with an error status. */
 export class ResponseError extends Error {
@@ -22,16 +29,15 @@ export class ResponseError extends Error {
 
 /** @type {(path: string, options?: RequestInit) => Promise<Response>} */
 export async function fetchResponse(path, options = {}) {
-  // The origin omits the credentials of the page's URL, which fetch refuses.
-  const response = await fetch(location.origin + path, {
+  const response = await fetch(BASE_URL + path, {
     cache: 'no-store',
-    headers: {'X-Requested-With': 'fetch', ...passwordHeaders},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(options.method ? COMMAND_TIMEOUT_MILLIS : REQUEST_TIMEOUT_MILLIS),
     ...options,
+    headers: {'X-Requested-With': 'fetch', ...passwordHeaders, ...options.headers},
   });
   if (!response.ok) {
     const {error, reason} = await response.json();
-    if (error === 'session_unconfirmed' && !passwordHeaders.Authorization) {
+    if (error === 'session_unconfirmed' && !passwordHeaders.Authorization && !isSigningOut) {
       setSessionUnconfirmed(true);
     }
     throw new ResponseError(response.status, reason);
@@ -42,10 +48,16 @@ export async function fetchResponse(path, options = {}) {
   return response;
 }
 
+/** Sends a POST request if there is a `body`. @type {(path: string, body?: object) => Promise<any>} */
+export async function fetchJson(path, body) {
+  const options = body && {method: 'POST', headers: {'Content-Type': 'application/json'}, body: JSON.stringify(body)};
+  return (await fetchResponse(path, options)).json();
+}
+
 /** @type {(isUnconfirmed: boolean) => void} */
 function setSessionUnconfirmed(isUnconfirmed) {
   isSessionUnconfirmed = isUnconfirmed;
-  document.body.dataset.session = isUnconfirmed ? 'none' : 'active';
+  document.body.dataset.session = isUnconfirmed ? 'refused' : 'active';
   showSessionError(isUnconfirmed ? 'This node reaches no metadata leader, and cannot confirm the session. Enter the password to see its status.' : '');
 }
 
@@ -56,7 +68,9 @@ function submitCredentials(fields) {
     passwordHeaders = {Authorization: `Basic ${btoa(String.fromCodePoint(...bytes))}`};
     setSessionUnconfirmed(false);
   } else {
-    changeSession({method: 'POST', body: new URLSearchParams([...fields].map((field) => field.map(String)))});
+    sessionStorage.removeItem(WARNING_KEY);
+    fetchResponse('/_session', {method: 'POST', body: new URLSearchParams([...fields].map((field) => field.map(String)))})
+      .then(() => location.reload(), (error) => showSessionError(describeError(error)));
   }
 }
 
@@ -72,7 +86,8 @@ export async function restoreSession() {
     event.preventDefault();
     submitCredentials(new FormData(form));
   });
-  document.getElementById('sign-out')?.addEventListener('click', () => changeSession({method: 'DELETE'}));
+  document.getElementById('sign-out')?.addEventListener('click', signOut);
+  showSessionError(sessionStorage.getItem(WARNING_KEY) ?? '');
   /** @type {{userCtx: {name: string | null, roles: string[]}}} */
   const {userCtx: user} = await fetchResponse('/_session')
     .then((response) => response.json(), () => ({userCtx: {name: null, roles: []}}));
@@ -83,14 +98,41 @@ export async function restoreSession() {
   if (user.name !== null && !isAdministrator) {
     showSessionError(`${user.name} is not the server administrator.`);
   }
-  document.body.dataset.session = isAdministrator ? 'active' : 'none';
+  showUser(user.name === null ? '' : `Signed in as ${user.name}`);
+  document.body.dataset.session = user.name === null ? 'none' : isAdministrator ? 'active' : 'refused';
   return isAdministrator;
 }
 
-/** The reload discards the password and the data of the previous session. @type {(options: RequestInit) => void} */
-function changeSession(options) {
-  fetchResponse('/_session', options)
-    .then(() => location.reload(), (error) => showSessionError(describeError(error)));
+/** The reload discards the password and the data of the previous session. @type {() => Promise<void>} */
+async function signOut() {
+  isSigningOut = true;
+  showSessionError('');
+  showUser('Signing out…');
+  try {
+    await fetchResponse('/_session', {method: 'DELETE'});
+  } catch (error) {
+    // Every response of the node discards the cookie.
+    if (!(error instanceof ResponseError)) {
+      isSigningOut = false;
+      showUser('Still signed in');
+      showSessionError('The sign-out got no response. Repeat it.');
+      return;
+    }
+    sessionStorage.setItem(WARNING_KEY, `This browser is signed out. ${error.message}`);
+  }
+  location.reload();
+}
+
+/** Returns to the sign-in form, unless a sign-out has yet to get its result. @type {() => void} */
+export function handleEndedSession() {
+  if (!isSigningOut) {
+    location.reload();
+  }
+}
+
+/** @type {(text: string) => void} */
+function showUser(text) {
+  document.getElementById('user')?.replaceChildren(text);
 }
 
 /** @type {(message: string) => void} */

@@ -1,11 +1,13 @@
 // @ts-check
 // Polls the node's API and renders each section. docs/reference/administration.md describes the responses.
+import {renderBackups, renderHolds, renderStandbys} from './compliance.js';
 import {
-  createBadge, createCountBadges, createElement, createTable, formatBytes, formatCount, formatNodes, formatSeconds,
+  createBadge, createCountBadges, createElement, createTable, formatBytes, formatCount, formatNodes, formatSeconds, setContent,
 } from './elements.js';
 import {resetLatencies, updateLatencies} from './latency.js';
-import {includeOlderReceipts, renderReceipts} from './receipts.js';
-import {describeError, fetchResponse, ResponseError, restoreSession} from './session.js';
+import {initializeOrderForm, setDatabaseNames} from './orders.js';
+import {initializeReceipts, renderReceipts} from './receipts.js';
+import {describeError, fetchJson, fetchResponse, handleEndedSession, ResponseError, restoreSession} from './session.js';
 
 /**
  * @typedef {{elapsed_seconds: number | null, pending_count: number, rate: number,
@@ -27,17 +29,13 @@ import {describeError, fetchResponse, ResponseError, restoreSession} from './ses
 
 const POLL_PERIOD_MILLIS = 2000;
 const RECEIPT_POLL_PERIOD_MILLIS = 5000;
-/** Above the time for which the server waits for a silent node. */
-const STALE_AFTER_MILLIS = 4000;
+/** Two periods exceed the time for which the server waits for a silent node. */
+const STALE_AFTER_PERIOD_COUNT = 2;
 const MAX_CONSUMER_COUNT = 8;
 
-/** @type {string[]} */
-let databaseNames = [];
-
-/** @type {(elementId: string, ...children: (Node | string)[]) => void} */
-function setContent(elementId, ...children) {
-  document.getElementById(elementId)?.replaceChildren(...children);
-}
+/** Null until the first status has arrived. @type {import('./receipts.js').ReceiptSource[] | null} */
+let receiptSources = null;
+let receiptUpdateCount = 0;
 
 /** @type {(status: Status) => HTMLElement} */
 function renderSummary(status) {
@@ -128,8 +126,11 @@ function renderCatchUp(nodes) {
 /** @type {() => Promise<void>} */
 async function updateStatus() {
   /** @type {Status} */
-  const status = await (await fetchResponse('/_cluster/status')).json();
-  databaseNames = status.databases.map((database) => database.name).filter((name) => !/^_[^/]*\//.test(name));
+  const status = await fetchJson('/_cluster/status');
+  receiptSources = status.databases
+    .map(({name}) => ({name: name.replace(/^_deleted\//, ''), isDeleted: name.startsWith('_deleted/')}))
+    .filter(({name}) => !/^_[^/]*\//.test(name));
+  setDatabaseNames(receiptSources.filter(({isDeleted}) => !isDeleted).map(({name}) => name));
   setContent('summary', renderSummary(status));
   setContent('updated', `Updated ${new Date().toLocaleTimeString()}`);
   setContent('shards', ...status.databases.length === 0
@@ -142,8 +143,8 @@ async function updateStatus() {
 
 /** @type {() => Promise<void>} */
 async function updateCheckpoints() {
-  /** @type {{summary: Consumer[]}} */
-  const {summary} = await (await fetchResponse('/_cluster/checkpoints?summary_only=true')).json();
+  /** @type {{summary: Consumer[], unreachable_nodes: number[]}} */
+  const {summary, unreachable_nodes: unreachableIds} = await fetchJson('/_cluster/checkpoints?summary_only=true');
   const consumers = summary.filter((each) => each.lag > 0 || each.expired_count > 0)
     .sort((first, second) => second.expired_count - first.expired_count || second.lag - first.lag);
   const omittedCount = consumers.length - MAX_CONSUMER_COUNT;
@@ -154,7 +155,8 @@ async function updateCheckpoints() {
         String(each.node), formatCount(each.lag),
         formatBytes(each.pinned_bytes), formatSeconds(each.max_stalled_seconds),
         formatCount(each.expired_count)]),
-      'Every consumer is current.'),
+      unreachableIds.length > 0 ? '' : 'Every consumer is current.'),
+    createElement('p', 'error', unreachableIds.length > 0 ? `${formatNodes(unreachableIds)} reported no checkpoints.` : ''),
     createElement('p', 'note', omittedCount > 0 ? `${omittedCount} more with less lag.` : ''));
 }
 
@@ -174,9 +176,23 @@ async function updateLatency() {
 
 /** @type {() => Promise<void>} */
 async function updateReceipts() {
-  const {elements, hasOlder} = await renderReceipts(databaseNames);
+  const updateNumber = ++receiptUpdateCount;
+  if (receiptSources === null) {
+    return;
+  }
+  const {elements, hasOlder} = await renderReceipts(receiptSources);
+  if (updateNumber < receiptUpdateCount) {
+    return;
+  }
   setContent('receipts', ...elements);
   document.getElementById('older-receipts')?.toggleAttribute('hidden', !hasOlder);
+}
+
+/** @type {() => Promise<void>} */
+async function updateCompliance() {
+  const {databases} = await fetchJson('/_cluster/compliance');
+  setContent('holds', renderHolds(databases));
+  setContent('backups', renderBackups(databases));
 }
 
 /**
@@ -193,7 +209,7 @@ async function startPolling(update, elementIds, periodMillis = POLL_PERIOD_MILLI
       setContent('staleness', reason === null ? '' : `No current data. ${reason}`);
     }
   };
-  const staleTimer = setTimeout(() => setStaleness(describeError(null)), STALE_AFTER_MILLIS);
+  const staleTimer = setTimeout(() => setStaleness(describeError(null)), STALE_AFTER_PERIOD_COUNT * periodMillis);
   try {
     if (document.hidden) {
       setStaleness('The page was hidden.');
@@ -204,7 +220,7 @@ async function startPolling(update, elementIds, periodMillis = POLL_PERIOD_MILLI
   } catch (error) {
     setStaleness(describeError(error));
     if (error instanceof ResponseError && error.status === 401) {
-      location.reload();
+      handleEndedSession();
     }
   }
   clearTimeout(staleTimer);
@@ -212,12 +228,13 @@ async function startPolling(update, elementIds, periodMillis = POLL_PERIOD_MILLI
 }
 
 if (await restoreSession()) {
-  document.getElementById('older-receipts')?.addEventListener('click', () => {
-    includeOlderReceipts();
-    updateReceipts();
-  });
+  const refreshReceipts = () => updateReceipts().catch(() => document.getElementById('receipts')?.classList.add('stale'));
+  initializeReceipts(refreshReceipts);
+  initializeOrderForm(refreshReceipts);
+  startPolling(updateCompliance, ['holds', 'backups'], RECEIPT_POLL_PERIOD_MILLIS);
   startPolling(updateCheckpoints, ['checkpoints']);
   startPolling(updateLatency, ['latency']);
+  startPolling(async () => setContent('standbys', renderStandbys((await fetchJson('/_standbys')).standbys)), ['standbys']);
   await startPolling(updateStatus, ['summary', 'shards', 'nodes', 'catch-up']);
   startPolling(updateReceipts, ['receipts'], RECEIPT_POLL_PERIOD_MILLIS);
 }
