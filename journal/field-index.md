@@ -55,5 +55,7 @@ One run each, on three nodes of 2 workers and 8 reserved cores, with 400,000 doc
 | CPU for each request at 12,000/s, µs | 370 | 373 |
 | Index bytes for each copy of a document | 0 | 98 |
 
+In a closed loop of `clinical`, a profile attributed 8 of 245 µs for each request to the index, 4.3 of them to finding the terms. A cache of recurring values, together with one pass over the JSON
+instead of one for each level, then lowered that part from 4.8 to 2.6 µs for each document in a microbenchmark (busy machine).
 A `plain` document has few fields. The cost grows with the number of short values, and was not measured for documents with hundreds.
 The first order with a field still rewrites the logs before it is `erased`.

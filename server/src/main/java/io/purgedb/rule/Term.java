@@ -67,8 +67,12 @@ public record Term(long pathHash, String value) {
     } else if (value.isArray()) {
       value.forEach(element -> visitTerms(pathHash, element, visitor));
     } else {
-      visitor.accept(new Term(pathHash, value.isNull() ? "null" : value.asString()));
+      visitor.accept(new Term(pathHash, formatValue(value)));
     }
+  }
+
+  static String formatValue(JsonNode hashedScalar) {
+    return hashedScalar.isNull() ? "null" : hashedScalar.asString();
   }
 
   /** See {@link TermCondition#selectTerms}. {@code condition} is hashed. */

@@ -29,9 +29,12 @@ public final class TermScanner {
   /** The hash of a member name, and a cheaper hash of its bytes. Neither retains the name. */
   private record HashedName(long fingerprint, boolean isArrayIndex, long prefix) {}
 
+  private record HashedValue(long fingerprint, String hash) {}
+
   private record Result(Content content, List<Term> terms) {}
 
   private static final int NAME_CACHE_SIZE = 1024;
+  private static final int VALUE_CACHE_SIZE = 4096;
   private static final int MAX_INDEXED_STRING_BYTES = 128;
   private static final int MAX_INDEXED_ELEMENT_COUNT = 32;
   private static final int MAX_INTEGER_LENGTH = 18;
@@ -48,6 +51,8 @@ public final class TermScanner {
 
   /** Direct-mapped. Threads may race for a slot. */
   private @Nullable HashedName[] nameCache = new HashedName[1];
+
+  private @Nullable HashedValue[] valueCache = new HashedValue[1];
 
   private boolean readsReservedMember;
   private @Nullable Result lastResult;
@@ -67,6 +72,7 @@ public final class TermScanner {
   /** Creates a scanner for {@link #visitAllTerms}, which any threads may use. */
   public static TermScanner createForAllPaths(JsonHasher hasher) {
     TermScanner scanner = new TermScanner(hasher);
+    scanner.valueCache = new HashedValue[VALUE_CACHE_SIZE];
     scanner.nameCache = new HashedName[NAME_CACHE_SIZE];
     return scanner;
   }
@@ -158,34 +164,48 @@ public final class TermScanner {
       visitValue(offsets.findNextStart(0), 0, false);
     }
 
-    private void visitValue(int start, long pathHash, boolean isOmitted) {
-      if (json[start] == '{') {
-        for (int nameStart = offsets.findNextStart(start + 1); nameStart >= 0; ) {
-          int nameEnd = offsets.findEnd(nameStart);
-          int valueStart = offsets.findNextStart(nameEnd);
-          HashedName name = hashName(nameStart, nameEnd);
-          if (name.isArrayIndex) {
-            visitValue(valueStart, pathHash, isOmitted);
-          } else if (includesAllPaths || namePrefixes.contains(name.prefix)) {
-            visitValue(valueStart, Term.extendPath(pathHash, name.prefix), isOmitted);
-          }
-          nameStart = offsets.findNextStart(offsets.findEnd(valueStart));
+    /** Returns the offset after the value. */
+    private int visitValue(int start, long pathHash, boolean isOmitted) {
+      if (json[start] != '{' && json[start] != '[') {
+        int end = offsets.findEnd(start);
+        if (includesAllPaths || pathHashes.contains(pathHash)) {
+          visitScalar(start, end, pathHash, isOmitted);
         }
-      } else if (json[start] == '[') {
-        int elementCount = 0;
-        for (int next = offsets.findNextStart(start + 1);
-            next >= 0;
-            next = offsets.findNextStart(offsets.findEnd(next))) {
-          visitValue(next, pathHash, isOmitted || ++elementCount > MAX_INDEXED_ELEMENT_COUNT);
-        }
-      } else if (includesAllPaths || pathHashes.contains(pathHash)) {
-        visitScalar(start, offsets.findEnd(start), pathHash, isOmitted);
+        return end;
       }
+
+      int end = start + 1;
+      int count = 0;
+      for (int next = offsets.findNextStart(end); next >= 0; next = offsets.findNextStart(end)) {
+        end =
+            json[start] == '{'
+                ? visitMember(next, pathHash, isOmitted)
+                : visitValue(next, pathHash, isOmitted || count >= MAX_INDEXED_ELEMENT_COUNT);
+        count++;
+      }
+      while (json[end] <= ' ') {
+        end++;
+      }
+      return end + 1;
+    }
+
+    private int visitMember(int nameStart, long pathHash, boolean isOmitted) {
+      int nameEnd = offsets.findEnd(nameStart);
+      int valueStart = offsets.findNextStart(nameEnd);
+      HashedName name = hashName(nameStart, nameEnd);
+      if (name.isArrayIndex) {
+        return visitValue(valueStart, pathHash, isOmitted);
+      }
+      return (includesAllPaths || namePrefixes.contains(name.prefix))
+          ? visitValue(valueStart, Term.extendPath(pathHash, name.prefix), isOmitted)
+          : offsets.findEnd(valueStart);
     }
 
     private void visitScalar(int start, int end, long pathHash, boolean isOmitted) {
-      if (!includesAllPaths || (!isOmitted && isIndexedScalar(start, end))) {
+      if (!includesAllPaths) {
         Term.visitTerms(pathHash, hasher.hashScalar(parseScalar(start, end)), visitor);
+      } else if (!isOmitted && isIndexedScalar(start, end)) {
+        visitor.accept(new Term(pathHash, hashValue(start, end)));
       } else if (lastOmittedTerm == null || lastOmittedTerm.pathHash() != pathHash) {
         lastOmittedTerm = Term.createForOmittedValue(pathHash);
         visitor.accept(lastOmittedTerm);
@@ -208,11 +228,30 @@ public final class TermScanner {
       return offset == end && end - start <= MAX_INTEGER_LENGTH;
     }
 
-    private HashedName hashName(int start, int end) {
+    /** Types, codes and small numbers recur, so their hashes are cached. */
+    private String hashValue(int start, int end) {
+      long fingerprint = computeFingerprint(start, end);
+      int slot = (int) fingerprint & (valueCache.length - 1);
+      HashedValue value = valueCache[slot];
+      if (value == null || value.fingerprint != fingerprint) {
+        value =
+            new HashedValue(
+                fingerprint, Term.formatValue(hasher.hashScalar(parseScalar(start, end))));
+        valueCache[slot] = value;
+      }
+      return value.hash;
+    }
+
+    private long computeFingerprint(int start, int end) {
       long fingerprint = fingerprintSeed;
-      for (int offset = start + 1; offset < end; offset++) {
+      for (int offset = start; offset < end; offset++) {
         fingerprint = HashCommon.mix(fingerprint + json[offset]);
       }
+      return fingerprint;
+    }
+
+    private HashedName hashName(int start, int end) {
+      long fingerprint = computeFingerprint(start, end);
       int slot = (int) fingerprint & (nameCache.length - 1);
       HashedName name = nameCache[slot];
       if (name == null || name.fingerprint != fingerprint) {
