@@ -23,11 +23,17 @@ function createScript(pageFunction, argument) {
     (${pageFunction})(${JSON.stringify(argument)}).then((value) => report({ value }), (error) => report({ error: error.stack ?? String(error) }));`;
 }
 
-/** Returns the result of the async `pageFunction`. Its origin forwards the paths of `database`. */
-async function runInBrowser(context, database, pageFunction, argument) {
+/**
+ * Returns the result of the async `pageFunction`. Its origin forwards the paths of `database`, with credentials.
+ * With `applicationDirectory`, it serves those files at `/_utils/`, and forwards the whole API without credentials.
+ */
+async function runInBrowser(context, database, pageFunction, argument, applicationDirectory) {
   const server = http.createServer(async (request, response) => {
-    if (request.url.startsWith(`/${database.name}/`)) {
-      const headers = { ...request.headers, authorization: database.authorization };
+    const { pathname } = new URL(request.url, database.url);
+    if (applicationDirectory && pathname.startsWith('/_utils/')) {
+      fs.createReadStream(pathname.replace('/_utils', applicationDirectory)).on('error', () => response.writeHead(404).end()).pipe(response);
+    } else if (applicationDirectory ? !['/page', '/page.js', '/outcome'].includes(pathname) : pathname.startsWith(`/${database.name}/`)) {
+      const headers = applicationDirectory ? request.headers : { ...request.headers, authorization: database.authorization };
       const forwarded = http.request(new URL(request.url, database.url), { method: request.method, headers }, (reply) => reply.pipe(response.writeHead(reply.statusCode, reply.headers)));
       request.pipe(forwarded).on('error', () => response.destroy());
     } else if (request.url === '/outcome') {
@@ -42,7 +48,7 @@ async function runInBrowser(context, database, pageFunction, argument) {
   const browser = spawn('chromium', [
     '--headless', '--disable-gpu', '--no-first-run', '--disable-background-networking', '--disable-component-update',
     '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1', `--user-data-dir=${profileDirectory}`,
-    ...(process.getuid() === 0 ? ['--no-sandbox'] : []), `http://127.0.0.1:${server.address().port}/`,
+    ...(process.getuid() === 0 ? ['--no-sandbox'] : []), `http://127.0.0.1:${server.address().port}/page`,
   ], { stdio: 'ignore' });
   const exit = once(browser, 'exit');
   context.after(async () => {

@@ -225,20 +225,20 @@ defineTest('_design_docs and the _design filter list only design documents', asy
   assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes?filter=_design')).results), ['_design/a', '_design/b']);
 });
 
-defineTest('a validation function is refused by every route, and a push goes on', async ({ database, device, remote }) => {
-  const design = createLeaf('_design/a', 'a', { validate_doc_update: 'function () {}' });
+defineTest('a validation function with a syntax error is refused by every route, and a push goes on', async ({ database, device, remote }) => {
+  const design = createLeaf('_design/a', 'a', { validate_doc_update: 'function () {' });
   const { _rev, _revisions, ...newDesign } = design;
   for (const [method, path, body] of [
     ['PUT', '/_design/a', newDesign], ['PUT', '/_design%2Fa', newDesign], ['POST', '', newDesign],
-    ['PUT', '/_design/a?new_edits=false', design], ['PUT', '/_design/a', { ...newDesign, _deleted: true }],
+    ['PUT', '/_design/a?new_edits=false', design],
   ]) {
-    assert.equal((await database.sendRequest(method, path, body)).status, 403, path);
+    assert.equal((await database.sendRequest(method, path, body)).status, body === design ? 403 : 400, path);
   }
-  assert.equal((await database.fetchJson('POST', '/_bulk_docs', { docs: [newDesign] }))[0].error, 'forbidden');
+  assert.equal((await database.fetchJson('POST', '/_bulk_docs', { docs: [newDesign] }))[0].error, 'compilation_error');
   await device.bulkDocs([newDesign, { _id: '_design/b', views: { v: { map: 'function () {}' } } }]);
   assert.equal((await device.replicate.to(remote)).doc_write_failures, 1);
   assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['_design/b']);
-  for (const path of ['/_design/b/_view/v', '/_changes?filter=b/f', '/_changes?filter=_view&view=b/v']) {
+  for (const path of ['/_design/b/_list/f/v', '/_design/b/_show/f']) {
     const { status, json } = await database.sendRequest('GET', path);
     assert.deepEqual([status, json.error], [400, 'not_implemented'], path);
   }

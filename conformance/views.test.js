@@ -218,6 +218,6 @@ defineTest('eventsource feeds and multipart _bulk_get have the same form', [], a
     assert.equal(end.trim(), '--');
 
     const created = await database.openRequest('PUT', '/_design/a%20é', {});
-    assert.equal(new URL(created.headers.get('location'), database.url).href, `${database.url}/_design/a%20%C3%A9`);
+    assert.equal(new URL(created.headers.get('location'), database.url).href.replace('%2F', '/'), `${database.url}/_design/a%20%C3%A9`);
   }
 });

@@ -27,7 +27,10 @@ public final class RouteParameters {
       splitNames(
           "rev revs revs_info open_revs latest deleted conflicts deleted_conflicts meta local_seq"
               + " attachments att_encoding_info atts_since update_seq");
-  private static final Set<String> DOCUMENT_WRITE = splitNames("rev new_edits");
+
+  /** Fauxton saves to the URL that it read, with {@code conflicts}. */
+  private static final Set<String> DOCUMENT_WRITE = splitNames("rev new_edits conflicts");
+
   public static final Set<String> DOCUMENT_LIST =
       splitNames("update_seq sorted reduce group group_level" + RANGE + ROWS);
   public static final Set<String> CHANGES =
