@@ -141,6 +141,7 @@ final class AccessControlTest {
                 route.matches(
                     "(PUT|DELETE) /\\{db}/(\\{id}|_local)(/.*)?|(POST|PUT) /\\{db}/_design/\\{name}/_.*"
                         + "|POST /\\{db}(/_(aggregate|all_docs|bulk_docs|bulk_get|changes|design_docs|local_docs"
+                        + "|(all|design|local)_docs/queries"
                         + "|ensure_full_commit|explain|find|missing_revs|revs_diff|purge_diff|devices/[^/]+/(check|confirmation)))?"));
   }
 

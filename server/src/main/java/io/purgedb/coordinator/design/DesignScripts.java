@@ -29,6 +29,9 @@ public final class DesignScripts {
 
   private static final int MAX_VALIDATION_BYTES = 96 << 10;
   private static final int MAX_VIEW_COUNT = 200;
+  private static final String VIEW_LIMIT_REASON =
+      "`views` exceeds %d views, or %d bytes with the modules of each."
+          .formatted(MAX_VIEW_COUNT, MAX_VIEW_BYTES);
 
   private static final Pattern REQUIRE = Pattern.compile("\\brequire\\b");
   private static final Pattern REQUIRE_OR_THIS = Pattern.compile("\\b(require|this)\\b");
@@ -101,6 +104,10 @@ public final class DesignScripts {
     if (!views.isObject()) {
       reportError.accept("`views` must be an object.");
     }
+    if (JsonTrees.exceedsSize(views, MAX_VIEW_BYTES)) {
+      reportError.accept(VIEW_LIMIT_REASON);
+      return List.of();
+    }
     List<IndexDefinition> definitions = new ArrayList<>();
     long sizeBytes = 0;
     int memberCount = 0;
@@ -125,9 +132,7 @@ public final class DesignScripts {
         sizeBytes += measureDefinition(definitions.getLast());
       }
       if (sizeBytes > MAX_VIEW_BYTES || ++memberCount > MAX_VIEW_COUNT) {
-        reportError.accept(
-            "`views` exceeds %d views, or %d bytes with the modules of each."
-                .formatted(MAX_VIEW_COUNT, MAX_VIEW_BYTES));
+        reportError.accept(VIEW_LIMIT_REASON);
         return List.of();
       }
     }
