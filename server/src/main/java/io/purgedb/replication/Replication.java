@@ -130,7 +130,7 @@ public final class Replication implements ChangeCursors {
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
     syncDelay = new SyncDelayMonitor(loop, store);
-    redundancy = new RedundancyMonitor(rpc, copies);
+    redundancy = new RedundancyMonitor(loop.getTaskScheduler(), rpc, copies);
     loop.scheduleRepeatedly(periodNanos, redundancy::takeSample);
     maxCatchUpRate = config.maxCatchUpRate();
     SyncTarget target = new SyncTarget(context, writer, config);

@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.transport.Network;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Mutation;
 import io.purgedb.replication.copy.QuorumContext;
@@ -48,14 +49,17 @@ public final class ProposalSender {
       Batch created = new Batch();
       batch = created;
       openBatches.put(batchKey, created);
-      context
-          .loop()
-          .executeAfterIteration(
-              workClass,
-              () -> {
-                openBatches.remove(batchKey, created);
-                created.sendTo(nodeId);
-              });
+      Runnable sendBatch =
+          () -> {
+            openBatches.remove(batchKey, created);
+            created.sendTo(nodeId);
+          };
+      // Encoding a large proposal takes milliseconds, and no quantum bounds an iteration's end.
+      if (sizeBytes >= Network.LARGE_MESSAGE_BYTES) {
+        context.loop().execute(workClass, sendBatch);
+      } else {
+        context.loop().executeAfterIteration(workClass, sendBatch);
+      }
     }
     batch.entries.add(new Entry(batch.entries.size(), request));
     batch.listeners.add(onOutcome);

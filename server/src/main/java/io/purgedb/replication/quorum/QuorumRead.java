@@ -42,7 +42,7 @@ final class QuorumRead implements PeerHealth.Watcher {
   private final int[] order;
   private final Callback<Document> callback;
 
-  /** The response of each rank in {@code order}, followed by the two of the second round. */
+  /** The response of each rank in {@code order}, followed by those of the second round. */
   private final @Nullable ReadResponse[] responses;
 
   private int requestCount;
@@ -76,7 +76,7 @@ final class QuorumRead implements PeerHealth.Watcher {
     this.repairs = context.getRepairs();
     this.repairSequence = repairs.getSequence();
     this.order = order;
-    this.responses = new ReadResponse[order.length + 2];
+    this.responses = new ReadResponse[2 * order.length];
   }
 
   /** Passes a state that is durable on a quorum to {@code callback}. */
@@ -207,6 +207,10 @@ final class QuorumRead implements PeerHealth.Watcher {
       if (!isFinished()) {
         sendRequest(order.length + 1, Detail.DIGEST, first.digest(), nowNanos);
       }
+      // An avoided copy may have saved an edit whose proposal still waits on one of the others.
+      if (!isFinished() && requestCount < order.length && replicaSet.isResponsive(order[2])) {
+        sendRequest(order.length + 2, detail, ReadRequest.ANY_DIGEST, nowNanos);
+      }
     } else {
       startRepair();
     }
@@ -280,7 +284,7 @@ final class QuorumRead implements PeerHealth.Watcher {
       }
       completeIfAgreed(response);
       responses[responseIndex] = response;
-      handleOutcome();
+      finishCall();
     }
 
     @Override
@@ -288,7 +292,14 @@ final class QuorumRead implements PeerHealth.Watcher {
       if (!Refusals.isBlocked(error)) {
         replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
       }
-      handleOutcome();
+      finishCall();
+    }
+
+    /** The second round does not wait for the third copy. */
+    private void finishCall() {
+      if (responseIndex < order.length + 2) {
+        handleOutcome();
+      }
     }
   }
 }

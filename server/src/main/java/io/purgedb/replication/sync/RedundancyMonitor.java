@@ -1,5 +1,8 @@
 package io.purgedb.replication.sync;
 
+import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.runtime.scheduler.TaskScheduler;
+import java.util.List;
 import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
@@ -8,19 +11,21 @@ import io.purgedb.transport.Rpc;
 
 /**
  * Tells whether a worker is <em>degraded</em>: one of its shards has a copy that is silent, out of
- * service or catching up, so that the others have more than their usual load.
+ * service or catching up, so that the others have more than their usual load. While a local copy is stale, it also raises the weight of catch-up on this worker.
  */
 public final class RedundancyMonitor {
   /** Covers the index backlog that a catch-up leaves. */
   private static final int MAX_EXTRA_SAMPLE_COUNT = 50;
 
+  private final TaskScheduler scheduler;
   private final Rpc rpc;
   private final LocalCopies copies;
 
   /** The state outlasts its cause by that cause's duration, so a brief silence costs little. */
   private volatile int remainingSampleCount;
 
-  public RedundancyMonitor(Rpc rpc, LocalCopies copies) {
+  public RedundancyMonitor(TaskScheduler scheduler, Rpc rpc, LocalCopies copies) {
+    this.scheduler = scheduler;
     this.rpc = rpc;
     this.copies = copies;
   }
@@ -32,7 +37,11 @@ public final class RedundancyMonitor {
 
   /** Call it once per anti-entropy period. */
   public void takeSample() {
-    boolean lacksCopy = copies.activity.listBusyCopies().stream().anyMatch(this::lacksRedundancy);
+    List<ShardCopy> busyCopies = copies.activity.listBusyCopies();
+    // The peers carry the requests of a stale copy, so its catch-up must not yield to indexing.
+    boolean hasStaleCopy = busyCopies.stream().anyMatch(copy -> copy.isServing() && copy.isStale());
+    scheduler.setWeight(WorkClass.CATCH_UP, hasStaleCopy ? WorkClass.WRITE : WorkClass.CATCH_UP);
+    boolean lacksCopy = busyCopies.stream().anyMatch(this::lacksRedundancy);
     int sampleCount = remainingSampleCount + (lacksCopy ? 1 : -1);
     remainingSampleCount = Math.clamp(sampleCount, 0, MAX_EXTRA_SAMPLE_COUNT);
   }

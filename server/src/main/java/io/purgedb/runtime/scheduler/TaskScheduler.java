@@ -53,7 +53,7 @@ public final class TaskScheduler {
     final ArrayDeque<Task> tasks = new ArrayDeque<>();
     final ArrayDeque<Task> waitingRequests = new ArrayDeque<>();
     final WorkClass workClass;
-    final long stride;
+    long stride;
 
     /** May overflow, so only differences are compared. */
     long virtualTime;
@@ -137,6 +137,11 @@ public final class TaskScheduler {
   /** Queues the first step of a request. */
   public void addRequest(WorkClass workClass, Runnable task) {
     addToQueue(workClass.getIndex(), task, true);
+  }
+
+  /** Gives {@code workClass} the weight of {@code weightClass}, which may be itself. */
+  public void setWeight(WorkClass workClass, WorkClass weightClass) {
+    queues[workClass.getIndex()].stride = STRIDE_SCALE / weightClass.weight;
   }
 
   public boolean hasTasks() {

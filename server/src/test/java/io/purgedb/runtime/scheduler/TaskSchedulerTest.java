@@ -33,6 +33,17 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void classCanTakeTheWeightOfAnother() {
+    scheduler.setWeight(CATCH_UP, WRITE);
+    repeatTask(WRITE, QUANTUM_NANOS);
+    repeatTask(CATCH_UP, QUANTUM_NANOS);
+    runFor(2000);
+
+    assertThat(scheduler.getStatistics(CATCH_UP).runNanos())
+        .isCloseTo(1000 * MILLISECOND, withinPercentage(5));
+  }
+
+  @Test
   void givesAnIdleLoopToTheLowestClass() {
     repeatTask(CATCH_UP, QUANTUM_NANOS);
     runFor(100);

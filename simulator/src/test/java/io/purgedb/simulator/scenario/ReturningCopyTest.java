@@ -2,6 +2,9 @@ package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import io.purgedb.simulator.cluster.Messages;
+import io.purgedb.simulator.history.KnownRevision;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +36,34 @@ class ReturningCopyTest {
     assertThat(readNodeIds).contains(scenario.third.id);
   }
 
+  /** The other peer is too busy to have applied an update that the returning copy has saved. */
+  @SeededTest
+  void itSettlesAMismatchWithoutARepair(long seed) {
+    endOutageOfThirdNode(seed);
+    KnownRevision parent = scenario.readLeaves(scenario.first).getFirst();
+    scenario.network.setFilter(
+        (_, targetId, message) -> targetId != scenario.second.id || !Messages.isProposal(message));
+    KnownRevision child = scenario.saveUpdate(scenario.first, parent);
+    readNodeIds.clear();
+    scenario.network.delayMessagesUnless(
+        (_, targetId, message) -> {
+          recordRead(targetId, message);
+          return targetId != scenario.second.id;
+        },
+        Duration.ofMillis(10));
+
+    CompletableFuture<Boolean> read =
+        scenario.client.readDocument(
+            scenario.first, scenario.simulation.history.getDocument(Scenario.ID), false);
+
+    assertThat(scenario.scheduler.await(read)).isTrue();
+    assertThat(readNodeIds).filteredOn(id -> id == scenario.second.id).hasSizeLessThan(3);
+  }
+
+  private boolean recordRead(int targetId, byte[] message) {
+    return Scenario.getMethodId(message) != READ_METHOD_ID || readNodeIds.add(targetId);
+  }
+
   private void endOutageOfThirdNode(long seed) {
     scenario = new Scenario(seed);
     scenario.saveUpdate(scenario.first, null);
@@ -44,8 +75,6 @@ class ReturningCopyTest {
     }
     scenario.third.getProcess().resume();
     scenario.runForSeconds(1);
-    scenario.network.setFilter(
-        (_, targetId, message) ->
-            Scenario.getMethodId(message) != READ_METHOD_ID || readNodeIds.add(targetId));
+    scenario.network.setFilter((_, targetId, message) -> recordRead(targetId, message));
   }
 }
