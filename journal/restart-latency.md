@@ -28,3 +28,18 @@ such a node used 99 against 102 µs without the compiler, for 7% fewer client re
 two pairs that lost 1.5 and 7%. The effect on the first second of a restart was not measured.
 
 **Not built.** A warm-up with synthetic requests, and a limit on accepted connections that grows over the first seconds. A load balancer's slow start does the latter.
+
+## Listening later
+
+A trace of a restart on 8 busy cores, with one worker and 9,000 requests/s, showed the peers' proposals alone queueing for 1.8 s. Clients' requests waited behind them.
+So the node could open its HTTP port only after a few seconds of its peers' traffic. Cells are the p99 through the node in each of its first seconds with clients, from single runs.
+
+| Machine | Port opens | Reads, ms | Worst second of updates, ms | Failed requests |
+|---|---|---|--:|--:|
+| 8 busy cores | At once | 610, 753, 54, 68 | 2,490 | 30 |
+| | After 7 s | 190, 52, 34, 27 | 946 | 0 |
+| 32 idle vCPUs, 2 workers, 41,000 requests/s | At once | 133, 378, 39, 62 | 733 | 0 |
+| The same, 31,000 requests/s | Once requests take under 15% of the workers, or after 6 s | 358, 57, 60, 12 | 548 | 0 |
+
+**Not adopted.** With enough cores the delay comes from the code that only clients' requests run, and a late port also hides `/_up` and the metrics. The length of the wait in the last row was not recorded.
+What remains is a warm-up with synthetic requests. It needs credentials and documents, and must stay out of the access log and the metrics.
