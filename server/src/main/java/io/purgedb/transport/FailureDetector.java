@@ -40,8 +40,8 @@ final class FailureDetector {
     expectMessage(peer, nowNanos);
   }
 
-  static boolean hasJustReturned(PeerState peer, long nowNanos) {
-    return peer.wasDown && !peer.isDown && nowNanos - peer.lastDownNanos < RETURN_NANOS;
+  static boolean wasRecentlyDown(PeerState peer, long nowNanos) {
+    return peer.wasDown && nowNanos - peer.lastDownNanos < RETURN_NANOS;
   }
 
   /** Updates the marks, and returns whether a message is expected from any of {@code peers}. */

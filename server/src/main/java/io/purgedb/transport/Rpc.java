@@ -225,9 +225,15 @@ public final class Rpc implements Network.Listener {
     return nodeId != localNodeId && getPeer(nodeId).isDown;
   }
 
-  /** Returns whether {@code nodeId} was down so recently that other nodes should be preferred. */
+  /**
+   * Returns whether {@code nodeId} was down so recently that other nodes should be preferred. If
+   * all peers were, the outage was this node's.
+   */
   public boolean hasJustReturned(int nodeId, long nowNanos) {
-    return nodeId != localNodeId && FailureDetector.hasJustReturned(getPeer(nodeId), nowNanos);
+    return nodeId != localNodeId
+        && FailureDetector.wasRecentlyDown(getPeer(nodeId), nowNanos)
+        && !peers.values().stream()
+            .allMatch(peer -> FailureDetector.wasRecentlyDown(peer, nowNanos));
   }
 
   @Override

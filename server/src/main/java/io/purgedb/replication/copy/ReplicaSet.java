@@ -21,7 +21,11 @@ public final class ReplicaSet {
 
   private static final int RANK_PREFERRED = 0;
   private static final int RANK_AVOIDED = 1;
-  private static final int RANK_UNRESPONSIVE = 2;
+
+  /** After its own outage a node avoids both peers too, but they are current and it is not. */
+  private static final int RANK_STALE_LOCAL = 2;
+
+  private static final int RANK_UNRESPONSIVE = 3;
 
   final RetryBudget retryBudget;
 
@@ -200,7 +204,7 @@ public final class ReplicaSet {
   private int getRank(int copyIndex, @Nullable PeerHealth health, long nowNanos) {
     if (localCopy != null && localCopy.getCopyIndex() == copyIndex) {
       if (!localCopy.isServing() || localCopy.isStale()) {
-        return RANK_AVOIDED;
+        return RANK_STALE_LOCAL;
       }
     } else if (!isResponsive(copyIndex)) {
       return RANK_UNRESPONSIVE;

@@ -1,6 +1,5 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.transport.Network;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Mutation;
 import io.purgedb.replication.copy.QuorumContext;
@@ -8,6 +7,7 @@ import io.purgedb.replication.quorum.ProposalProtocol.Entry;
 import io.purgedb.replication.quorum.ProposalProtocol.Outcome;
 import io.purgedb.replication.quorum.ProposalProtocol.ProposeRequest;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.transport.Network;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;

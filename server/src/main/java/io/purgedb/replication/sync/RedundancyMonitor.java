@@ -1,17 +1,18 @@
 package io.purgedb.replication.sync;
 
-import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.runtime.scheduler.TaskScheduler;
-import java.util.List;
 import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.runtime.scheduler.TaskScheduler;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Rpc;
+import java.util.List;
 
 /**
  * Tells whether a worker is <em>degraded</em>: one of its shards has a copy that is silent, out of
- * service or catching up, so that the others have more than their usual load. While a local copy is stale, it also raises the weight of catch-up on this worker.
+ * service or catching up, so that the others have more than their usual load. While a local copy is
+ * stale, it also raises the weight of catch-up on this worker.
  */
 public final class RedundancyMonitor {
   /** Covers the index backlog that a catch-up leaves. */

@@ -2,12 +2,13 @@ package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
+import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.simulator.cluster.Messages;
 import io.purgedb.simulator.history.KnownRevision;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A node that has just returned is busy and stale, so the others do not depend on it. */
 class ReturningCopyTest {
@@ -43,7 +44,7 @@ class ReturningCopyTest {
     KnownRevision parent = scenario.readLeaves(scenario.first).getFirst();
     scenario.network.setFilter(
         (_, targetId, message) -> targetId != scenario.second.id || !Messages.isProposal(message));
-    KnownRevision child = scenario.saveUpdate(scenario.first, parent);
+    scenario.saveUpdate(scenario.first, parent);
     readNodeIds.clear();
     scenario.network.delayMessagesUnless(
         (_, targetId, message) -> {
@@ -58,6 +59,24 @@ class ReturningCopyTest {
 
     assertThat(scenario.scheduler.await(read)).isTrue();
     assertThat(readNodeIds).filteredOn(id -> id == scenario.second.id).hasSizeLessThan(3);
+  }
+
+  @SeededTest
+  void itPrefersItsPeersToItsOwnStaleCopy(long seed) {
+    scenario = new Scenario(seed);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.network.isolate(scenario.third.id);
+    scenario.runForSeconds(4);
+    scenario.network.setFilter(
+        (_, targetId, message) ->
+            recordRead(targetId, message)
+                && Scenario.getMethodId(message) != SyncProtocol.PULL.id());
+    scenario.network.heal();
+    scenario.runForSeconds(1);
+
+    assertThat(scenario.tryRead(scenario.third)).isTrue();
+
+    assertThat(readNodeIds).containsExactlyInAnyOrder(scenario.first.id, scenario.second.id);
   }
 
   private boolean recordRead(int targetId, byte[] message) {
