@@ -39,6 +39,8 @@ public final class JsonTrees {
   /** The most by which indentation and escapes plausibly enlarge a JSON text. */
   private static final int MAX_SOURCE_SIZE_RATIO = 16;
 
+  private static final long MAX_SOURCE_EXCESS_BYTES = 256 << 10;
+
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   /** Names are not canonicalized, because that table would retain those of purged documents. */
@@ -113,7 +115,9 @@ public final class JsonTrees {
    */
   public static boolean exceedsSize(JsonNode value, int maxBytes) {
     return (value instanceof LazyJson.View view
-            && view.getSourceSizeBytes() > (long) MAX_SOURCE_SIZE_RATIO * maxBytes)
+            && view.getSourceSizeBytes()
+                > Math.min(
+                    (long) MAX_SOURCE_SIZE_RATIO * maxBytes, maxBytes + MAX_SOURCE_EXCESS_BYTES))
         || value.toString().getBytes(StandardCharsets.UTF_8).length > maxBytes;
   }
 
