@@ -145,7 +145,8 @@ public final class QueryWorker {
   }
 
   <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query) {
-    return runOnLoop(() -> router.route(query));
+    return CompletableFuture.completedFuture(query)
+        .thenComposeAsync(router::route, loop::executeHandoff);
   }
 
   /** See {@link ChangeNotifier#awaitChange}. */

@@ -7,11 +7,18 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Reads a copy of a term's {@link BufferPostings}, and finds its positions in the tokens. */
 final class BufferCursor implements TermPostings, PostingCursor {
+  private static final int PREFETCH_COUNT = 16;
+
   private final int termId;
   private final int[] postings;
   private final IntPages tokens;
   private final int[] tokenStarts;
   private int index;
+  private int prefetchedEnd;
+
+  /** Keeps the compiler from removing the loads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
 
   BufferCursor(int termId, int[] postings, IntPages tokens, int[] tokenStarts) {
     this.termId = termId;
@@ -63,15 +70,32 @@ final class BufferCursor implements TermPostings, PostingCursor {
     }
   }
 
+  private int getFirstToken(int posting) {
+    return tokenStarts[posting >>> 16] + (posting >>> 8 & 0xFF) * BufferPostings.POSITION_STEP;
+  }
+
+  /** Overlaps the cache misses of the next postings, unless the caller skips most of them. */
+  private void prefetchTokens() {
+    boolean isDense = index - prefetchedEnd < PREFETCH_COUNT / 4;
+    prefetchedEnd = Math.min(postings.length, index + (isDense ? PREFETCH_COUNT : 1));
+    int sum = 0;
+    for (int next = index; next < prefetchedEnd; next++) {
+      sum += tokens.getElement(getFirstToken(postings[next]));
+    }
+    prefetchSum = sum;
+  }
+
   @Override
   public void readPositions(IntArrayList positions) {
+    if (index >= prefetchedEnd) {
+      prefetchTokens();
+    }
     int number = postings[index] >>> 16;
     int start = tokenStarts[number];
     int end = tokenStarts[number + 1];
     int count = getFrequency() < BufferPostings.MAX_FREQUENCY ? getFrequency() : Integer.MAX_VALUE;
     positions.clear();
-    int firstToken = start + (postings[index] >>> 8 & 0xFF) * BufferPostings.POSITION_STEP;
-    for (int token = firstToken; token < end; token++) {
+    for (int token = getFirstToken(postings[index]); token < end; token++) {
       if (tokens.getElement(token) == termId) {
         positions.add(token - start);
         if (positions.size() == count) {

@@ -267,7 +267,9 @@ final class ClauseMatches {
 
   /** Returns the list of the rarest word in each field, or none if each document counts once. */
   List<TermPostings> listRarestPostings() {
-    return fields.stream().map(postings -> postings.get(sortByRarity(postings)[0])).toList();
+    List<TermPostings> rarest = new ArrayList<>(fields.size());
+    fields.forEach(postings -> rarest.add(postings.get(sortByRarity(postings)[0])));
+    return rarest;
   }
 
   /** Permits a new pass over the documents. */
