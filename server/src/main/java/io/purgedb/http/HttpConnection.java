@@ -183,7 +183,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     } else if (workClass == WorkClass.WRITE) {
       execute(workClass, task);
     } else {
-      loop.executeRequest(workClass, () -> runOrClose(task));
+      queueRequest(workClass, () -> runOrClose(task));
+    }
+  }
+
+  private void queueRequest(WorkClass workClass, Runnable task) {
+    long delayNanos =
+        workClass == WorkClass.QUERY ? server.queryPacer.computeDelayNanos(loop.getNanos()) : 0;
+    if (delayNanos == 0) {
+      loop.executeRequest(workClass, task);
+    } else {
+      loop.schedule(WorkClass.CONTROL, delayNanos, () -> loop.executeRequest(workClass, task));
     }
   }
 

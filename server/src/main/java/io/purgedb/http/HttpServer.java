@@ -57,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
 
   final ConnectionTable connections = new ConnectionTable();
   final InputBudget inputBudget;
+  final QueryPacer queryPacer;
 
   /** For each of {@link #REQUEST_POOLS}, by the index of the work class. */
   private final List<RequestSlots> requestSlots;
@@ -108,6 +109,11 @@ public final class HttpServer implements AutoCloseable {
                     new RequestSlots(
                         limits.maxInFlightRequestCount(), each.getLabel() + " requests in flight"))
             .toList();
+    queryPacer =
+        new QueryPacer(
+            getRequestSlots(MemoryPool.REQUEST, WorkClass.READ),
+            getRequestSlots(MemoryPool.REQUEST, WorkClass.QUERY),
+            loops.size());
     List<AtomicInteger> inFlightCounts =
         Arrays.stream(WorkClass.values()).map(_ -> new AtomicInteger()).toList();
     shedders = loops.stream().map(_ -> new LoadShedder(inFlightCounts, System.nanoTime())).toList();
