@@ -50,3 +50,22 @@ and the echo's p99 at most 2.8 ms. Cells are the p99 of reads, writes, purges an
 | Restarted | 15, 251, 155, 1,687 | 8, 15, 24, 84 |
 
 The workers of the majority were then 70 to 85% busy, and their HTTP threads 50 to 60%.
+
+## Further causes
+
+The same traces showed these. Each has a deterministic test that fails without its fix, except the last two. None was timed by itself.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Each index task started up to four batches, and each of those queued another task. The tasks multiplied for as long as a backlog lasted | After a restart, every step of a query waited 200 to 460 ms behind them. In the test, 300 batches preceded a new task, against 8 | One such task for each class |
+| A busy copy fetches a change for a barrier before it reaches the proposal, and then refuses that. The proposer pushed the state to it again | 5,099 pushes for 5,368 edits in one second of `limits` | A refusal carries the copy's digest |
+| Half of the majority [did not avoid a returning node](peer-health.md#one-rule-for-hedges) | A simulator test | The outage is recorded for the node |
+| The returning node avoided its peers as much as its own stale copy, and so used that first | 151 read repairs a second on it, against 31 on a peer | A stale local copy ranks below an avoided peer |
+| An edit is saved on one current copy and the returning one, while its proposal waits on the other. A read of the two current copies then needed a repair, which takes five round trips in all | Reasoned from the slow second of a resume, in which writes queued for 380 to 580 ms | The second round also asks the avoided copy, and does not wait for it |
+| After a restart, catch-up (weight 2) competed with the replay of the indexes (32) | It had 1 to 3% of the loops for 15 s, during which the majority was 90 to 100% busy | Weight 32 on a worker with a stale copy. Its sources keep 2 |
+| Proposals are encoded at the end of an iteration, so several of 8 MiB were copied and checksummed without a poll between them | Stacks of `limits --cases largest-documents` | A large proposal is its own task. Probe p99 was 96 ms on 8 busy cores before, and 48 ms on 16 after, which does not separate the two |
+
+## Capacity
+
+The capacity step of `heal` had read 47,800 requests/s, against 66,295 in an earlier release. On idle machines, commits that differ in no request path measured 51,069 and 59,148 in `heal`, and 44,765 and 58,453 in `failover`.
+One such step therefore shows no regression; the [alternating runs](request-cpu.md#result) are the evidence.

@@ -27,7 +27,7 @@ One run of `bin/scenario heal --split-seconds 120 --heal-seconds 70` at `3e94274
 | Rest of the catch-up, 24 s | 28 | 537 | 237 | 1,188 |
 | Afterwards | 21 | 88 | 57 | 243 |
 
-**Open.** The scenario fails, in the third and fourth second of the split. The other two nodes then take over the traffic, and index what they had deferred.
+**Open at that commit;** see [the later fixes](failover-headroom.md). The scenario fails, in the third and fourth second of the split. The other two nodes then take over the traffic, and index what they had deferred.
 Writes and searches miss 100 ms. Write p99 is under 50 ms in most seconds, and has peaks of 700 ms or more at the split, the heal and the end of the catch-up.
 The collapse in one run of 0.4.0 did not recur, but it began later than this run ended.
 
