@@ -1,6 +1,7 @@
 package io.purgedb.cluster;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
@@ -41,6 +42,7 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
   private int sizeBytes;
   private int accessLogCount;
   private long digest;
+  private volatile @Nullable List<DatabaseInfo> linkedDatabases;
 
   private DatabaseTable(Row[] rowsByName, Row[] rowsById) {
     this.rowsByName = rowsByName;
@@ -106,6 +108,22 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
         .takeWhile(database -> database.name().compareTo("a") < 0)
         .filter(database -> !database.getState().isServing())
         .toList();
+  }
+
+  /**
+   * Returns the databases in the state {@link DatabaseState.Linked}. Only the first call visits
+   * all.
+   */
+  List<DatabaseInfo> listLinked() {
+    List<DatabaseInfo> linked = linkedDatabases;
+    if (linked == null) {
+      linked =
+          values().stream()
+              .filter(database -> database.getState() instanceof DatabaseState.Linked)
+              .toList();
+      linkedDatabases = linked;
+    }
+    return linked;
   }
 
   /** Returns the names that only one of the tables has, or whose databases differ. */

@@ -34,9 +34,7 @@ public final class LinkRules {
   }
 
   public static List<DatabaseInfo> listLinkedDatabases(ClusterMetadata state) {
-    return state.databases().values().stream()
-        .filter(database -> database.getState() instanceof Linked)
-        .toList();
+    return state.databases().listLinked();
   }
 
   /** Returns whether {@code database} is linked, in a phase that {@code isExpected} accepts. */

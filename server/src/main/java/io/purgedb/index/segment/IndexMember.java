@@ -27,7 +27,10 @@ public final class IndexMember implements IndexConsumer {
   /** The running erasure pass removes what was purged up to this purge sequence. */
   long erasureSequence;
 
-  /** The copy's registry count at the start of the last erasure pass, or else at the opening. */
+  /**
+   * The copy's registry count at the start of the last erasure pass, or else the cold keys at the
+   * opening.
+   */
   public long registryCountAtErasure;
 
   public boolean isClosed;
@@ -43,7 +46,8 @@ public final class IndexMember implements IndexConsumer {
     this.index = index;
     this.analyzer = analyzer;
     this.copy = copy;
-    this.registryCountAtErasure = copy.getStatistics().registryCount();
+    this.registryCountAtErasure =
+        Math.min(copy.getStatistics().registryCount(), copy.estimateColdCount(0));
     this.shard = copy.getShard().index();
   }
 

@@ -62,7 +62,7 @@ public final class LocalCopies {
   /** Everything besides its own database on which the update of a copy depends. */
   private record SharedInput(
       Map<Integer, NodeInfo> nodes,
-      Map<String, String> properties,
+      boolean hasOtherStore,
       List<MetadataHistory.Timeline> timelines,
       long continuityId,
       long lossProofId,
@@ -290,7 +290,7 @@ public final class LocalCopies {
     SharedInput input =
         new SharedInput(
             metadata.nodes(),
-            metadata.properties(),
+            hasOtherStore,
             metadata.timelines(),
             store.getContinuityId(),
             lossProofId,
