@@ -67,15 +67,6 @@ public record FenceHistory(int[] runs) {
     return Arrays.compare(runs, other.runs) >= 0 ? this : other;
   }
 
-  /** Returns this history with no number above {@code maxNumber}. */
-  public FenceHistory clampNumbers(int maxNumber) {
-    int[] clamped = runs.clone();
-    for (int offset = 0; offset < clamped.length; offset += 2) {
-      clamped[offset] = Math.min(clamped[offset], maxNumber);
-    }
-    return new FenceHistory(clamped);
-  }
-
   /** Data files hold digests, so an empty history leaves {@code hash} unchanged. */
   long mixInto(long hash) {
     long result = hash;

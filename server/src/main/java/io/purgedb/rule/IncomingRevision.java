@@ -4,18 +4,11 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
-import java.util.List;
 
 /** A revision to test against erasure rules. */
 public record IncomingRevision(byte[] id, Revision revision, Content content) {
   public IncomingRevision(Document document, Leaf leaf) {
     this(document.id(), leaf.revision(), leaf.content());
-  }
-
-  public static List<IncomingRevision> listLeaves(List<Document> documents) {
-    return documents.stream()
-        .flatMap(each -> each.leaves().stream().map(leaf -> new IncomingRevision(each, leaf)))
-        .toList();
   }
 
   /** Returns whether selector orders test the document {@code id}. */

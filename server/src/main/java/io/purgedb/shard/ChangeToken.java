@@ -89,16 +89,6 @@ public final class ChangeToken implements FeedToken {
     return token;
   }
 
-  /**
-   * Returns whether this instance of {@code database} issued {@code text}, which may be any text.
-   */
-  public static boolean isIssuedBy(DatabaseInfo database, String text) {
-    String initial = new String(createInitial(database).format(), StandardCharsets.US_ASCII);
-    // Each initial shard takes one character.
-    String prefix = initial.substring(1, initial.length() - database.getShardCount());
-    return text.startsWith(prefix, text.indexOf('-'));
-  }
-
   @Override
   public int getFirstShard() {
     return 0;
