@@ -16,6 +16,9 @@ final class Batch {
   long position;
   int recordCount;
 
+  /** The records that are not those of maintenance. */
+  int foregroundRecordCount;
+
   long getEndPosition() {
     return position + buffer.writerIndex();
   }
@@ -24,6 +27,7 @@ final class Batch {
     buffer = clearBuffer.apply(buffer);
     position = newPosition;
     recordCount = 0;
+ foregroundRecordCount = 0;
   }
 
   /** Completes the first waiter, and those of its class that follow it directly. */

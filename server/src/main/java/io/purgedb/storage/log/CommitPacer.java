@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when a log commits. A lone write commits at once. Under load, commits start at multiples
  * of an interval on the node's clock, so that those of all workers form one group. The interval
- * grows on a saturated loop, whose requests wait longer for the CPU than for a commit.
+ * grows on a saturated loop, whose requests wait longer for the CPU than for a commit. It also doubles
+ * at a high rate of writes, where fewer commits save CPU and padding; see journal/group-commit.md.
  */
 final class CommitPacer {
   /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
@@ -28,6 +29,15 @@ final class CommitPacer {
   private static final int FLUSH_DELAY_DIVISOR = 4;
 
   private static final long MAX_GROWN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_DOUBLED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** The records in each configured interval from which it doubles. A few clients stay below. */
+  private static final int MIN_DOUBLING_RECORD_COUNT = 8;
+
+  /** The same for a log that is larger than the page cache, whose reads share the device. */
+  private static final int MIN_UNCACHED_DOUBLING_RECORD_COUNT = 1;
+
+  private static final int RATE_SAMPLE_COUNT = 32;
   private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int AVERAGE_SAMPLE_COUNT = 8;
 
@@ -36,6 +46,10 @@ final class CommitPacer {
   private long lastStartNanos;
   private long flushNanos;
   private long averageQueueDelayNanos;
+
+  /** The recent rate of records, as a multiple of that from which the interval doubles. */
+  private double relativeRate;
+
   private int idleBatchCount = MIN_IDLE_BATCH_COUNT;
   private boolean isNodeLoaded;
   private boolean isProbeQueued;
@@ -92,6 +106,13 @@ final class CommitPacer {
     }
   }
 
+  /** Records how many records of a continuous stream of writes a finished commit held. */
+  void recordWrites(int recordCount, boolean exceedsPageCache) {
+    double intervalCount = (double) Math.max(1, computeIntervalNanos()) / Math.max(1, minIntervalNanos);
+    int minCount = exceedsPageCache ? MIN_UNCACHED_DOUBLING_RECORD_COUNT : MIN_DOUBLING_RECORD_COUNT;
+    relativeRate += (recordCount / intervalCount / minCount - relativeRate) / RATE_SAMPLE_COUNT;
+  }
+
   private void recordQueueDelay(long delayNanos) {
     isProbeQueued = false;
     averageQueueDelayNanos +=
@@ -105,6 +126,9 @@ final class CommitPacer {
    */
   private long computeIntervalNanos() {
     long limitNanos = Math.min(2 * averageQueueDelayNanos, MAX_GROWN_INTERVAL_NANOS);
+    if (relativeRate >= 1) {
+      limitNanos = Math.max(limitNanos, Math.min(2 * minIntervalNanos, MAX_DOUBLED_INTERVAL_NANOS));
+    }
     return minIntervalNanos
         * Long.highestOneBit(Math.max(1, limitNanos / Math.max(1, minIntervalNanos)));
   }

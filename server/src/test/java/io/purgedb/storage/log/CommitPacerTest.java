@@ -43,6 +43,21 @@ class CommitPacerTest {
     assertThat(measureIntervalNanos(Duration.ZERO)).isEqualTo(INTERVAL_NANOS);
   }
 
+  @Test
+  void intervalDoublesAtAHighRateOfWrites() {
+    assertThat(measureIntervalNanos(6, false)).isEqualTo(INTERVAL_NANOS);
+    assertThat(measureIntervalNanos(20, false)).isEqualTo(2 * INTERVAL_NANOS);
+    assertThat(measureIntervalNanos(3, true)).isEqualTo(2 * INTERVAL_NANOS);
+    assertThat(measureIntervalNanos(0, true)).isEqualTo(INTERVAL_NANOS);
+  }
+
+  private long measureIntervalNanos(int recordCount, boolean exceedsPageCache) {
+    for (int index = 0; index < 200; index++) {
+      pacer.recordWrites(recordCount, exceedsPageCache);
+    }
+    return measureIntervalNanos(Duration.ZERO);
+  }
+
   private long measureIntervalNanos(Duration queueDelay) {
     loop.setTaskCost(queueDelay);
     for (int index = 0; index < 50; index++) {
