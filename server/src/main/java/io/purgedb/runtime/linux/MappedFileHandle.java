@@ -27,7 +27,8 @@ final class MappedFileHandle extends LinuxFileHandle {
   private int consecutiveHitCount;
 
   private MemorySegment mapping;
-  private long previousEndOffset;
+  private long previousOffset;
+  private long expectedOffset;
   private long sequentialReadCount;
 
   private MappedFileHandle(Path path, DiskScheduler scheduler) throws IOException {
@@ -46,19 +47,28 @@ final class MappedFileHandle extends LinuxFileHandle {
 
   @Override
   public void read(ByteBuffer target, long offset) throws IOException {
-    if (target.remaining() < READAHEAD_BYTES && recordRead(offset, target.remaining())) {
-      adviseAccess(offset, READAHEAD_BYTES, Libc.POSIX_FADV_WILLNEED);
+    if (target.remaining() < READAHEAD_BYTES) {
+      long readaheadOffset = recordRead(offset, target.remaining());
+      if (readaheadOffset >= 0) {
+        adviseAccess(readaheadOffset, READAHEAD_BYTES, Libc.POSIX_FADV_WILLNEED);
+      }
     }
     super.read(target, offset);
   }
 
-  /** Returns whether the read continues a scan. */
-  private synchronized boolean recordRead(long offset, int length) {
-    boolean isSequential = Math.abs(offset - previousEndOffset) <= MAX_SEQUENTIAL_GAP_BYTES;
+  /** Returns the start of the readahead if the read continues a scan, or else -1. */
+  private synchronized long recordRead(long offset, int length) {
+    boolean isSequential = Math.abs(offset - expectedOffset) <= MAX_SEQUENTIAL_GAP_BYTES;
+    // The eraser follows its links backward.
+    boolean isBackward = offset < previousOffset;
+    previousOffset = offset;
     sequentialReadCount = isSequential ? sequentialReadCount + 1 : 0;
-    boolean isScan = sequentialReadCount >= MIN_SEQUENTIAL_READ_COUNT;
-    previousEndOffset = offset + (isScan ? READAHEAD_BYTES : length);
-    return isScan;
+    if (sequentialReadCount < MIN_SEQUENTIAL_READ_COUNT) {
+      expectedOffset = offset + length;
+      return -1;
+    }
+    expectedOffset = isBackward ? Math.max(0, offset - READAHEAD_BYTES) : offset + READAHEAD_BYTES;
+    return Math.min(offset, expectedOffset);
   }
 
   @Override

@@ -78,6 +78,11 @@ final class CompactionPacer {
     return isInBurst;
   }
 
+  /** Returns whether there is time for a round that frees nothing. */
+  boolean hasLowPressure() {
+ return pressure < 0.5;
+ }
+
   boolean isUnthrottled() {
     return pressure >= 1;
   }

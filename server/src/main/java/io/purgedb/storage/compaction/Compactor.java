@@ -32,6 +32,9 @@ public final class Compactor {
   /** A ratio of the size of the log alone to the live bytes. */
   private static final double FULL_DISK_RATIO = 1.05;
 
+  /** Bounds the headers that a replay reads, and the chains that the eraser follows. */
+  private static final int MAX_POSITIONS_PER_STORED_BYTE = 3;
+
   /** A step scans this many positions of a stripped segment in the time for one of another. */
   private static final int STRIPPED_SCAN_SPEEDUP = 4;
 
@@ -191,15 +194,15 @@ public final class Compactor {
     }
     isRunning = true;
     mover.beginRound(isRewriting());
-    SegmentSelector.Selection selection =
-        needsLogOrder()
-            ? new SegmentSelector.Prefix(isOversized ? Long.MAX_VALUE : state.compactionTarget)
-            : SegmentSelector.selectRound(
-                files.listSegments(log.getSyncedPosition()),
-                state.liveBytes,
-                log.getSyncedPosition());
-    log.haltOnFailure(
-        prepareRound(selection).thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
+    log.haltOnFailure(prepareRound(selectRound(isOversized)).thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
+  }
+
+  private SegmentSelector.Selection selectRound(boolean isOversized) {
+    long endPosition = log.getSyncedPosition();
+    boolean isTooLong = endPosition - files.getStartPosition() > MAX_POSITIONS_PER_STORED_BYTE * files.getStoredBytes(endPosition);
+    return needsLogOrder() || (isTooLong && pacer.hasLowPressure())
+        ? new SegmentSelector.Prefix(isOversized ? Long.MAX_VALUE : state.compactionTarget)
+        : SegmentSelector.selectRound(files.listSegments(endPosition), state.liveBytes, endPosition);
   }
 
   /** See {@link RecordMover#reportInvalidRecord}. */

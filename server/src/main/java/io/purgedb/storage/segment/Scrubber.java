@@ -32,6 +32,7 @@ final class Scrubber {
   private static final long PASS_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int STEP_BYTES = 128 << 10;
+  private static final int STRIPPED_STEP_BYTES = 4 * STEP_BYTES;
 
   private final SegmentStore store;
   private final LogSegmentFiles files;
@@ -113,7 +114,8 @@ final class Scrubber {
     LogScanner scanner = new LogScanner(view, limitPosition, STEP_BYTES / 4);
     List<LogRecord> invalidRecords = new ArrayList<>();
     long position = fromPosition;
-    while (position < Math.min(limitPosition, fromPosition + STEP_BYTES)) {
+    int stepBytes = view.isStripped(fromPosition) ? STRIPPED_STEP_BYTES : STEP_BYTES;
+    while (position < Math.min(limitPosition, fromPosition + stepBytes)) {
       LogRecord record = scanner.readRecord(position);
       if (!record.isIntact()) {
         invalidRecords.add(record);

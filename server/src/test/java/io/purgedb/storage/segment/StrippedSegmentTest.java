@@ -9,6 +9,7 @@ import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.log.Log;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,40 @@ class StrippedSegmentTest {
     }
     assertThat(strippedRoundCount).isGreaterThan(15);
     assertThat(getStore().state.damagedPosition).isZero();
+    checkDocuments();
+  }
+
+  @Test
+  void chainsOfFrequentlyUpdatedDocumentsStayBounded() {
+    createStore(1);
+    long liveBytes = fixture.getShard().getStatistics().liveBytes();
+
+    for (int round = 0; round < 1000; round++) {
+      writeDocument("updated0", "x".repeat(3000));
+      fixture.sync();
+      fixture.scheduler.runUntil(() -> !fixture.store.isCompacting());
+
+      assertThat(getLog().getEndPosition() - getLog().getFiles().getStartPosition()).isLessThan(7 * liveBytes);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void purgesFreeADiskThatFillsDuringARound(long seed) {
+    createStrippedStore(seed);
+    updateUntilCompacting();
+    fixture.scheduler.runFor(Duration.ofNanos(random.nextInt(5_000_000)));
+    fixture.fileSystem.setCapacityBytes(fixture.fileSystem.getUsedBytes());
+
+    for (int index = 0; index < UNCHANGED_COUNT; index += 2) {
+      fixture.scheduler.runUntil(() -> !fixture.store.isOverloaded());
+      expectedDocuments.put("unchanged" + index, fixture.purge("unchanged" + index));
+      fixture.sync();
+    }
+    awaitErasure();
+
+    fixture.scheduler.runUntil(fixture.store::hasSpaceForWrites);
+    fixture.restart();
     checkDocuments();
   }
 
@@ -162,11 +197,15 @@ class StrippedSegmentTest {
     }
   }
 
-  private void crashDuringCompaction() {
+  private void updateUntilCompacting() {
     while (!fixture.store.isCompacting()) {
       writeDocument("padding", "x".repeat(1000));
       fixture.sync();
     }
+  }
+
+ private void crashDuringCompaction() {
+ updateUntilCompacting();
     fixture.fileSystem.crashAtOperation(random.nextInt(1, 60), fixture.process::crash);
     fixture.runMaintenance();
     fixture.kill();
