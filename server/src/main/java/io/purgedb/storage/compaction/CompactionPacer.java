@@ -80,8 +80,8 @@ final class CompactionPacer {
 
   /** Returns whether there is time for a round that frees nothing. */
   boolean hasLowPressure() {
- return pressure < 0.5;
- }
+    return pressure < 0.5;
+  }
 
   boolean isUnthrottled() {
     return pressure >= 1;

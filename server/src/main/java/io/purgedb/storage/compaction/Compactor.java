@@ -194,15 +194,20 @@ public final class Compactor {
     }
     isRunning = true;
     mover.beginRound(isRewriting());
-    log.haltOnFailure(prepareRound(selectRound(isOversized)).thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
+    log.haltOnFailure(
+        prepareRound(selectRound(isOversized))
+            .thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
   }
 
   private SegmentSelector.Selection selectRound(boolean isOversized) {
     long endPosition = log.getSyncedPosition();
-    boolean isTooLong = endPosition - files.getStartPosition() > MAX_POSITIONS_PER_STORED_BYTE * files.getStoredBytes(endPosition);
+    boolean isTooLong =
+        endPosition - files.getStartPosition()
+            > MAX_POSITIONS_PER_STORED_BYTE * files.getStoredBytes(endPosition);
     return needsLogOrder() || (isTooLong && pacer.hasLowPressure())
         ? new SegmentSelector.Prefix(isOversized ? Long.MAX_VALUE : state.compactionTarget)
-        : SegmentSelector.selectRound(files.listSegments(endPosition), state.liveBytes, endPosition);
+        : SegmentSelector.selectRound(
+            files.listSegments(endPosition), state.liveBytes, endPosition);
   }
 
   /** See {@link RecordMover#reportInvalidRecord}. */

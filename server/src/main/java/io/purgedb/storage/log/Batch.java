@@ -27,7 +27,7 @@ final class Batch {
     buffer = clearBuffer.apply(buffer);
     position = newPosition;
     recordCount = 0;
- foregroundRecordCount = 0;
+    foregroundRecordCount = 0;
   }
 
   /** Completes the first waiter, and those of its class that follow it directly. */

@@ -7,8 +7,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when a log commits. A lone write commits at once. Under load, commits start at multiples
  * of an interval on the node's clock, so that those of all workers form one group. The interval
- * grows on a saturated loop, whose requests wait longer for the CPU than for a commit. It also doubles
- * at a high rate of writes, where fewer commits save CPU and padding; see journal/group-commit.md.
+ * grows on a saturated loop, whose requests wait longer for the CPU than for a commit. It also
+ * doubles at a high rate of writes, where fewer commits save CPU and padding; see
+ * journal/group-commit.md.
  */
 final class CommitPacer {
   /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
@@ -108,8 +109,10 @@ final class CommitPacer {
 
   /** Records how many records of a continuous stream of writes a finished commit held. */
   void recordWrites(int recordCount, boolean exceedsPageCache) {
-    double intervalCount = (double) Math.max(1, computeIntervalNanos()) / Math.max(1, minIntervalNanos);
-    int minCount = exceedsPageCache ? MIN_UNCACHED_DOUBLING_RECORD_COUNT : MIN_DOUBLING_RECORD_COUNT;
+    double intervalCount =
+        (double) Math.max(1, computeIntervalNanos()) / Math.max(1, minIntervalNanos);
+    int minCount =
+        exceedsPageCache ? MIN_UNCACHED_DOUBLING_RECORD_COUNT : MIN_DOUBLING_RECORD_COUNT;
     relativeRate += (recordCount / intervalCount / minCount - relativeRate) / RATE_SAMPLE_COUNT;
   }
 

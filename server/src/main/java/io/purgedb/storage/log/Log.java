@@ -180,7 +180,9 @@ public final class Log {
     RecordFormat.writeRecord(
         buffer, files.getSalt(), position, type, previousPosition, metadata, payload);
     openBatch.recordCount++;
-if (loop.getWorkClass() != WorkClass.MAINTENANCE) { openBatch.foregroundRecordCount++; }
+    if (loop.getWorkClass() != WorkClass.MAINTENANCE) {
+      openBatch.foregroundRecordCount++;
+    }
     appendedRecordCount++;
     scheduleCommit();
     return position;
@@ -457,7 +459,9 @@ if (loop.getWorkClass() != WorkClass.MAINTENANCE) { openBatch.foregroundRecordCo
     sealedPosition = closedBatch.position;
     syncedPosition = closedBatch.getEndPosition();
     marker.setSyncedPosition(syncedPosition);
-    pacer.recordWrites(openBatch.foregroundRecordCount > 0 ? closedBatch.foregroundRecordCount : 0, isCompressionDue());
+    pacer.recordWrites(
+        openBatch.foregroundRecordCount > 0 ? closedBatch.foregroundRecordCount : 0,
+        isCompressionDue());
     pacer.recordCommit(closedBatch.recordCount - 1, openBatch.recordCount > 0, groupSize);
     while (!closedBatch.waiters.isEmpty()) {
       loop.runAs(

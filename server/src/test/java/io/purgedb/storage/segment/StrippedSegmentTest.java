@@ -92,7 +92,8 @@ class StrippedSegmentTest {
       fixture.sync();
       fixture.scheduler.runUntil(() -> !fixture.store.isCompacting());
 
-      assertThat(getLog().getEndPosition() - getLog().getFiles().getStartPosition()).isLessThan(7 * liveBytes);
+      assertThat(getLog().getEndPosition() - getLog().getFiles().getStartPosition())
+          .isLessThan(7 * liveBytes);
     }
   }
 
@@ -204,8 +205,8 @@ class StrippedSegmentTest {
     }
   }
 
- private void crashDuringCompaction() {
- updateUntilCompacting();
+  private void crashDuringCompaction() {
+    updateUntilCompacting();
     fixture.fileSystem.crashAtOperation(random.nextInt(1, 60), fixture.process::crash);
     fixture.runMaintenance();
     fixture.kill();
