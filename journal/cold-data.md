@@ -44,10 +44,40 @@ By calculation, the erasers wrote about 90 MB/s after a burst, which is the devi
 Neither was measured at full size. On 400,000 documents and 9 shared cores, write p99 was 103 ms before them and 1,352 ms after them, with 489 failed searches.
 That pair shows nothing: other changes lay between the builds, the machine's load average rose from about 45 to 80, and the CPU per request and the commits' disk waits did not rise.
 
+## One million documents
+
+Three alternating pairs on an idle machine with 32 vCPUs, with `--documents 1000000 --workers 4 --warmup-seconds 15 --steady-seconds 30 --split-seconds 10 --heal-seconds 15`.
+*Before* is `2b8d55d1`, with changes 1 to 4. *After* adds [selective compaction](selective-compaction.md), the [doubled commit interval](group-commit.md#doubling-at-a-high-rate) and changes outside storage.
+
+| Run | Read, write and search p99, ms | Slow seconds of the heal | MB of a node | Device MB/s written | Echo p99, ms | Steal |
+|---|---|---|--:|--:|--:|--:|
+| Before | 13, 45, 98 | 14 of 15 | 2,706 | 68 | 6.8 | 16% |
+| After | 11, 45, 317 | 0 | 2,197 | 72 | 3.1 | 14% |
+| Before | 5.4, 13, 28 | 0 | 2,631 | 75 | 1.5 | 0.06% |
+| After | 5.8, 15, 27 | 0 | 2,188 | 87 | 1.3 | 0.03% |
+| Before | 5.0, 12, 23 | 0 | 2,624 | 73 | 1.4 | 0.05% |
+| After | 5.7, 15, 27 | 0 | 2,194 | 77 | 1.4 | 0.05% |
+
+Without steal time both builds meet the limits, and no stall follows a purge burst. The new build gains space, not latency.
+**This does not show that changes 3 and 4 removed the stalls on 5M documents**, because 2M had none before them either.
+
+Eight cores are too few to study the tail. They were overloaded at the full rate, and at half of it the nodes took five cores and read p99 was 94 to 131 ms.
+About a fifth of a node's CPU then went to blocking reads and their hand-offs between threads. Asynchronous reads from the event loop were not built.
+
 ## Device bytes
 
-The target of 5 for each client byte is missed. On 300,000 cached documents the nodes requested 7.9, or 5.9 with compression. In the last run above, the device's counters showed about 21.
-The padding of small commits, the eraser's whole pages, index merges and the backlog of the preceding updates are the likely difference; it was not broken down.
+The target of 5 for each client byte is missed: the clients wrote about 6 MB/s, so the runs above had 11 to 13 before and 12 to 15 after. The run on 5M documents had 21.
+Temporary counters gave the sources in MB/s, for three nodes with 400,000 documents at 8,150 requests/s, or 3 MB/s from clients. Both runs precede the doubled interval.
 
-Compaction in log order copies every cold document in each cycle. Replacing a mostly obsolete segment in the middle of the log by a file of its headers would avoid that, and keep the eraser's links and the order of replay.
-It needs a reuse of files in any order, and was not built.
+| Source | Log order at 1.78 | Selective at 1.35 |
+|---|--:|--:|
+| Commits | 19.3 | 29.2 |
+| Of those, calculated: new records; padding; copies | 8; 2.6; 9 | 8; 2.2; 19 |
+| The eraser's whole pages | 5.7 | 5.4 |
+| Zeros of segments | 0.7 | 2.0 |
+| Header files and their erasure | | 1.2 |
+| Indexes, in a period without a large merge | 0.8 | 1.6 |
+
+The file system adds up to 4 KiB for the inode in each of about 1,400 syncs a second. New records and the eraser alone take 4.5 bytes for each client byte,
+so 5 is out of reach with any compaction or index. Zeroing and preallocation, the first suspects, are small.
+On large logs, snapshots and their erasure add up to about half of the log's bytes (calculated). A longer interval would lengthen restarts in proportion, and was not tried.

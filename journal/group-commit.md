@@ -123,3 +123,18 @@ p99 of purge batches was 73 and 328 ms. There was no run without backpressure fo
 Two of three closed loops on 5M documents were slower than 0.2.0, with few flushes (`measurements-0.3.0.md`). One cluster with 3M documents then switched each
 mechanism every 3 s for 144 s, on a slow host. In the median second it served 99,800 requests/s with the shared flush and 95,100 without, and 99,000 with the
 growing interval and 96,300 without. So neither costs throughput there, and the cause of those runs is still unknown.
+
+## Doubling at a high rate
+
+On an idle machine at 70% load, a fixed interval of 4 ms instead of 2 saved 9 to 13 us of about 155 for each request, and added 1.5 ms to the median update.
+A few clients that each wait for their write would lose throughput, so the pacer must tell the two cases apart.
+Single runs of three nodes with 2 workers on 8 cores; requests/s and commits/s:
+
+| The interval doubles | 16 connections | 64 connections |
+|---|---|---|
+| Never | 5,699; 1,873 | 13,461; 1,929 |
+| While records arrive during 60% of the commits | 4,063; 1,089 | 7,261; 799 |
+| From 8 such records in each interval, not counting maintenance (chosen) | 5,334; 1,850 | 11,954; 1,647 |
+
+**Wrong guess.** Arrivals during a commit do not show independent writers: they also occurred with 16 connections.
+A log above the compression threshold doubles from one record, because its reads share the device. The CPU gain of the chosen rule was not measured by itself.

@@ -16,3 +16,4 @@ Nothing moved off the heap.
 **Rejected.** Truncated positions and sequences, which would fail silently in a very large or old log. A full dictionary only costs memory.
 
 **What remains.** Half of the rest is the key and the digest. Without them, every quorum read would need the disk on two copies, and every search hit a read for its order.
+Moving the entries off the heap would meet most of the target by its wording, but save no memory, so it was not done.
