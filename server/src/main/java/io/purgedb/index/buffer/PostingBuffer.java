@@ -33,7 +33,7 @@ public abstract sealed class PostingBuffer extends IndexPart
 
   private final Map<MemberId, SequenceRange> ranges = new HashMap<>(2);
   private int[] ordinals = new int[16];
-  private long[] keys = new long[2 * ordinals.length];
+  private int[] keyHashes = new int[ordinals.length];
   private char[] shards = new char[ordinals.length];
 
   private int[] partitionHashes = new int[ordinals.length];
@@ -52,7 +52,7 @@ public abstract sealed class PostingBuffer extends IndexPart
     if (number == ordinals.length) {
       ordinals = Arrays.copyOf(ordinals, number * 2);
       shards = Arrays.copyOf(shards, number * 2);
-      keys = Arrays.copyOf(keys, number * 4);
+      keyHashes = Arrays.copyOf(keyHashes, number * 2);
       partitionHashes = Arrays.copyOf(partitionHashes, number * 2);
       lengthCodes = Arrays.copyOf(lengthCodes, number * 2);
       keyPrefixes = Arrays.copyOf(keyPrefixes, number * 2);
@@ -60,8 +60,7 @@ public abstract sealed class PostingBuffer extends IndexPart
     }
     ordinals[number] = ordinal;
     shards[number] = (char) shard;
-    keys[2 * number] = key.high();
-    keys[2 * number + 1] = key.low();
+    keyHashes[number] = computeKeyHash(key);
     keyPrefixes[number] = (char) (key.high() >>> 48);
     partitionHashes[number] = PartitionTerms.computeSortHash(document.id());
     return number;
@@ -112,8 +111,8 @@ public abstract sealed class PostingBuffer extends IndexPart
   }
 
   @Override
-  public final long[] readKeys() {
-    return keys;
+  public final int[] readKeyHashes() {
+    return keyHashes;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.purgedb.index.postings;
 
+import io.purgedb.model.DocumentKey;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
 
@@ -38,8 +39,13 @@ public abstract class IndexPart {
   /** Returns the ordinal of a document in its copy. */
   public abstract int getOrdinal(int number);
 
-  /** Returns two words for each document number: the high and the low half of its key. Blocks. */
-  public abstract long[] readKeys() throws IOException;
+  /** Returns the part of {@code key} by which an audit detects a wrong ordinal. */
+  public static int computeKeyHash(DocumentKey key) {
+    return (int) key.low();
+  }
+
+  /** Returns the {@link #computeKeyHash} for each document number. Blocks. */
+  public abstract int[] readKeyHashes() throws IOException;
 
   /** Returns the shard index for each document number. */
   public abstract char[] listShards();

@@ -111,13 +111,13 @@ public final class IndexAudit {
     if (Arrays.stream(numbers).allMatch(number -> number == PostingCursor.END)) {
       return;
     }
-    long[] keys = part.readKeys();
+    int[] keyHashes = part.readKeyHashes();
     long[] sums = sumTermHashes(part, numbers);
     for (int number = 0; number < numbers.length; number++) {
       IndexAudit owner = owners[number];
       if (owner != null) {
         owner.fingerprints[part.getOrdinal(number) - owner.firstOrdinal] +=
-            (keys[2 * number] ^ keys[2 * number + 1]) + sums[number];
+            keyHashes[number] + sums[number];
       }
     }
   }
@@ -179,7 +179,7 @@ public final class IndexAudit {
       if (analyzer.analyze(document, terms)) {
         int numberCount = analyzer.isOrderedByTerm() ? terms.count : 1;
         result[index] =
-            numberCount * (document.key().high() ^ document.key().low())
+            (long) numberCount * IndexPart.computeKeyHash(document.key())
                 + sumOccurrenceHashes(terms);
       }
     }

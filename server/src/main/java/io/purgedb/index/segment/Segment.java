@@ -9,6 +9,7 @@ import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileHandle;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -27,7 +28,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * term blocks, each preceded by its external posting lists
- * keys      16 bytes for each document; only merges and audits read them
+ * keys      a hash (4) for each document; only merges and audits read them
  * metadata  offset of the keys (8), stem count (4), then the arrays: sections (the fields of
  *           {@link Section} in order), ordinals, Bloom filter words, and for the blocks their
  *           offsets, lengths, first term indexes, separator offsets and separators
@@ -37,13 +38,17 @@ import java.util.stream.IntStream;
  * A block entry is, in LEB128 numbers: the length of the prefix shared with the previous term, the
  * length of the rest, the rest, and the postings.
  *
- * <p>An index in term order has version 2 or 3. Its postings are the count 1 and the number.
+ * <p>An index in term order has version 5, and no postings: the number of a document is that of its
+ * term.
  *
- * <p>A text index has version 4, and the postings of {@link PostingWriter}. Its documents are in
+ * <p>A text index has version 6, and the postings of {@link PostingWriter}. Its documents are in
  * the order of their shards, their partition hashes and their arrival, so a partition is a range of
  * numbers. The {@link ValuePages} and the array of those hashes follow the keys. The metadata
  * continues with the offset of the hashes (8), each length code (1), each key prefix (2), and the
  * two arrays of the value pages.
+ *
+ * <p>Versions 2 to 4 are read only. They have whole keys (16). Versions 2 and 3 are in term order,
+ * with the count 1 and the number as postings.
  */
 public final class Segment extends IndexPart {
   /**
@@ -75,15 +80,20 @@ public final class Segment extends IndexPart {
   }
 
   static final int MAGIC = 0x58494450;
-  private static final int TERM_ORDER_VERSION = 3;
-  private static final int TEXT_VERSION = 4;
-  private static final int MIN_VERSION = 2;
+  private static final int TERM_ORDER_VERSION = 5;
+  private static final int TEXT_VERSION = 6;
+  private static final IntSet TERM_ORDER_VERSIONS = IntSet.of(2, 3, TERM_ORDER_VERSION);
+  private static final IntSet TEXT_VERSIONS = IntSet.of(4, TEXT_VERSION);
   static final int FOOTER_LENGTH = 20;
 
   final Path path;
   final FileHandle file;
   final long sizeBytes;
   final boolean hasPositions;
+
+  /** Whether the version is 4 or lower. */
+  final boolean isLegacy;
+
   final ValuePages valuePages;
   private final long partitionHashesOffset;
 
@@ -122,7 +132,8 @@ public final class Segment extends IndexPart {
     this.path = path;
     this.file = file;
     this.sizeBytes = sizeBytes;
-    hasPositions = version == TEXT_VERSION;
+    hasPositions = TEXT_VERSIONS.contains(version);
+    isLegacy = version < TERM_ORDER_VERSION;
     sections = List.copyOf(storedSections);
     sectionShards = sections.stream().mapToInt(Section::shard).toArray();
     sectionStarts =
@@ -154,11 +165,10 @@ public final class Segment extends IndexPart {
     }
     byte[] footer = RegionReader.readRegion(path, file::read, footerOffset, FOOTER_LENGTH);
     int version = Bytes.getInt(footer, 4);
-    int maxVersion = getVersion(analyzer);
-    int minVersion = analyzer.isOrderedByTerm() ? MIN_VERSION : maxVersion;
-    if (Bytes.getInt(footer, 0) != MAGIC || version < minVersion || version > maxVersion) {
+    IntSet versions = analyzer.isOrderedByTerm() ? TERM_ORDER_VERSIONS : TEXT_VERSIONS;
+    if (Bytes.getInt(footer, 0) != MAGIC || !versions.contains(version)) {
       throw new CorruptIndexException(
-          path, "the format version is " + version + ", expected " + maxVersion, null);
+          path, "the format version is " + version + ", expected " + getVersion(analyzer), null);
     }
     byte[] metadata =
         RegionReader.readRegion(
@@ -189,9 +199,13 @@ public final class Segment extends IndexPart {
   }
 
   @Override
-  public long[] readKeys() throws IOException {
-    byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * 2 * Long.BYTES);
-    return readLongs(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), documentCount * 2);
+  public int[] readKeyHashes() throws IOException {
+    int keyBytes = isLegacy ? 2 * Long.BYTES : Integer.BYTES;
+    byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * keyBytes);
+    int[] hashes = new int[documentCount];
+    Arrays.setAll(
+        hashes, number -> Bytes.getInt(bytes, number * keyBytes + (isLegacy ? Long.BYTES : 0)));
+    return hashes;
   }
 
   @Override

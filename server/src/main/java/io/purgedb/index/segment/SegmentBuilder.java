@@ -110,20 +110,19 @@ final class SegmentBuilder {
 
   private ByteBuilder finishTerms(SegmentWriter writer, int[] sources, List<Section> sections)
       throws IOException {
-    long[][] inputKeys = new long[inputs.size()][];
-    for (int input = 0; input < inputKeys.length; input++) {
-      inputKeys[input] = inputs.get(input).readKeys();
+    int[][] inputHashes = new int[inputs.size()][];
+    for (int input = 0; input < inputHashes.length; input++) {
+      inputHashes[input] = inputs.get(input).readKeyHashes();
     }
     int[] ordinals = new int[outputCount];
-    ByteBuilder keys = new ByteBuilder(outputCount * 2 * Long.BYTES);
+    ByteBuilder keyHashes = new ByteBuilder(outputCount * Integer.BYTES);
     for (int newNumber = 0; newNumber < outputCount; newNumber++) {
       int input = getInput(sources[newNumber]);
       int number = getNumber(sources[newNumber]);
       ordinals[newNumber] = inputs.get(input).getOrdinal(number);
-      keys.appendLong(inputKeys[input][2 * number]);
-      keys.appendLong(inputKeys[input][2 * number + 1]);
+      keyHashes.appendInt(inputHashes[input][number]);
     }
-    return writer.finishTerms(ordinals, keys, sections);
+    return writer.finishTerms(ordinals, keyHashes, sections);
   }
 
   private ValuePages copyValues(int[] sources, RegionWriter output) throws IOException {

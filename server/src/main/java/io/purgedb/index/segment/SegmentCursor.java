@@ -24,8 +24,7 @@ public final class SegmentCursor extends TermIterator {
   private int documentBytes;
   private long positionBytes;
 
-  /** The offset of the posting list, or in an index in term order the document number. */
-  private long postingsValue;
+  private long listOffset;
 
   /** Is empty unless this cursor serves {@link Segment#iterateTerms}. */
   private final int[] newNumbers;
@@ -97,16 +96,16 @@ public final class SegmentCursor extends TermIterator {
     termIndex++;
     if (segment.hasPositions) {
       readListEntry();
-    } else {
-      // The posting count is always 1.
+    } else if (segment.isLegacy) {
+      // The posting count is always 1, and the number equals termIndex.
       position++;
-      postingsValue = readVarLong();
+      readVarLong();
     }
     if (copiedPostings != null) {
       copiedPostings.openList(getListEntry(), null, true);
       nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
     } else if (newNumbers.length > 0) {
-      nextNumber = newNumbers[(int) postingsValue];
+      nextNumber = newNumbers[termIndex];
     }
     return true;
   }
@@ -116,16 +115,16 @@ public final class SegmentCursor extends TermIterator {
     documentBytes = (int) readVarLong();
     positionBytes = readVarLong();
     if (pageCount > 0) {
-      postingsValue = readVarLong();
+      listOffset = readVarLong();
     } else {
-      postingsValue = position;
+      listOffset = position;
       position += documentBytes + (int) positionBytes;
     }
   }
 
   /** Returns the list of the current term of a text index. */
   StoredPostings.Entry getListEntry() {
-    return new StoredPostings.Entry(block, pageCount, documentBytes, positionBytes, postingsValue);
+    return new StoredPostings.Entry(block, pageCount, documentBytes, positionBytes, listOffset);
   }
 
   @Override

@@ -55,8 +55,7 @@ final class SegmentWriter {
   /** Adds the term of the next document to an index in term order, and returns its number. */
   int addDocumentTerm(TermIterator term) throws IOException {
     appendTerm(term.term, term.termOffset, term.termLength);
-    block.appendVarLong(1);
-    block.appendVarLong(termCount - 1);
+
     return termCount - 1;
   }
 
@@ -103,7 +102,7 @@ final class SegmentWriter {
   }
 
   /** Ends the terms, and returns the metadata that all versions have. */
-  ByteBuilder finishTerms(int[] ordinals, ByteBuilder keys, List<Section> sections)
+  ByteBuilder finishTerms(int[] ordinals, ByteBuilder keyHashes, List<Section> sections)
       throws IOException {
     if (block.size > 0) {
       finishBlock();
@@ -112,7 +111,7 @@ final class SegmentWriter {
     separatorOffsets.add(separators.size);
     addStemHashes(stemCount % HASH_GROUP_SIZE);
     ByteBuilder metadata = new ByteBuilder(4096);
-    metadata.appendLong(output.writeRegion(keys));
+    metadata.appendLong(output.writeRegion(keyHashes));
     metadata.appendInt(stemCount);
     metadata.appendInt(sections.size());
     sections.forEach(section -> section.write(metadata));
