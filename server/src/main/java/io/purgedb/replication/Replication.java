@@ -130,11 +130,11 @@ public final class Replication implements ChangeCursors {
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
     syncDelay = new SyncDelayMonitor(loop, store);
-    redundancy = new RedundancyMonitor(loop.getTaskScheduler(), rpc, copies);
-    loop.scheduleRepeatedly(periodNanos, redundancy::takeSample);
     maxCatchUpRate = config.maxCatchUpRate();
     SyncTarget target = new SyncTarget(context, writer, config);
     antiEntropy = new AntiEntropy(context, copies, target, syncDelay, periodNanos);
+    redundancy = new RedundancyMonitor(loop.getTaskScheduler(), antiEntropy, copies);
+    loop.scheduleRepeatedly(periodNanos, redundancy::takeSample);
     witnesses = new RollbackWitnesses(loop, rpc, store, metadataService, copies, periodNanos);
     recovery =
         new CopyRecovery(context, copies, witnesses, antiEntropy, this::recreateCopy, periodNanos);

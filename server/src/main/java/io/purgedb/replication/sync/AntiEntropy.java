@@ -124,6 +124,12 @@ public final class AntiEntropy {
     requestRounds();
   }
 
+  boolean hasSilentPeer() {
+    return sessions.values().stream()
+        .anyMatch(
+            session -> !session.links.isEmpty() && !context.rpc().isResponsive(session.nodeId));
+  }
+
   private List<PeerSession> listReachableSessions() {
     return sessions.values().stream()
         .filter(session -> !session.links.isEmpty() && context.rpc().isReachable(session.nodeId))

@@ -6,7 +6,6 @@ import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.scheduler.TaskScheduler;
 import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.transport.Rpc;
 import java.util.List;
 
 /**
@@ -19,15 +18,15 @@ public final class RedundancyMonitor {
   private static final int MAX_EXTRA_SAMPLE_COUNT = 50;
 
   private final TaskScheduler scheduler;
-  private final Rpc rpc;
+  private final AntiEntropy antiEntropy;
   private final LocalCopies copies;
 
   /** The state outlasts its cause by that cause's duration, so a brief silence costs little. */
   private volatile int remainingSampleCount;
 
-  public RedundancyMonitor(TaskScheduler scheduler, Rpc rpc, LocalCopies copies) {
+  public RedundancyMonitor(TaskScheduler scheduler, AntiEntropy antiEntropy, LocalCopies copies) {
     this.scheduler = scheduler;
-    this.rpc = rpc;
+    this.antiEntropy = antiEntropy;
     this.copies = copies;
   }
 
@@ -42,7 +41,8 @@ public final class RedundancyMonitor {
     // The peers carry the requests of a stale copy, so its catch-up must not yield to indexing.
     boolean hasStaleCopy = busyCopies.stream().anyMatch(copy -> copy.isServing() && copy.isStale());
     scheduler.setWeight(WorkClass.CATCH_UP, hasStaleCopy ? WorkClass.WRITE : WorkClass.CATCH_UP);
-    boolean lacksCopy = busyCopies.stream().anyMatch(this::lacksRedundancy);
+    boolean lacksCopy =
+        antiEntropy.hasSilentPeer() || busyCopies.stream().anyMatch(this::lacksRedundancy);
     int sampleCount = remainingSampleCount + (lacksCopy ? 1 : -1);
     remainingSampleCount = Math.clamp(sampleCount, 0, MAX_EXTRA_SAMPLE_COUNT);
   }
@@ -52,7 +52,7 @@ public final class RedundancyMonitor {
       return false;
     }
     for (PeerLink link : copy.links) {
-      if (!link.isPeerCurrent() || !rpc.isResponsive(link.getNodeId())) {
+      if (!link.isPeerCurrent()) {
         return true;
       }
     }
