@@ -40,6 +40,9 @@ Milliseconds for PurgeDB and CouchDB 3.3.1; queries are medians of 150. No echo 
 |---|--:|--:|--:|--:|--:|--:|
 | 200,000, 1 | 8,413; 25,325 | 5.9; 7.2 | 5.1; 8.5 | 8.9; 84 | 6.3; 6.8 | 15; 80 |
 | 200,000, 2 (a time limit ended round 3) | 3,386; 26,670 | 2.9; 7.4 | 2.8; 10.0 | 7.1; 73 | 5.3; 10.4 | 14; 79 |
+| 100,000, 1 | 5,213; 9,121 | 3.6; 5.1 | 4.1; 6.2 | 6.3; 68 | 5.4; 5.4 | 12; 48 |
+| 100,000, 2 | 1,516; 8,546 | 2.0; 6.0 | 2.4; 6.6 | 4.2; 65 | 3.0; 4.6 | 11; 48 |
+| 100,000, 3 | 1,479; 7,846 | 1.1; 4.2 | 1.4; 5.5 | 3.9; 64 | 2.6; 4.7 | 11; 48 |
 
 ## Wrong guesses
 
