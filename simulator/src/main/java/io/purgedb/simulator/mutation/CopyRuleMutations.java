@@ -8,6 +8,7 @@ final class CopyRuleMutations {
   private static final String ADMISSION = "rule/RuleAdmission";
   private static final String MERGE = "model/FilteredMerge";
   private static final String REPLICA = "replication/quorum/QuorumReplica";
+  private static final String PROPOSAL_REPLICA = "replication/quorum/ProposalReplica";
   private static final String COPY_RULES = "replication/copy/CopyRules";
   private static final String WRITER = "replication/copy/CopyWriter";
 
@@ -24,7 +25,9 @@ final class CopyRuleMutations {
               "PEER_STORE_TEST",
               "RuleProposalTest#proposerWithoutTheRuleFindsNoPeer",
               new Patch(
-                  REPLICA, "!copy.rules.permitsProposal(", "false && copy.rules.permitsProposal(")),
+                  PROPOSAL_REPLICA,
+                  "&& copy.rules.permitsProposal(document, mutation, request.ruleDigest())",
+                  "")),
           new SourceMutation(
               "PROPOSER_STORE_TEST",
               "RuleProposalTest#proposerDoesNotStoreAMatchAfterTheRuleArrived",
@@ -36,11 +39,11 @@ final class CopyRuleMutations {
           new SourceMutation(
               "ID_ORDER_COMPARISON",
               "RuleProposalTest#delayedOrderByIdsRemovesADocumentThatWasCreatedAgain",
-              new Patch(REPLICA, "if (digest != request.expectedDigest()", "if (false"),
+              new Patch(PROPOSAL_REPLICA, "if (digest != request.expectedDigest()", "if (false"),
               new Patch(
-                  REPLICA,
-                  "|| document.computeDigest() !=",
-                  "|| mutation instanceof Mutation.AddLeaf && document.computeDigest() !=")),
+                  PROPOSAL_REPLICA,
+                  "document.computeDigest() == request.expectedDigest()",
+                  "(mutation instanceof Mutation.AddCovers || document.computeDigest() == request.expectedDigest())")),
           new SourceMutation(
               "PROPOSAL_AFTER_ERASED_SELECTOR",
               "RuleProposalTest#proposalThatOutlastsAPlainSelectorIsRefused",
