@@ -11,8 +11,10 @@ final class CachedRegionReader implements RegionReader {
   static final class WouldBlockException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    WouldBlockException() {
-      super("the region is not cached or exceeds the task's budget", null, false, false);
+    final boolean isCacheMiss;
+
+WouldBlockException(boolean isCacheMiss) {
+      super("the region is not cached or exceeds the task's budget", null, false, false); this.isCacheMiss = isCacheMiss;
     }
   }
 
@@ -38,13 +40,13 @@ final class CachedRegionReader implements RegionReader {
   public void readUnverified(Segment segment, long offset, byte[] target, int length) {
     chargeRead(length + READ_COST_BYTES);
     if (!segment.file.tryReadCached(target, length, offset)) {
-      throw new WouldBlockException();
+      throw new WouldBlockException(true);
     }
   }
 
   private void chargeRead(int costBytes) {
     if (costBytes > BUDGET_BYTES - usedBytes) {
-      throw new WouldBlockException();
+      throw new WouldBlockException(false);
     }
     usedBytes += costBytes;
     if (!isResetQueued) {

@@ -1,5 +1,6 @@
 package io.purgedb.index.segment;
 
+import io.purgedb.runtime.Futures;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.WordAnalyzer;
 import io.purgedb.index.buffer.DocumentBuffer;
@@ -50,7 +51,8 @@ public final class SegmentIndex {
   /** A batch above this fraction of the buffer budget gets a {@link DocumentBuffer}. */
   private static final int MIN_BATCHES_PER_BUDGET = 96;
 
-  private static final int MAX_FROZEN_COUNT = 2;
+  private static final int MAX_CONCURRENT_READ_COUNT = 8;
+private static final int MAX_FROZEN_COUNT = 2;
   private static final int MAX_MERGEABLE_COUNT = 64;
 
   public final PartSet parts = new PartSet();
@@ -266,35 +268,42 @@ public final class SegmentIndex {
     activeBufferBytes = sizeBytes;
   }
 
-  /** Applies {@code read} to each segment as of the call, on the event loop as far as possible. */
+  /** Applies {@code read} to each segment as of the call, on the event loop as far as possible. The segments that need the device are read concurrently. The results are in no order. */
   public <T> CompletableFuture<List<T>> readSegments(SegmentRead<T> read) {
     maintenance.countQuery();
-    List<T> results = new ArrayList<>(parts.segments.size());
-    try {
-      for (Segment segment : parts.segments) {
-        results.add(
-            read.readSegment(results.size(), segment, segment.liveBits, resources.cachedReader));
+    int segmentCount = parts.segments.size();
+    List<T> results = new ArrayList<>(segmentCount);
+    List<CompletableFuture<List<T>>> reads = new ArrayList<>(1);
+    reads.add(CompletableFuture.completedFuture(results));
+    for (int start = 0, end; start < segmentCount; start = end) {
+      Segment segment = parts.segments.get(start);
+      end = start + 1;
+      try {
+        results.add(read.readSegment(start, segment, segment.liveBits, resources.cachedReader));
+      } catch (IOException exception) {
+        return CompletableFuture.failedFuture(exception);
+      } catch (CachedRegionReader.WouldBlockException exception) {
+        end = exception.isCacheMiss && reads.size() < MAX_CONCURRENT_READ_COUNT ? end : segmentCount;
+        reads.add(offloadSegments(read, start, end));
       }
-      return CompletableFuture.completedFuture(results);
-    } catch (IOException exception) {
-      return CompletableFuture.failedFuture(exception);
-    } catch (CachedRegionReader.WouldBlockException exception) {
-      List<Segment> rest =
-          List.copyOf(parts.segments.subList(results.size(), parts.segments.size()));
-      List<long[]> liveBits = rest.stream().map(segment -> segment.liveBits.clone()).toList();
-      return files.offloadRead(
-          () -> {
-            for (int index = 0; index < rest.size(); index++) {
-              results.add(
-                  read.readSegment(
-                      results.size(), rest.get(index), liveBits.get(index), RegionReader.BLOCKING));
-            }
-            return results;
-          });
     }
+    return Futures.concatenateAll(reads);
   }
 
-  /**
+  private <T> CompletableFuture<List<T>> offloadSegments(SegmentRead<T> read, int start, int end) {
+    List<Segment> segments = List.copyOf(parts.segments.subList(start, end));
+    List<long[]> liveBits = new ArrayList<>(segments.size());
+    segments.forEach(segment -> liveBits.add(segment.liveBits.clone()));
+    return files.offloadRead(() -> {
+      List<T> results = new ArrayList<>(segments.size());
+      for (int index = 0; index < segments.size(); index++) {
+        results.add(read.readSegment(start + index, segments.get(index), liveBits.get(index), RegionReader.BLOCKING));
+      }
+      return results;
+    });
+  }
+
+/**
    * Continues a {@link #readSegments} under {@link #retainOrdinals}: with {@code cachedRead} on the
    * event loop or, if that is null or would block, with {@code blockingRead} on another thread.
    */
