@@ -186,16 +186,16 @@ public final class ShardResponder {
         .thenCompose(
             result ->
                 evaluation.getAnsweredShards().isEmpty()
-                        || !Arrays.equals(integrityIds, getIntegrityIds(copies))
                     ? declineShards()
                     : awaitDurability(
                             evaluation, evaluator.requiresSavedState(request.parameters()))
                         .thenApply(
                             isDurable ->
                                 new WorkerResult<>(
-                                    isDurable
-                                        ? new Answer<>(evaluation.getAnsweredShards(), result)
-                                        : null,
+                                    !isDurable
+                                            || !Arrays.equals(integrityIds, getIntegrityIds(copies))
+                                        ? null
+                                        : new Answer<>(evaluation.getAnsweredShards(), result),
                                     loader.getVisitedBytes())));
   }
 

@@ -13,8 +13,9 @@ final class CachedRegionReader implements RegionReader {
 
     final boolean isCacheMiss;
 
-WouldBlockException(boolean isCacheMiss) {
-      super("the region is not cached or exceeds the task's budget", null, false, false); this.isCacheMiss = isCacheMiss;
+    WouldBlockException(boolean isCacheMiss) {
+      super("the region is not cached or exceeds the task's budget", null, false, false);
+      this.isCacheMiss = isCacheMiss;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.purgedb.index.segment;
 
-import io.purgedb.runtime.Futures;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.WordAnalyzer;
 import io.purgedb.index.buffer.DocumentBuffer;
@@ -11,6 +10,7 @@ import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
@@ -52,7 +52,7 @@ public final class SegmentIndex {
   private static final int MIN_BATCHES_PER_BUDGET = 96;
 
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
-private static final int MAX_FROZEN_COUNT = 2;
+  private static final int MAX_FROZEN_COUNT = 2;
   private static final int MAX_MERGEABLE_COUNT = 64;
 
   public final PartSet parts = new PartSet();
@@ -268,7 +268,10 @@ private static final int MAX_FROZEN_COUNT = 2;
     activeBufferBytes = sizeBytes;
   }
 
-  /** Applies {@code read} to each segment as of the call, on the event loop as far as possible. The segments that need the device are read concurrently. The results are in no order. */
+  /**
+   * Applies {@code read} to each segment as of the call, on the event loop as far as possible. The
+   * segments that need the device are read concurrently. The results are in no order.
+   */
   public <T> CompletableFuture<List<T>> readSegments(SegmentRead<T> read) {
     maintenance.countQuery();
     int segmentCount = parts.segments.size();
@@ -283,7 +286,8 @@ private static final int MAX_FROZEN_COUNT = 2;
       } catch (IOException exception) {
         return CompletableFuture.failedFuture(exception);
       } catch (CachedRegionReader.WouldBlockException exception) {
-        end = exception.isCacheMiss && reads.size() < MAX_CONCURRENT_READ_COUNT ? end : segmentCount;
+        end =
+            exception.isCacheMiss && reads.size() < MAX_CONCURRENT_READ_COUNT ? end : segmentCount;
         reads.add(offloadSegments(read, start, end));
       }
     }
@@ -294,16 +298,22 @@ private static final int MAX_FROZEN_COUNT = 2;
     List<Segment> segments = List.copyOf(parts.segments.subList(start, end));
     List<long[]> liveBits = new ArrayList<>(segments.size());
     segments.forEach(segment -> liveBits.add(segment.liveBits.clone()));
-    return files.offloadRead(() -> {
-      List<T> results = new ArrayList<>(segments.size());
-      for (int index = 0; index < segments.size(); index++) {
-        results.add(read.readSegment(start + index, segments.get(index), liveBits.get(index), RegionReader.BLOCKING));
-      }
-      return results;
-    });
+    return files.offloadRead(
+        () -> {
+          List<T> results = new ArrayList<>(segments.size());
+          for (int index = 0; index < segments.size(); index++) {
+            results.add(
+                read.readSegment(
+                    start + index,
+                    segments.get(index),
+                    liveBits.get(index),
+                    RegionReader.BLOCKING));
+          }
+          return results;
+        });
   }
 
-/**
+  /**
    * Continues a {@link #readSegments} under {@link #retainOrdinals}: with {@code cachedRead} on the
    * event loop or, if that is null or would block, with {@code blockingRead} on another thread.
    */
