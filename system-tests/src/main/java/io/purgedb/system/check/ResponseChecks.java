@@ -44,7 +44,7 @@ final class ResponseChecks {
     return switch (exchange.kind()) {
       case BULK_GET -> listIds(body.path("results")).equals(exchange.ids());
       case FIND_INDEXED -> {
-        List<String> ids = listIds(body.path("docs"));
+        List<String> ids = listIds(body.required("docs"));
         // Without a sort, the documents that changed during the request may be listed last.
         List<String> unchangedIds =
             ids.stream().filter(id -> !history.getDocument(id).mayChangeDuring(exchange)).toList();
@@ -52,12 +52,20 @@ final class ResponseChecks {
             && unchangedIds.equals(exchange.ids().stream().filter(unchangedIds::contains).toList());
       }
       case ALL_DOCS, FIND_RANGE -> {
-        List<String> ids = listIds(body.path(body.has("rows") ? "rows" : "docs"));
+        List<String> ids = listIds(body.required(body.has("rows") ? "rows" : "docs"));
         yield ids.equals(exchange.ids().stream().filter(ids::contains).toList());
       }
       case SEARCH_GROUP, SEARCH_WRITE -> {
-        List<String> ids = listIds(body.path("hits"));
+        List<String> ids = listIds(body.required("hits"));
         yield body.path("total_hits").asInt() == ids.size()
+            && exchange.ids().stream().filter(ids::contains).count() == ids.size();
+      }
+      case VIEW_ROWS, VIEW_REDUCTION -> {
+        List<String> ids =
+            RecordedHistory.listViewValues(exchange).stream()
+                .map(RecordedHistory::parseId)
+                .toList();
+        yield body.path("rows").isArray()
             && exchange.ids().stream().filter(ids::contains).count() == ids.size();
       }
       case READ_REVISION -> body.path("_rev").asString().equals(exchange.getParameter("rev"));
@@ -108,10 +116,14 @@ final class ResponseChecks {
         continue;
       }
       JsonNode body = exchange.response();
+      int designCount =
+          exchange.kind() == RecordedExchange.Kind.VIEW_ROWS
+              ? 0
+              : RecordedHistory.DESIGN_IDS.size();
       long expectedCount =
           exchange.path().contains("/_partition/")
               ? exchange.ids().stream().filter(liveIds::contains).count()
-              : liveIds.size() + RecordedHistory.DESIGN_IDS.size();
+              : liveIds.size() + designCount;
       long count = body.path("doc_count").asLong(body.path("total_rows").asLong(expectedCount));
       if (exchange.status() >= 500) {
         violations.accept(exchange + " failed after the faults had ended");

@@ -56,7 +56,7 @@ public final class TestDatabase {
     return database;
   }
 
-  private static void createResource(
+  public static void createResource(
       HttpEndpoint endpoint, String path, Object body, int existsStatus) {
     Reply reply =
         Polling.waitUntil(

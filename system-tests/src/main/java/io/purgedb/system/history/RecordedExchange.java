@@ -58,6 +58,12 @@ public record RecordedExchange(
     FIND_INDEXED(200),
     /** {@code _find} of the range of the {@code ids}. */
     FIND_RANGE(200),
+    /**
+     * The rows of a view, whose values have the id, revision and write of each of the {@code ids}.
+     */
+    VIEW_ROWS(200),
+    /** The reduction that concatenates the values of {@link #VIEW_ROWS}. */
+    VIEW_REDUCTION(200),
     /** A search for a term that every revision of the {@code ids} has. */
     SEARCH_GROUP(200),
     /** A search for the term that is unique to one write. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
@@ -25,10 +26,11 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class RecordedHistory {
   public static final String DESIGN_ID = "_design/search";
+  public static final String VIEW_DESIGN_ID = "_design/views";
   public static final String JSON_INDEX_ID = "_design/groups";
 
   /** The only documents that are not part of the workload. */
-  public static final List<String> DESIGN_IDS = List.of(DESIGN_ID, JSON_INDEX_ID);
+  public static final List<String> DESIGN_IDS = List.of(DESIGN_ID, JSON_INDEX_ID, VIEW_DESIGN_ID);
 
   private final List<RecordedExchange> exchanges;
   private final List<RecordedExchange> alonePeriods;
@@ -144,9 +146,10 @@ public final class RecordedHistory {
                   row ->
                       addLeaves(exchange, row.required("id").stringValue(), row.required("docs")));
       case ATTACHMENT -> addDownload(exchange);
-      case ALL_DOCS -> addWinners(exchange, "rows", "/value/rev");
-      case FIND_INDEXED, FIND_RANGE -> addWinners(exchange, "docs", "/_rev");
-      case SEARCH_GROUP, SEARCH_WRITE -> addWinners(exchange, "hits", "/rev");
+      case ALL_DOCS -> addWinners(exchange, response.path("rows"), "/value/rev");
+      case VIEW_ROWS, VIEW_REDUCTION -> addWinners(exchange, listViewValues(exchange), "/rev");
+      case FIND_INDEXED, FIND_RANGE -> addWinners(exchange, response.path("docs"), "/_rev");
+      case SEARCH_GROUP, SEARCH_WRITE -> addWinners(exchange, response.path("hits"), "/rev");
       case CHANGES, LONGPOLL, CONTINUOUS ->
           response.path("results").forEach(row -> addChange(exchange, row));
       case REPLAY ->
@@ -314,14 +317,23 @@ public final class RecordedHistory {
     }
   }
 
-  private void addWinners(RecordedExchange exchange, String arrayName, String revisionPointer) {
+  /** Returns the emitted values that a view's rows or their reduction hold. */
+  public static List<JsonNode> listViewValues(RecordedExchange exchange) {
+    Stream<JsonNode> values =
+        exchange.response().path("rows").valueStream().map(row -> row.required("value"));
+    return (exchange.kind() == Kind.VIEW_ROWS ? values : values.flatMap(JsonNode::valueStream))
+        .toList();
+  }
+
+  private void addWinners(
+      RecordedExchange exchange, Iterable<JsonNode> rows, String revisionPointer) {
     if (exchange.status() != 200) {
       return;
     }
     boolean isWriteSearch = exchange.kind() == Kind.SEARCH_WRITE;
     Scope scope = isWriteSearch ? Scope.SOME_LEAVES : Scope.LIVE_WINNER;
     Set<String> absentIds = new HashSet<>(exchange.ids());
-    for (JsonNode row : exchange.response().required(arrayName)) {
+    for (JsonNode row : rows) {
       String id = parseId(row);
       absentIds.remove(id);
       JsonNode body = row.has("doc") ? row.required("doc") : row;

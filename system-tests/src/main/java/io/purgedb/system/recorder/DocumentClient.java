@@ -39,7 +39,7 @@ final class DocumentClient {
     }
     int key = keys.selectReadKey(random);
     JsonNode earlier = keys.selectReadDocument(key, random);
-    switch (random.nextInt(earlier == null ? 8 : 14)) {
+    switch (random.nextInt(earlier == null ? 9 : 16)) {
       case 0 -> client.listGroup(key);
       case 1 -> client.searchGroup(key);
       case 2, 3 -> readDocument(key);
@@ -47,6 +47,7 @@ final class DocumentClient {
       case 5 -> client.readGroupLeaves(key);
       case 6 -> client.findGroup(key);
       case 7 -> client.findRange(key);
+      case 8 -> client.queryView(key, random.nextBoolean());
       default -> useEarlierRevision(key, requireNonNull(earlier));
     }
   }

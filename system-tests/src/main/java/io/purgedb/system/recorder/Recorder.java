@@ -4,6 +4,7 @@ import io.purgedb.system.check.Promise;
 import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
+import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.RecordedExchange;
@@ -103,6 +104,7 @@ public final class Recorder {
       SplittableRandom random = new SplittableRandom(seed);
       Recorder recorder = new Recorder(endpoints, databaseName, file, random);
       recorder.createJsonIndex();
+      recorder.createView();
       recorder.accessClient.createUsersDatabase();
       recorder.startClients(Math.max(clientCount, endpoints.size()), random);
       try {
@@ -257,6 +259,26 @@ public final class Recorder {
         .expectStatus(200);
   }
 
+  /**
+   * The values have the member {@code write}, so {@link #findStoredWriteIds} covers the view's
+   * files.
+   */
+  private void createView() {
+    Object view =
+        Map.of(
+            "map",
+            "doc => emit(doc.group, {id: doc._id, rev: doc._rev, write: doc.write})",
+            "reduce",
+            "(keys, values) => values.flat()");
+    Object design =
+        Map.of("options", Map.of("partitioned", false), "views", Map.of("writes", view));
+    TestDatabase.createResource(
+        endpoints.getFirst(),
+        "/" + databaseName + "/" + RecordedHistory.VIEW_DESIGN_ID,
+        design,
+        409);
+  }
+
   /** The checker reports an order that is still unfinished after the timeout. */
   private void finishErasure() {
     long deadlineNanos = System.nanoTime() + ERASURE_TIMEOUT.toNanos();
@@ -384,6 +406,8 @@ public final class Recorder {
         exchanges.add(client.searchGroup(key));
         exchanges.add(client.searchGroupPhrase(key));
         exchanges.add(client.findGroup(key));
+        exchanges.add(client.queryView(key, /* isReduced= */ false));
+        exchanges.add(client.queryView(key, /* isReduced= */ true));
         exchanges.add(client.listGroup(key));
       }
       exchanges.add(client.readDocument(key));

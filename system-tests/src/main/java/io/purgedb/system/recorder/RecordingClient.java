@@ -129,6 +129,15 @@ record RecordingClient(
     return sendRequest(Kind.FIND_RANGE, ids, "POST", "/_find", Map.of("selector", selector));
   }
 
+  RecordedExchange queryView(int key, boolean isReduced) {
+    return sendRequest(
+        isReduced ? Kind.VIEW_REDUCTION : Kind.VIEW_ROWS,
+        ContendedKeys.listGroupIds(key),
+        "POST",
+        "/" + RecordedHistory.VIEW_DESIGN_ID + "/_view/writes",
+        Map.of("key", ContendedKeys.formatGroupTerm(key), "reduce", isReduced));
+  }
+
   RecordedExchange searchGroup(int key) {
     return searchTerm(
         Kind.SEARCH_GROUP, ContendedKeys.listGroupIds(key), ContendedKeys.formatGroupTerm(key));

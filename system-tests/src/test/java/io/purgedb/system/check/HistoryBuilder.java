@@ -183,6 +183,18 @@ final class HistoryBuilder {
             revisions.length));
   }
 
+  HistoryBuilder addViewQuery(Kind kind, String... revisions) {
+    List<?> values =
+        Arrays.stream(revisions).map(revision -> Map.of("id", ID, "rev", revision)).toList();
+    List<?> rowValues = kind == Kind.VIEW_ROWS ? values : List.of(values);
+    return addExchange(
+        kind,
+        "",
+        null,
+        200,
+        Map.of("rows", rowValues.stream().map(value -> Map.of("value", value)).toList()));
+  }
+
   /** Adds a {@code _find} that lists the second document before the first. */
   HistoryBuilder addReversedFind() {
     Object rows = List.of(Map.of("_id", "second", "_rev", "1-s"), Map.of("_id", ID, "_rev", "1-a"));

@@ -272,6 +272,18 @@ class PromiseTest {
               history -> history.addQuery(Kind.FIND_RANGE)),
           new Case(
               SAVED_WRITE_IS_REFLECTED,
+              "rows of a view",
+              _ -> {},
+              history -> history.addViewQuery(Kind.VIEW_ROWS, "1-a"),
+              history -> history.addViewQuery(Kind.VIEW_ROWS)),
+          new Case(
+              SAVED_WRITE_IS_REFLECTED,
+              "reduction of a view",
+              _ -> {},
+              history -> history.addViewQuery(Kind.VIEW_REDUCTION, "1-a"),
+              history -> history.addViewQuery(Kind.VIEW_REDUCTION)),
+          new Case(
+              SAVED_WRITE_IS_REFLECTED,
               "id created after its erasure order",
               history ->
                   history
