@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within 6 hours."
 
+      - alert: PurgeDbStandbyLagging
+        expr: max by (database, role) (purgedb_standby_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby of {{ $labels.database }} is {{ $value | humanizeDuration }} behind, and erasure orders wait for it."
+
       - alert: PurgeDbCertificateExpiring
         expr: purgedb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

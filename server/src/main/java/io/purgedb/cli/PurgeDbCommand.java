@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       RepositoryCommand.class,
       AbortRestoreCommand.class,
+      ReshardCommand.class,
       StandbyCommand.class,
       ImportCommand.class,
       ExportCommand.class,

@@ -76,6 +76,13 @@ final class RepositoryBackupCommand implements Callable<Integer> {
             "the repository holds another database, whose hash key differs from that of "
                 + database);
       }
+      if (!backups.isEmpty()
+          && repository.getManifest().shards().size() != scanner.getHeader().shardCount()) {
+        throw new ConfigException(
+            "the repository has another q than "
+                + database
+                + ", so no purge can reach it; use a new repository, and then destroy the keys of this one");
+      }
       String serverId =
           Retries.callWithRetries(() -> client.getJson("/")).required("uuid").asString();
       writeBackup(repository, scanner, serverId + "/" + scanner.getHeader().databaseId());

@@ -80,6 +80,10 @@ final class RestoreCommand implements Callable<Integer> {
       throw new ConfigException(
           "%s has another hash key than %s, so it belongs to another database"
               .formatted(registryPath, path));
+    } else if (registry.shardCount() != backup.shardCount()) {
+      throw new ConfigException(
+          "%s has another q than %s, so its purges cannot be applied"
+              .formatted(registryPath, path));
     } else if (!upload.replacesDatabase && registry.time().isBefore(backup.time())) {
       throw new ConfigException(
           "%s of %s is older than the backup of %s; if nothing is newer, pass the backup as --registry"

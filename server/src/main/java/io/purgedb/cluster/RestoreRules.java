@@ -3,7 +3,6 @@ package io.purgedb.cluster;
 import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.LinkPhase;
-import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Routing;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,6 +227,10 @@ public final class RestoreRules {
       throw DatabaseException.createConflict(
           "No database has the hash key of the backup. Use --registry instead of --replace.");
     }
+    Stream.concat(
+            Stream.ofNullable(replaced),
+            DeletionRules.listRetained(state, command.hashKey()).stream())
+        .forEach(predecessor -> checkShardCount(predecessor.getShardCount(), command));
     return MetadataRules.placeDatabase(
         state,
         command.name(),
@@ -240,6 +244,22 @@ public final class RestoreRules {
             replaced == null ? 0 : replaced.id(),
             command.initialState(),
             0));
+  }
+
+  /** The keys of covers depend on the shard count, and only a reshard converts them. */
+  private static void checkShardCount(int currentCount, MetadataCommand.BeginRestore command) {
+    int count = command.shardCount();
+    if (command.initialState() instanceof DatabaseState.Staging staging
+        && staging.phase().isReshard()) {
+      if (count == currentCount || count % currentCount != 0) {
+        throw DatabaseException.createBadRequest(
+            "q is %d, but must be a larger multiple of %d.".formatted(count, currentCount));
+      }
+    } else if (count != currentCount && !isOrphaned(command.initialState())) {
+      throw DatabaseException.createConflict(
+          "The backup has q=%d, so the purges of the database with q=%d cannot be applied to it."
+              .formatted(count, currentCount));
+    }
   }
 
   /** Returns the databases after the staging database {@code id} has taken its target name. */
@@ -266,7 +286,7 @@ public final class RestoreRules {
           staging.properties());
     }
     if (!(lifecycle.state() instanceof DatabaseState.Staging state)
-        || state.phase() != RestorePhase.COMPLETING) {
+        || !state.phase().precedesPublication()) {
       throw DatabaseException.createConflict(
           "The restore is in the state " + lifecycle.state() + ".");
     }

@@ -38,6 +38,7 @@ public final class AuditLog {
               List.of("database", "dry_run")),
           new Operation(
               "raise_feature_level", HttpMethod.POST, "/_cluster/feature_level/raise", List.of()),
+          new Operation("reshard", HttpMethod.PUT, "/{db}/_reshard", List.of("q")),
           new Operation("add_standby", HttpMethod.PUT, "/_standbys/add", List.of("db")),
           new Operation("remove_standby", HttpMethod.PUT, "/_standbys/remove", List.of("db")),
           new Operation(

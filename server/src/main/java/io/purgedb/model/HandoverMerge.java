@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record HandoverMerge(
     Document state, byte[] id, List<Leaf> unresolvedLeaves, List<Leaf> newLeaves) {
-  /** Both states need their full history. */
+  /** Both states need their full history, and must be results of {@link Timelines#exportState}. */
   public static HandoverMerge mergeStates(Document stored, Document incoming) {
     byte[] id = (stored.leaves().isEmpty() ? incoming : stored).id();
     Covers covers = Timelines.mergeCovers(stored.covers(), incoming.covers());

@@ -65,13 +65,22 @@ public final class Routing {
     sha256.update(hashKey, SECRET_BYTES, SALT_BYTES);
     sha256.update(id, 0, partitionLength > 0 ? partitionLength : id.length);
     long shardIndex = (Integer.toUnsignedLong(Hashing.finishSha256().getInt()) * shardCount) >>> 32;
-    long rangeStart = Math.ceilDiv(shardIndex << 32, shardCount);
-    long rangeSize = Math.ceilDiv((shardIndex + 1) << 32, shardCount) - rangeStart;
+
     sha256.update(hashKey, 0, SECRET_BYTES);
     sha256.update(id);
     ByteBuffer hash = Hashing.finishSha256();
-    long high = hash.getLong();
+    return scaleHash(hash.getLong(), hash.getLong(), shardIndex, shardCount);
+  }
+
+  /** Returns the least upper word of the keys of a shard. */
+  static long computeRangeStart(long shardIndex, int shardCount) {
+    return Math.ceilDiv(shardIndex << 32, shardCount);
+  }
+
+  static DocumentKey scaleHash(long high, long low, long shardIndex, int shardCount) {
+    long rangeStart = computeRangeStart(shardIndex, shardCount);
+    long rangeSize = computeRangeStart(shardIndex + 1, shardCount) - rangeStart;
     long upperWord = rangeStart + (((high >>> 32) * rangeSize) >>> 32);
-    return new DocumentKey(upperWord << 32 | (high & 0xFFFF_FFFFL), hash.getLong());
+    return new DocumentKey(upperWord << 32 | (high & 0xFFFF_FFFFL), low);
   }
 }

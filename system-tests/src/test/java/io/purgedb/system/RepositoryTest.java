@@ -97,6 +97,26 @@ class RepositoryTest extends BackupTestBase {
   }
 
   @Test
+  void reshardKeepsTheContentAndRefusesEarlierBackups() throws Exception {
+    database.purgeDocuments(node, database.createDocuments(node, "d", 20).subList(0, 5));
+    sendRequest("PUT", "scan", createAttachment("KEPT"), 201);
+    JsonNode expected = sendRequest("GET", "scan?attachments=true", null, 200);
+    runCommand(0, "init");
+    runCommand(0, "backup", name);
+
+    assertThat(node.runCommand(1, "reshard", name, "--q=3")).contains("multiple of 2");
+    node.runCommand(0, "reshard", name, "--q=6");
+
+    assertThat(sendRequest("GET", "", null, 200).at("/cluster/q").intValue()).isEqualTo(6);
+    assertThat(sendRequest("GET", "scan?attachments=true", null, 200)).isEqualTo(expected);
+    sendRequest("POST", "_purge", Map.of("scan", "*"), 201);
+    waitUntilIndexed();
+    database.assertContent(cluster.getNodes());
+    assertThat(runCommand(1, "backup", name)).contains("use a new repository");
+    assertThat(runCommand(1, "restore", "--replace")).contains("The backup has q=2");
+  }
+
+  @Test
   void failuresLeaveEarlierBackupsRestorable() throws Exception {
     List<TestDocument> documents = database.createDocuments(node, "d", 20);
     String secondKeys = "--key-directory=" + keyDirectory + "-second";

@@ -29,6 +29,8 @@ class ScenarioTest {
             + " --healthy-seconds=2 --fault-seconds=4 --report-only",
         "overload --documents=5000 --shards=8 --rate=1000 --connections=96 --warmup-seconds=1"
             + " --healthy-seconds=2 --fault-seconds=2 --report-only",
+        "regions --documents=2000 --shards=8 --rate=500 --connections=32 --warmup-seconds=1"
+            + " --lag-seconds=2 --fault-seconds=1 --report-only",
         "topology --documents=5000 --shards=16 --rate=1000 --warmup-seconds=4 --report-only",
         "clinics --clinics=60 --documents=6000 --shards=4 --first-syncs=20 --feeds=120 --feeds-per-clinic=4"
             + " --write-rate=200 --read-rate=200 --phase-seconds=2 --report-only",

@@ -14,8 +14,20 @@ public enum RestorePhase {
   FREEZING,
   /** The job merges the final registry of the replaced database, and publishes the staging one. */
   COMPLETING,
+  /** The job streams the replaced database, which has fewer shards, in place of a backup. */
+  RESHARDING,
+  /** The replaced database refuses edits, and the job streams its last changes. */
+  FINISHING_RESHARD,
   /** The command of a release up to 0.4.0 was running the restore. The job discards it. */
   ORPHANED;
+
+  public boolean isReshard() {
+    return this == RESHARDING || this == FINISHING_RESHARD;
+  }
+
+  public boolean precedesPublication() {
+    return this == COMPLETING || this == FINISHING_RESHARD;
+  }
 
   public boolean acceptsDocuments() {
     return this == RECEIVING_DOCUMENTS || this == LISTING_UNRESOLVED;
@@ -23,7 +35,7 @@ public enum RestorePhase {
 
   /** The log may still hold the publication of an orphaned restore. */
   public boolean freezesReplacedDatabase() {
-    return this == FREEZING || this == COMPLETING || this == ORPHANED;
+    return this == FREEZING || precedesPublication() || this == ORPHANED;
   }
 
   boolean canChangeTo(RestorePhase next) {
@@ -32,7 +44,8 @@ public enum RestorePhase {
       case RECEIVING_REGISTRY -> next == RECEIVING_DOCUMENTS;
       case RECEIVING_DOCUMENTS -> next == LISTING_UNRESOLVED || next == FREEZING;
       case FREEZING -> next == COMPLETING;
-      case LISTING_UNRESOLVED, COMPLETING, ORPHANED -> false;
+      case RESHARDING -> next == FINISHING_RESHARD;
+      case LISTING_UNRESOLVED, COMPLETING, FINISHING_RESHARD, ORPHANED -> false;
     };
   }
 }

@@ -9,6 +9,7 @@ import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.migration.suppression.LegacySuppression;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
@@ -75,6 +76,12 @@ public record BackupContext(
                                             .whenCompleteAsync((_, _) -> {}, loop)))
                         .toList()),
             loop);
+  }
+
+  /** Fails with status 503 if a purge has erased the chunk. */
+  public CompletableFuture<byte[]> readChunk(DatabaseInfo database, Document owner, long chunkId) {
+    return documents.readChunk(
+        database, owner.key(), chunkId, bytes -> Chunks.matchesLeaves(owner, chunkId, bytes));
   }
 
   LegacySuppression openLegacySuppression(DatabaseInfo database) {

@@ -83,6 +83,7 @@ public record ChangeStream(BackupContext context, DatabaseInfo database, Target 
                       .filter(RuleRecords::isRule)
                       .map(RuleCodec::decodeRecord)
                       .filter(rule -> rule.phase() != RulePhase.BLOCKED)
+                      .map(RuleBatch::erasePlainSelector)
                       .toList();
               if (!rules.isEmpty()) {
                 batches.add(new RuleBatch(shard.shardIndex(), rules));

@@ -38,6 +38,10 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
 
     record Complete(Staging state) implements Effect {}
 
+    record Reshard(Staging state) implements Effect {}
+
+    record FinishReshard() implements Effect {}
+
     record Publish() implements Effect {}
 
     record ConfirmPublication() implements Effect {}
@@ -72,6 +76,9 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
   private final MetadataService metadata;
   private final long databaseId;
 
+  /** Present once this owner has started to copy the database of a reshard. */
+  private @Nullable ReshardCopy reshardCopy;
+
   RestoreJob(BackupContext context, long databaseId) {
     this.context = context;
     this.metadata = context.metadata();
@@ -99,6 +106,8 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
             case MERGING_REGISTRY -> new Effect.MergeRegistries(staging);
             case FREEZING -> new Effect.Freeze(staging);
             case COMPLETING -> new Effect.Complete(staging);
+            case RESHARDING -> new Effect.Reshard(staging);
+            case FINISHING_RESHARD -> new Effect.FinishReshard();
             case ORPHANED -> new Effect.Discard();
           };
       case DatabaseState.RestoreFailed _ -> new Effect.AwaitClient(state);
@@ -136,6 +145,8 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
                           _ -> new Event.Advanced(state.withPhase(RestorePhase.COMPLETING))));
       case Effect.Complete(Staging state) ->
           convertFailure(() -> completeDatabase(database, state));
+      case Effect.Reshard(Staging state) -> convertFailure(() -> startReshard(database, state));
+      case Effect.FinishReshard _ -> convertFailure(this::finishReshard);
       case Effect.Publish _ -> publishDatabase(database.lifecycle().replacedId());
       case Effect.ConfirmPublication _ ->
           isReplacement
@@ -197,6 +208,22 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
                     state
                         .withRuleDigest(rules.getRuleDigest())
                         .withPhase(RestorePhase.RECEIVING_REGISTRY)));
+  }
+
+  private CompletableFuture<Event> startReshard(DatabaseInfo staging, Staging state) {
+    reshardCopy = new ReshardCopy(context, staging);
+    return reshardCopy
+        .copyDatabase()
+        .thenApply(_ -> new Event.Advanced(state.withPhase(RestorePhase.FINISHING_RESHARD)));
+  }
+
+  /** A new owner would copy everything again while edits are refused. */
+  private CompletableFuture<Event> finishReshard() {
+    if (reshardCopy == null) {
+      throw DatabaseException.createConflict(
+          "A node failed during the last step. Repeat the command.");
+    }
+    return reshardCopy.copyLastChanges().thenApply(_ -> new Event.Completed());
   }
 
   private CompletableFuture<Event> completeDatabase(DatabaseInfo staging, Staging state) {

@@ -26,6 +26,7 @@ import io.purgedb.selector.JsonTrees;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +82,25 @@ public final class RestoreService {
         .thenCompose(
             staging ->
                 command.replacesDatabase() ? completedFuture(staging) : placeHolds(staging, holds));
+  }
+
+  /** Returns the staging database of a job that gives {@code source} more shards by itself. */
+  public CompletableFuture<DatabaseInfo> beginReshard(
+      DatabaseInfo source, int shardCount, String instanceId) {
+    Map<String, String> settings = new TreeMap<>(source.properties());
+    settings.keySet().retainAll(RestoreRules.SETTINGS);
+    return beginRestore(
+        new MetadataCommand.BeginRestore(
+            source.name(),
+            shardCount,
+            source.hashKey(),
+            source.revsLimit(),
+            settings,
+            true,
+            instanceId,
+            new Staging(RestorePhase.RESHARDING, 0, false, 0)),
+        source.id(),
+        Map.of());
   }
 
   /**

@@ -43,6 +43,13 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
     return rule.phase() == RulePhase.ENFORCED || rule.phase() == RulePhase.RELEASED;
   }
 
+  /** A plain selector would drop the matches that its database admits once it has erased it. */
+  public static Rule erasePlainSelector(Rule rule) {
+    return rule.selector() instanceof RuleSelector.Plain
+        ? rule.mergeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.Erased()))
+        : rule;
+  }
+
   public List<Rule> listSelectorRules() {
     return rules.stream().filter(rule -> !(rule.selector() instanceof RuleSelector.None)).toList();
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Timelines;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
 public final class StateReader {
   /** Receives a page of one shard, and returns whether the scan of that shard continues. */
   @FunctionalInterface
-  interface PageVisitor {
+  public interface PageVisitor {
     CompletableFuture<Boolean> visitPage(int shardIndex, List<Document> states);
   }
 
@@ -72,7 +73,7 @@ public final class StateReader {
    * Visits each state that was saved before the call, or a newer one, at least once. Returns
    * whether {@code visitor} stopped no scan.
    */
-  CompletableFuture<Boolean> scanSources(
+  public CompletableFuture<Boolean> scanSources(
       List<Source> sources, StateScan.Scope scope, PageVisitor visitor) {
     return mapSources(
             sources,
@@ -99,6 +100,31 @@ public final class StateReader {
   public CompletableFuture<List<ShardPosition>> readHeads(DatabaseInfo database, int copyIndex) {
     return queries.readHeads(
         queries.getMetadata().getCurrent().getCurrentState(database), copyIndex);
+  }
+
+  /** A copy answers a query only once a peer has its changes. Returns whether all copies did. */
+  public CompletableFuture<Boolean> saveUnsavedChanges(DatabaseInfo database) {
+    return Futures.collectAll(
+            IntStream.range(0, database.placement().getFirst().size())
+                .mapToObj(
+                    copyIndex ->
+                        readHeads(database, copyIndex)
+                            .thenApply(
+                                heads ->
+                                    heads.stream().allMatch(head -> head.issuer() == copyIndex)))
+                .toList())
+        .thenApply(hasAnswered -> !hasAnswered.contains(false));
+  }
+
+  /** As {@link #saveUnsavedChanges}, but fails with status 503 unless every copy answers. */
+  public CompletableFuture<Void> saveChangesOfAllCopies(DatabaseInfo database) {
+    return saveUnsavedChanges(database)
+        .thenAccept(
+            isComplete -> {
+              if (!isComplete) {
+                throw DatabaseException.createUnavailable("A copy does not answer.");
+              }
+            });
   }
 
   /** Runs {@code task} on the loop. After one has failed, the queued ones do not start. */

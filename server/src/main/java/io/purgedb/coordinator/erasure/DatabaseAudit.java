@@ -10,12 +10,12 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 final class DatabaseAudit {
   private static final class AuditedOrder {
     final OrderRecord.Submission submission;
-    final String auditId;
+    final SavedOrder saved;
     final BitSet shards = new BitSet();
 
     /** Whether {@code result} needs only every copy to be available, and no erasure. */
@@ -46,7 +46,7 @@ final class DatabaseAudit {
 
     AuditedOrder(OrderRecord order, boolean awaitsOnlyCopies) {
       submission = order.submission();
-      auditId = LinkedOrders.formatAuditId(order);
+      saved = new SavedOrder(order);
       this.awaitsOnlyCopies = awaitsOnlyCopies;
       submission.shards().forEach(shards::set);
     }
@@ -213,8 +213,8 @@ final class DatabaseAudit {
         findings.database(),
         ordersById.values().stream()
             .filter(order -> !order.awaitsOnlyCopies)
-            .map(order -> order.auditId)
-            .collect(Collectors.toCollection(TreeSet::new)));
+            .map(order -> order.saved)
+            .collect(Collectors.toCollection(LinkedHashSet::new)));
     List<AuditedOrder> cleanOrders = new ArrayList<>();
     for (int index = 0; index < groups.size(); index++) {
       List<Obligation> owed = findings.obligationsByGroup().get(index);
@@ -254,7 +254,7 @@ final class DatabaseAudit {
   }
 
   private boolean awaitsStandby(DatabaseInfo database, AuditedOrder order) {
-    return !order.awaitsOnlyCopies && standby.isAwaited(database, order.auditId);
+    return !order.awaitsOnlyCopies && standby.isAwaited(database, order.saved);
   }
 
   /** A standby that is added after the latest metadata was read receives no purged document. */
@@ -265,7 +265,7 @@ final class DatabaseAudit {
         order.result.complete(
             Stream.concat(
                     audit.listUnerasedDisks(order.submission.namesDesignDocument()).stream(),
-                    standby.listUnerasedDisks(database, order.auditId).stream())
+                    standby.listUnerasedDisks(database, order.saved).stream())
                 .toList());
       }
     }

@@ -260,7 +260,8 @@ public final class ErasureService {
         : readRecord(openRecords(database), orderId)
             .thenAccept(
                 order -> {
-                  if (!expected.equals(order.submission().partition())) {
+                  HashedPartition actual = order.submission().partition();
+                  if (actual == null || actual.hash() != expected.hash()) {
                     throw OrderRecords.createNoOrderError();
                   }
                 });

@@ -24,20 +24,20 @@ import io.purgedb.runtime.EventLoop;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The operations on orders that a standby and its promotion need. Thread-safe. */
 public final class LinkedOrders {
-  /**
-   * Asks the standby of {@code link} which saved orders it has erased, by {@link #formatAuditId}.
-   */
+  /** {@code disks} are those that the audit of the standby did not reach. */
+  public record ErasedOrder(SavedOrder order, List<UnerasedDisk> disks) {}
+
+  /** Asks the standby of {@code link} which of {@code orders} it has erased. */
   @FunctionalInterface
   public interface StandbyAudit {
-    /** Returns, for each erased order, the disks that the standby's audit did not reach. */
-    CompletableFuture<Map<String, List<UnerasedDisk>>> auditOrders(
-        DatabaseState.Linked link, List<String> auditIds);
+    CompletableFuture<List<ErasedOrder>> auditOrders(
+        DatabaseState.Linked link, List<SavedOrder> orders);
   }
 
   private final OrderScheduler scheduler;
@@ -50,70 +50,76 @@ public final class LinkedOrders {
     loop = scheduler.resources.loop();
   }
 
-  /** An order is audited again after it has purged the targets that a legal hold retained. */
-  static String formatAuditId(OrderRecord order) {
-    return order.getId() + "/" + order.getRetention().retainedCount();
-  }
-
   /** Until this call, no order of a database with a standby becomes erased. */
   public void setStandbyAudit(StandbyAudit audit) {
     scheduler.standbyAudit.complete(audit);
   }
 
   /** Completes once no file of {@code standby} holds what the order has purged there. */
-  public CompletableFuture<List<UnerasedDisk>> awaitErasure(DatabaseInfo standby, String auditId) {
+  public CompletableFuture<List<UnerasedDisk>> awaitErasure(DatabaseInfo standby, String orderId) {
     OrderRecords records = recordsFactory.apply(standby);
     return records
-        .readRecord(OrderIds.getPrefix(auditId))
+        .readRecord(orderId)
         .thenComposeAsync(order -> scheduler.getAudit(records).awaitErasure(order), loop);
   }
 
   /**
-   * Returns the states that make an order run again, unless {@code isReceived} says that the
-   * database has all its purges. Without its request it then fails. A selector order always does,
-   * since its decision did not count the documents that were corrected on the former primary.
+   * Returns the states that make an order run again, unless {@code received} says that the database
+   * has all its purges. Without its request it then fails. A selector order always does, since its
+   * decision did not count the documents that were corrected on the former primary.
    */
   public CompletableFuture<List<Document>> createResetStates(
-      DatabaseInfo database,
-      String orderId,
-      Function<String, CompletableFuture<Boolean>> isReceived) {
+      DatabaseInfo database, String orderId, @Nullable SavedOrder received) {
     DocumentService documents = recordsFactory.apply(database).documents();
     return documents
         .read(database, HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId), true)
-        .thenCompose(
-            receipt ->
-                isReceived
-                    .apply(formatAuditId(OrderRecords.parseRecord(receipt)))
-                    .thenCombine(
-                        documents.read(database, OrderRecords.createRequestId(orderId), true),
-                        (isComplete, request) ->
-                            isComplete ? List.of() : createResetStates(receipt, request)));
+        .thenCombine(
+            documents.read(database, OrderRecords.createRequestId(orderId), true),
+            (receipt, request) ->
+                received == null
+                    ? resetOrder(receipt, request)
+                    : resetRetention(receipt, received));
   }
 
-  private static List<Document> createResetStates(Document receipt, Document request) {
+  private static List<Document> resetOrder(Document receipt, Document request) {
     OrderRecord order = OrderRecords.parseRecord(receipt);
     List<Document> states = new ArrayList<>();
     if (order.submission().kind() != Receipt.Kind.IDS && !request.leaves().isEmpty()) {
       states.add(RestoreMerge.suppressLeaves(request, _ -> true));
     }
     if (!order.isRunning() && !order.outcome().hasNoRule()) {
-      Content content =
-          new Content(
-              false,
-              AdminJson.MAPPER.writeValueAsBytes(order.withPhase(new OrderRecord.Accepted())),
-              new byte[0]);
-      Document next = receipt;
-      for (Leaf leaf : receipt.leaves()) {
-        Revision parent = leaf.revision();
-        Revision child = new Revision(parent.generation() + 1, parent.hashHigh(), parent.hashLow());
-        next =
-            new Mutation.AddLeaf(
-                    receipt.id(), List.of(child, parent), leaf.epoch(), content, Integer.MAX_VALUE)
-                .applyTo(next);
-      }
-      states.add(next);
+      states.add(replaceRecord(receipt, order.withPhase(new OrderRecord.Accepted())));
     }
     return states;
+  }
+
+  /** The database may lack the purges that followed the release of a legal hold. */
+  private static List<Document> resetRetention(Document receipt, SavedOrder received) {
+    OrderRecord order = OrderRecords.parseRecord(receipt);
+    OrderRecord.Retention retention = order.getRetention();
+    return retention.retainedCount() >= received.retainedCount()
+        ? List.of()
+        : List.of(
+            replaceRecord(
+                receipt,
+                order.withRetention(
+                    new OrderRecord.Retention(
+                        received.retainedCount(), retention.holdNames(), retention.heldAt()))));
+  }
+
+  /** A record is the merge of all leaves, so {@code order} supersedes each of them. */
+  private static Document replaceRecord(Document receipt, OrderRecord order) {
+    Content content = new Content(false, AdminJson.MAPPER.writeValueAsBytes(order), new byte[0]);
+    Document next = receipt;
+    for (Leaf leaf : receipt.leaves()) {
+      Revision parent = leaf.revision();
+      Revision child = new Revision(parent.generation() + 1, parent.hashHigh(), parent.hashLow());
+      next =
+          new Mutation.AddLeaf(
+                  receipt.id(), List.of(child, parent), leaf.epoch(), content, Integer.MAX_VALUE)
+              .applyTo(next);
+    }
+    return next;
   }
 
   /**
@@ -166,7 +172,8 @@ public final class LinkedOrders {
             OrderPlanner.listSelectorShards(records, orderId, partition),
             partition,
             null,
-            false);
+            false,
+            records.database().getShardCount());
     return new OrderRequest(
         OrderRecord.createAccepted(submission, 0, 0),
         List.of(),

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 record OrderGroup(
     long number, boolean includesSuperseded, @Nullable List<SelectorOrder> selectorOrders) {
-  /** {@code shardIndex} is null if every shard has the rule. */
-  record SelectorOrder(String id, @Nullable Integer shardIndex) {}
+  /** {@code shards} is null if every shard has the rule. */
+  record SelectorOrder(String id, @Nullable List<Integer> shards) {}
 
   private static final int MAX_NAMED_ORDER_COUNT = 4096;
 
@@ -35,7 +35,7 @@ record OrderGroup(
                     order ->
                         new SelectorOrder(
                             order.id(),
-                            order.partition() == null ? null : order.partition().shardIndex()))
+                            order.partition() == null ? null : order.partition().listShards()))
                 .toList()
             : List.of());
   }
@@ -45,7 +45,7 @@ record OrderGroup(
     return selectorOrders == null
         ? null
         : selectorOrders.stream()
-            .filter(order -> order.shardIndex == null || order.shardIndex == shardIndex)
+            .filter(order -> order.shards == null || order.shards.contains(shardIndex))
             .map(order -> RuleId.parseId(order.id))
             .toList();
   }

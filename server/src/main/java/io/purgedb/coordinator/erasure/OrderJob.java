@@ -226,7 +226,15 @@ final class OrderJob
             .findRequest(orderId)
             .thenCompose(
                 request ->
-                    request.isPresent()
+                    // A reshard has changed the keys of the targets.
+                    request
+                            .filter(
+                                each ->
+                                    each.order()
+                                        .submission()
+                                        .shards()
+                                        .equals(order.submission().shards()))
+                            .isPresent()
                         ? runRequest(order, request.get(), Map.of())
                         : records.readRecord(orderId).thenCompose(this::failIfRunning));
   }

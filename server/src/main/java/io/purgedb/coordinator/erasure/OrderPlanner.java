@@ -131,7 +131,8 @@ record OrderPlanner(
             List.copyOf(shards),
             hashPartition(order.scope()),
             digestPartition(orderId, order.scope()),
-            false);
+            false,
+            records.database().getShardCount());
     long matchedCount = candidates.stream().filter(Candidate::isMatch).count();
     return new Plan(
         new OrderRequest(
@@ -182,7 +183,8 @@ record OrderPlanner(
             listSelectorShards(records, orderId, partition),
             partition,
             digestPartition(orderId, scope),
-            false);
+            false,
+            records.database().getShardCount());
     return new OrderRequest(
         OrderRecord.createAccepted(submission, 0, 0),
         List.of(),

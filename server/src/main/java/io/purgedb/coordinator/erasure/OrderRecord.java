@@ -3,6 +3,7 @@ package io.purgedb.coordinator.erasure;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.purgedb.model.RuleId;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.runtime.EventLoop;
 import java.time.Instant;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ record OrderRecord(
    *
    * @param isStanding whether the order stands until an administrator releases it
    * @param isLegacy whether a release before 0.5.0 accepted the order
+   * @param shardCount the count to which {@code shards} and {@code partition} refer, if recorded
    */
   record Submission(
       String id,
@@ -44,10 +46,37 @@ record OrderRecord(
       List<Integer> shards,
       @Nullable HashedPartition partition,
       @Nullable String partitionDigest,
-      boolean isLegacy) {
+      boolean isLegacy,
+      @Nullable Integer shardCount) {
+    /** Returns the submission with the shards that it has after a reshard to {@code newCount}. */
+    Submission withShardCount(int newCount) {
+      if (shardCount == null || shardCount == newCount) {
+        return this;
+      }
+      int formerCount = shardCount;
+      return new Submission(
+          id,
+          reference,
+          user,
+          kind,
+          isLeavesOnly,
+          isStanding,
+          createdAt,
+          unknownCount,
+          selectorDigest,
+          namesDesignDocument,
+          shards.stream()
+              .flatMap(index -> ShardSplit.listChildren(index, formerCount, newCount).boxed())
+              .toList(),
+          partition == null ? null : partition.splitShards(newCount / formerCount),
+          partitionDigest,
+          isLegacy,
+          newCount);
+    }
+
     /** Returns the shards that store the order's rule. */
     List<Integer> listRuleShards() {
-      return partition == null ? shards : List.of(partition.shardIndex());
+      return partition == null ? shards : partition.listShards();
     }
   }
 
@@ -184,6 +213,11 @@ record OrderRecord(
     return submission.isStanding && release == null && !outcome.hasNoRule;
   }
 
+  OrderRecord withShardCount(int shardCount) {
+    return new OrderRecord(
+        submission.withShardCount(shardCount), outcome, phase, release, retention);
+  }
+
   OrderRecord withPhase(Phase newPhase) {
     return new OrderRecord(submission, outcome, newPhase, release, retention);
   }
@@ -204,7 +238,7 @@ record OrderRecord(
     return getRetention().retainedCount > 0;
   }
 
-  private OrderRecord withRetention(Retention newRetention) {
+  OrderRecord withRetention(Retention newRetention) {
     return new OrderRecord(submission, outcome, phase, release, newRetention);
   }
 

@@ -133,7 +133,12 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                 order.isPresent()
                     ? completedFuture(order.get())
                     : findRequest(orderId)
-                        .thenCompose(request -> mergeRecord(requirePresent(request).order())));
+                        .thenCompose(
+                            request ->
+                                mergeRecord(
+                                    requirePresent(request)
+                                        .order()
+                                        .withShardCount(database.getShardCount()))));
   }
 
   /** Fails with status 404 if there is no record. */
@@ -366,7 +371,13 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   private MonotonicDocument<OrderRecord> openRecord(String orderId) {
     return new MonotonicDocument<>(
-        documents, database, RegistryRecords.RECEIPT_PREFIX + orderId, RECORD_FORMAT);
+        documents,
+        database,
+        RegistryRecords.RECEIPT_PREFIX + orderId,
+        new MonotonicDocument.Format<>(
+            RECORD_FORMAT.type(),
+            RECORD_FORMAT.parser().andThen(order -> order.withShardCount(database.getShardCount())),
+            RECORD_FORMAT.merger()));
   }
 
   private OrderRequest parseRequest(byte[] body) {

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Tracks which audited orders of one database its standby has erased. Use it on the loop. */
@@ -23,7 +22,7 @@ final class StandbyConfirmations {
 
   private final EventLoop loop;
   private final CompletableFuture<LinkedOrders.StandbyAudit> audit;
-  private final Map<String, Confirmation> confirmationsByAuditId = new HashMap<>();
+  private final Map<SavedOrder, Confirmation> confirmationsByOrder = new HashMap<>();
   private CompletableFuture<?> request = completedFuture(null);
 
   StandbyConfirmations(EventLoop loop, CompletableFuture<LinkedOrders.StandbyAudit> audit) {
@@ -31,30 +30,33 @@ final class StandbyConfirmations {
     this.audit = audit;
   }
 
-  /** Asks about the first of {@code auditIds} in the background, and forgets all other orders. */
-  void pollStandby(DatabaseInfo database, SortedSet<String> auditIds) {
-    confirmationsByAuditId.keySet().retainAll(auditIds);
-    List<String> awaitedIds =
-        auditIds.stream()
-            .filter(id -> isAwaited(database, id))
+  /** Asks about the first of {@code orders} in the background, and forgets all other orders. */
+  void pollStandby(DatabaseInfo database, Set<SavedOrder> orders) {
+    confirmationsByOrder.keySet().retainAll(orders);
+    List<SavedOrder> awaitedOrders =
+        orders.stream()
+            .filter(order -> isAwaited(database, order))
             .limit(MAX_REQUESTED_ORDER_COUNT)
             .toList();
-    if (request.isDone() && !awaitedIds.isEmpty() && database.getState() instanceof Linked link) {
+    if (request.isDone()
+        && !awaitedOrders.isEmpty()
+        && database.getState() instanceof Linked link) {
       request =
           audit
-              .thenCompose(standby -> standby.auditOrders(link, awaitedIds))
+              .thenCompose(standby -> standby.auditOrders(link, awaitedOrders))
               .thenAcceptAsync(
                   erased ->
                       erased.forEach(
-                          (id, disks) ->
-                              confirmationsByAuditId.put(
-                                  id, new Confirmation(link.linkId(), link.term(), disks))),
+                          each ->
+                              confirmationsByOrder.put(
+                                  each.order(),
+                                  new Confirmation(link.linkId(), link.term(), each.disks()))),
                   loop);
     }
   }
 
-  boolean isAwaited(DatabaseInfo database, String auditId) {
-    Confirmation confirmation = confirmationsByAuditId.get(auditId);
+  boolean isAwaited(DatabaseInfo database, SavedOrder order) {
+    Confirmation confirmation = confirmationsByOrder.get(order);
     return database.getState() instanceof Linked link
         && link.phase().hasStandby()
         && (confirmation == null
@@ -63,9 +65,9 @@ final class StandbyConfirmations {
   }
 
   /** Returns what the peer cluster may still hold of an order that is not awaited. */
-  List<UnerasedDisk> listUnerasedDisks(DatabaseInfo database, String auditId) {
+  List<UnerasedDisk> listUnerasedDisks(DatabaseInfo database, SavedOrder order) {
     Set<UnerasedDisk.Cause> causes = EnumSet.noneOf(UnerasedDisk.Cause.class);
-    Confirmation confirmation = confirmationsByAuditId.get(auditId);
+    Confirmation confirmation = confirmationsByOrder.get(order);
     if (confirmation != null) {
       confirmation.disks().forEach(disk -> causes.add(disk.cause()));
     }

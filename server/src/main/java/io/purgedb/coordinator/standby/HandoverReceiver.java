@@ -11,6 +11,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.HandoverMerge;
 import io.purgedb.model.Leaf;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.Futures;
@@ -28,7 +29,10 @@ record HandoverReceiver(LinkSession session) {
     BackupContext context = session.context();
     List<Rule> withoutSelectors =
         batch.rules().stream()
-            .map(rule -> new Rule(rule.id(), rule.phase(), new RuleSelector.None()))
+            .map(
+                rule ->
+                    new Rule(rule.id(), rule.phase(), new RuleSelector.None())
+                        .withDeferredTargets(rule.deferredTargets()))
             .toList();
     return Futures.awaitAll(
             batch.rules().stream()
@@ -51,24 +55,46 @@ record HandoverReceiver(LinkSession session) {
 
   /** Returns the ids of the documents that remain unresolved. */
   CompletableFuture<List<String>> receiveStates(PeerProtocol.HandoverBatch batch) {
+    return session
+        .context()
+        .metadata()
+        .readFromQuorum(session.database())
+        .thenCompose(
+            cluster ->
+                receiveStates(batch, cluster.getDatabase(session.database().id()).getHolds()));
+  }
+
+  private CompletableFuture<List<String>> receiveStates(
+      PeerProtocol.HandoverBatch batch, HoldSet holds) {
     return Futures.concatenateAll(
-        session.importStates(batch.states()).stream()
+        batch.states().stream()
             .map(
                 incoming ->
                     session
                         .context()
                         .writer()
                         .readState(session.database(), incoming.key())
-                        .thenCompose(stored -> receiveState(stored, incoming, batch.resolution())))
+                        .thenCompose(
+                            stored ->
+                                receiveState(
+                                    session.exportState(stored),
+                                    incoming,
+                                    batch.resolution(),
+                                    holds)))
             .toList());
   }
 
   private CompletableFuture<List<String>> receiveState(
-      Document stored, Document incoming, Resolution resolution) {
+      Document stored, Document incoming, Resolution resolution, HoldSet holds) {
     HandoverMerge merge = HandoverMerge.mergeStates(stored, incoming);
     String id = new String(merge.id(), UTF_8);
     boolean isKept = merge.isKeepable() && resolution.keepIds().contains(id);
-    if (!merge.unresolvedLeaves().isEmpty() && !isKept && !resolution.dropsOthers()) {
+    boolean purgesHeldLeaf =
+        holds.coversDocument(stored)
+            && stored.leaves().stream()
+                .anyMatch(leaf -> merge.state().findLeaf(leaf.revision()) == null);
+    if (purgesHeldLeaf
+        || (!merge.unresolvedLeaves().isEmpty() && !isKept && !resolution.dropsOthers())) {
       return completedFuture(List.of(id));
     }
     Document next = isKept ? merge.keepUnresolvedLeaves() : merge.state();
@@ -77,7 +103,7 @@ record HandoverReceiver(LinkSession session) {
         .writer()
         .storeStates(
             session.database(),
-            next.equals(stored) ? List.of() : List.of(next),
+            next.equals(stored) ? List.of() : List.of(session.importState(next)),
             RestoreProtocol.Mode.HANDOVER)
         .thenCompose(
             _ -> Futures.runInSequence(merge.newLeaves(), leaf -> admitLeaf(merge.id(), leaf)))

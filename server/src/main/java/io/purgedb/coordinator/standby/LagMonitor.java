@@ -75,7 +75,7 @@ final class LagMonitor {
     DatabaseState.Linked link = session.getLink();
     long nowMillis = context.loop().getEpochMillis();
     Observation observation = observationsByDatabase.get(session.database().id());
-    if (checkpoint != null && checkpoint.passCount() > 0) {
+    if (checkpoint != null && checkpoint.hasFirstCopy()) {
       observation = new Observation(link.term(), true, checkpoint.completeThroughMillis());
     } else if (observation == null || observation.term() != link.term()) {
       observation = new Observation(link.term(), false, nowMillis);

@@ -1,7 +1,6 @@
 package io.purgedb.coordinator.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
@@ -9,16 +8,23 @@ import io.purgedb.cluster.ServerUuid;
 import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.backup.BackupContext;
+import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.backup.StateReader;
+import io.purgedb.coordinator.erasure.SavedOrder;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleCodec;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.shard.StateScan;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,39 +167,58 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
     return context
         .freezes()
         .freezeMembers(stateVersion)
-        .thenCompose(_ -> saveUnsavedChanges(database))
-        .thenCompose(
-            isComplete ->
-                isComplete
-                    ? StreamPass.runPass(session)
-                    : failedFuture(DatabaseException.createUnavailable("A copy does not answer.")));
-  }
-
-  /** A copy answers a query only once a peer has its changes. Returns whether all copies did. */
-  private CompletableFuture<Boolean> saveUnsavedChanges(DatabaseInfo database) {
-    return Futures.collectAll(
-            IntStream.range(0, database.placement().getFirst().size())
-                .mapToObj(
-                    copyIndex ->
-                        context
-                            .reader()
-                            .readHeads(database, copyIndex)
-                            .thenApply(
-                                heads ->
-                                    heads.stream().allMatch(head -> head.issuer() == copyIndex)))
-                .toList())
-        .thenApply(hasAnswered -> !hasAnswered.contains(false));
+        .thenCompose(_ -> context.reader().saveChangesOfAllCopies(database))
+        .thenCompose(_ -> StreamPass.runPass(session));
   }
 
   private CompletableFuture<?> activatePeer() {
-    return session
-        .callPeer(PeerProtocol.PREPARE_ACTIVATION, session.getSettings())
+    return prepareOwnOrders()
+        .thenCompose(_ -> session.callPeer(PeerProtocol.PREPARE_ACTIVATION, session.getSettings()))
         .thenCompose(session.openRecords(link.term())::storeCheckpoint)
         .thenCompose(_ -> awaitLeaseExpiry())
         .thenCompose(_ -> session.callPeer(PeerProtocol.ACTIVATE, true));
   }
 
-  /** The command that demoted the database may have failed before its leases expired. */
+  /** Gives the orders of a demoted database the state in which the stream would have left them. */
+  private CompletableFuture<?> prepareOwnOrders() {
+    DatabaseInfo database = session.database();
+    List<StateReader.Source> shards = StateReader.listShards(database);
+    return CompletableFuture.allOf(
+        context
+            .reader()
+            .scanSources(
+                shards,
+                StateScan.Scope.ERASURE_RECORDS,
+                (_, records) ->
+                    session
+                        .openRecords(link.term())
+                        .markReceived(SavedOrder.selectFrom(records))
+                        .thenApply(_ -> true)),
+        context
+            .reader()
+            .scanSources(
+                shards,
+                StateScan.Scope.RULES,
+                (shardIndex, records) -> {
+                  List<Rule> rules =
+                      records.stream()
+                          .map(RuleCodec::decodeRecord)
+                          .filter(rule -> rule.selector() instanceof RuleSelector.Plain)
+                          .map(RuleBatch::erasePlainSelector)
+                          .toList();
+                  return rules.isEmpty()
+                      ? completedFuture(true)
+                      : context
+                          .writer()
+                          .storeShardRules(
+                              database,
+                              new RuleBatch(shardIndex, rules),
+                              RestoreProtocol.Mode.STREAM)
+                          .thenApply(_ -> true);
+                }));
+  }
+
+  /** A node that has missed the demotion serves reads until its lease expires. */
   private CompletableFuture<?> awaitLeaseExpiry() {
     return context.metadata().submit(new MetadataCommand.RevokeLeases(session.database().id()));
   }
@@ -202,7 +227,7 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
     return context
         .freezes()
         .freezeCopies(context.metadata().getCurrent().getCurrentState(database), stateVersion)
-        .thenCompose(_ -> saveUnsavedChanges(database))
+        .thenCompose(_ -> context.reader().saveUnsavedChanges(database))
         .thenCompose(_ -> context.reader().listUnfinishedOrders(database))
         .thenCompose(
             orderIds ->
@@ -215,10 +240,15 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
   }
 
   private CompletableFuture<?> resetIncompleteOrder(DatabaseInfo database, String orderId) {
-    return context
-        .erasures()
-        .getLinkedOrders()
-        .createResetStates(database, orderId, session.openRecords(link.term())::isOrderReceived)
+    return session
+        .openRecords(link.term())
+        .findReceivedOrder(orderId)
+        .thenCompose(
+            received ->
+                context
+                    .erasures()
+                    .getLinkedOrders()
+                    .createResetStates(database, orderId, received.orElse(null)))
         .thenCompose(
             // A former owner must not reset an order that has continued since.
             states ->

@@ -75,7 +75,11 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
     return states.stream().map(state -> Timelines.importState(state, timeline)).toList();
   }
 
-  long computeTimeline() {
+  Document exportState(Document state) {
+    return Timelines.exportState(state, computeTimeline());
+  }
+
+  private long computeTimeline() {
     return database.computeTimeline(context.metadata().getCurrent().clusterId());
   }
 
@@ -105,7 +109,6 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
                                 .toList())));
   }
 
-  /** Fails with status 503 if a purge has erased a chunk. */
   private CompletableFuture<Void> sendChunks(Document owner) {
     return callPeer(PeerProtocol.FIND_MISSING_CHUNKS, owner)
         .thenCompose(
@@ -114,12 +117,7 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
                     LongArrayList.wrap(missing.chunkIds()),
                     chunkId ->
                         context
-                            .documents()
-                            .readChunk(
-                                database,
-                                owner.key(),
-                                chunkId,
-                                bytes -> Chunks.matchesLeaves(owner, chunkId, bytes))
+                            .readChunk(database, owner, chunkId)
                             .thenCompose(
                                 bytes ->
                                     callPeer(

@@ -8,7 +8,8 @@ import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.RuleBatch;
-import io.purgedb.coordinator.erasure.UnerasedDisk;
+import io.purgedb.coordinator.erasure.LinkedOrders;
+import io.purgedb.coordinator.erasure.SavedOrder;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
@@ -43,10 +44,9 @@ final class PeerProtocol {
 
   record Chunk(DocumentKey owner, long removalDigest, byte[] bytes) {}
 
-  record AuditIds(List<String> ids) {}
+  record SavedOrders(List<SavedOrder> orders) {}
 
-  /** For each order that the standby has erased, the disks that its audit did not reach. */
-  record ErasedOrders(Map<String, List<UnerasedDisk>> disksByAuditId) {}
+  record ErasedOrders(List<LinkedOrders.ErasedOrder> orders) {}
 
   /** The error with which a database answers its former primary after a forced promotion. */
   static final String PROMOTED_ERROR = "standby_promoted";
@@ -96,9 +96,12 @@ final class PeerProtocol {
                       Encoding.readBytes(buffer))),
           Codec.BOOLEAN);
 
-  /** Takes orders that were saved before the call. */
-  static final PeerMethod<AuditIds, ErasedOrders> AUDIT_ORDERS =
-      PeerMethod.createForJson(10, AuditIds.class, ErasedOrders.class);
+  /** Takes orders that were saved before the start of a complete pass. */
+  static final PeerMethod<SavedOrders, Boolean> MARK_RECEIVED =
+      PeerMethod.createForJson(16, SavedOrders.class, Boolean.class);
+
+  static final PeerMethod<SavedOrders, ErasedOrders> AUDIT_ORDERS =
+      PeerMethod.createForJson(10, SavedOrders.class, ErasedOrders.class);
 
   /** Returns the checkpoint from which a demoted database follows its peer. */
   static final PeerMethod<Settings, Checkpoint> PREPARE_ACTIVATION =

@@ -127,7 +127,11 @@ public final class PeerResponder {
     addQuery(
         PeerProtocol.AUDIT_ORDERS,
         STREAM,
-        (session, orders) -> auditor.auditOrders(openStreamRecords(session), orders.ids()));
+        (session, orders) -> auditor.auditOrders(openStreamRecords(session), orders.orders()));
+    addCommand(
+        PeerProtocol.MARK_RECEIVED,
+        STREAM,
+        (session, orders) -> openStreamRecords(session).markReceived(orders.orders()));
     addQuery(
         PeerProtocol.READ_CHECKPOINT,
         STREAM_OR_HANDOVER,
@@ -185,7 +189,7 @@ public final class PeerResponder {
                     .readLatest()
                     .thenApply(cluster -> getDatabase(cluster, unchanged, STREAM))
                     .thenApplyAsync(
-                        _ -> new Checkpoint(1, 0, context.loop().getEpochMillis(), heads),
+                        _ -> Checkpoint.createComplete(context.loop().getEpochMillis(), heads),
                         context.loop()));
   }
 

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.standby;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.StateWriter;
+import io.purgedb.coordinator.erasure.SavedOrder;
 import io.purgedb.model.Archive;
 import io.purgedb.model.Content;
 import io.purgedb.model.Covers;
@@ -13,7 +14,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,41 +28,50 @@ record StandbyRecords(StateWriter writer, DatabaseInfo database, String linkId, 
   private static final int SHARD_COUNT_BITS = 11;
 
   CompletableFuture<Checkpoint> readCheckpoint() {
-    return readRecord(formatCheckpointName())
-        .thenApply(
-            stored ->
-                stored.leaves().isEmpty()
-                    ? Checkpoint.createInitial(database)
-                    : AdminJson.MAPPER.readValue(
-                        stored.leaves().getFirst().content().body(), Checkpoint.class));
+    return readRecord(formatCheckpointName(), Checkpoint.class)
+        .thenApply(stored -> stored.orElseGet(() -> Checkpoint.createInitial(database)));
   }
 
   /** Has no effect if a later checkpoint is stored. */
   CompletableFuture<?> storeCheckpoint(Checkpoint checkpoint) {
     long version =
         (checkpoint.passCount() << SHARD_COUNT_BITS) + checkpoint.finishedShardCount() + 1;
-    return storeRecord(formatCheckpointName(), version, checkpoint);
+    return storeRecords(List.of(createRecord(formatCheckpointName(), version, checkpoint)));
   }
 
-  /** Records that the standby has every cover and rule of the order. */
-  CompletableFuture<?> markOrderReceived(String auditId) {
-    return storeRecord(auditId, 1, Map.of());
+  /** Records that the standby has every cover and rule of {@code orders}. */
+  CompletableFuture<?> markReceived(List<SavedOrder> orders) {
+    return storeRecords(
+        orders.stream()
+            .map(
+                order -> createRecord(order.id(), Integer.MAX_VALUE - order.retainedCount(), order))
+            .toList());
   }
 
-  CompletableFuture<Boolean> isOrderReceived(String auditId) {
-    return readRecord(auditId).thenApply(stored -> !stored.leaves().isEmpty());
+  /** Returns the marked state of the order that retains the fewest targets. */
+  CompletableFuture<Optional<SavedOrder>> findReceivedOrder(String orderId) {
+    return readRecord(orderId, SavedOrder.class);
+  }
+
+  private CompletableFuture<?> storeRecords(List<Document> records) {
+    return writer.storeStates(database, records, RestoreProtocol.Mode.STREAM);
   }
 
   private String formatCheckpointName() {
     return linkId + "/" + term;
   }
 
-  private CompletableFuture<Document> readRecord(String name) {
-    return writer.readState(database, database.computeKey(HiddenIds.createId(PREFIX + name)));
+  private <T> CompletableFuture<Optional<T>> readRecord(String name, Class<T> type) {
+    return writer
+        .readState(database, database.computeKey(HiddenIds.createId(PREFIX + name)))
+        .thenApply(
+            stored ->
+                Optional.ofNullable(stored.getWinner())
+                    .map(leaf -> AdminJson.MAPPER.readValue(leaf.content().body(), type)));
   }
 
   /** The stem version removes the leaves of all earlier versions. */
-  private CompletableFuture<?> storeRecord(String name, long version, Object value) {
+  private Document createRecord(String name, long version, Object value) {
     byte[] id = HiddenIds.createId(PREFIX + name);
     byte[] body = AdminJson.MAPPER.writeValueAsBytes(value);
     Revision revision =
@@ -74,8 +84,7 @@ record StandbyRecords(StateWriter writer, DatabaseInfo database, String linkId, 
             new long[0],
             Archive.EMPTY,
             new Content(false, body, new byte[0]));
-    Document state =
-        new Document(database.computeKey(id), id, List.of(leaf), Covers.NONE, version, version - 1);
-    return writer.storeStates(database, List.of(state), RestoreProtocol.Mode.STREAM);
+    return new Document(
+        database.computeKey(id), id, List.of(leaf), Covers.NONE, version, version - 1);
   }
 }

@@ -48,10 +48,10 @@ public final class StandbyService {
         .erasures()
         .getLinkedOrders()
         .setStandbyAudit(
-            (link, auditIds) ->
+            (link, orders) ->
                 PeerProtocol.callPeer(
-                        peer, link, PeerProtocol.AUDIT_ORDERS, new PeerProtocol.AuditIds(auditIds))
-                    .thenApply(PeerProtocol.ErasedOrders::disksByAuditId));
+                        peer, link, PeerProtocol.AUDIT_ORDERS, new PeerProtocol.SavedOrders(orders))
+                    .thenApply(PeerProtocol.ErasedOrders::orders));
   }
 
   public PeerResponder getResponder() {
@@ -187,7 +187,7 @@ public final class StandbyService {
                   .readCheckpoint()
                   .thenCompose(
                       checkpoint -> {
-                        if (checkpoint.passCount() == 0) {
+                        if (!checkpoint.hasFirstCopy()) {
                           throw DatabaseException.createConflict(
                               "The standby of `%s` has not finished its first copy."
                                   .formatted(name));

@@ -5,16 +5,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.backup.ChangeStream;
 import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.erasure.SavedOrder;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
-import io.purgedb.model.Timelines;
 import io.purgedb.rule.Rule;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.shard.ShardPosition;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,7 @@ final class StreamPass implements ChangeStream.Target {
   private final LinkSession session;
   private final EventLoop loop;
   private final Set<RuleId> sentOrderIds = ConcurrentHashMap.newKeySet();
+  private final Set<SavedOrder> savedOrders = Collections.synchronizedSet(new LinkedHashSet<>());
   private final boolean isFirstPass;
 
   // Used on the loop.
@@ -43,26 +46,46 @@ final class StreamPass implements ChangeStream.Target {
     lastCheckpointNanos = loop.getNanos();
   }
 
+  /**
+   * The start time precedes the read of the settings, because the operator relies on it for both.
+   */
   static CompletableFuture<?> runPass(LinkSession session) {
-    return session
-        .callPeer(PeerProtocol.BEGIN_PASS, session.getSettings())
-        .thenComposeAsync(
-            checkpoint -> new StreamPass(session, checkpoint).sendChanges(),
-            task -> session.context().loop().execute(WorkClass.BULK, task));
+    EventLoop loop = session.context().loop();
+    return CompletableFuture.supplyAsync(loop::getEpochMillis, loop)
+        .thenCompose(
+            startMillis ->
+                session
+                    .context()
+                    .metadata()
+                    .readFromQuorum(session.database())
+                    .thenCompose(
+                        _ -> session.callPeer(PeerProtocol.BEGIN_PASS, session.getSettings()))
+                    .thenComposeAsync(
+                        checkpoint -> new StreamPass(session, checkpoint).sendChanges(startMillis),
+                        task -> loop.execute(WorkClass.BULK, task)));
   }
 
-  private CompletableFuture<Boolean> sendChanges() {
-    long startMillis = loop.getEpochMillis();
+  private CompletableFuture<Boolean> sendChanges(long startMillis) {
+    List<SavedOrder> earlierOrders = checkpoint.sentOrders();
     return new ChangeStream(session.context(), session.database(), this)
         .runPass(checkpoint.positions())
+        .thenCompose(
+            _ ->
+                earlierOrders.isEmpty()
+                    ? completedFuture(true)
+                    : session.callPeer(
+                        PeerProtocol.MARK_RECEIVED, new PeerProtocol.SavedOrders(earlierOrders)))
         .thenComposeAsync(
             _ ->
-                session.callPeer(PeerProtocol.STORE_CHECKPOINT, checkpoint.finishPass(startMillis)),
+                session.callPeer(
+                    PeerProtocol.STORE_CHECKPOINT,
+                    checkpoint.finishPass(startMillis).withOrders(savedOrders)),
             loop);
   }
 
   @Override
   public CompletableFuture<?> storeStates(List<Document> states) {
+    savedOrders.addAll(SavedOrder.selectFrom(states));
     return sendReceipts(states.stream().flatMap(state -> state.covers().orderIds().stream()))
         .thenCompose(
             _ ->
@@ -86,7 +109,9 @@ final class StreamPass implements ChangeStream.Target {
                 return completedFuture(true);
               }
               lastCheckpointNanos = loop.getNanos();
-              return session.callPeer(PeerProtocol.STORE_CHECKPOINT, checkpoint);
+              Set<SavedOrder> orders = new LinkedHashSet<>(checkpoint.sentOrders());
+              orders.addAll(List.copyOf(savedOrders));
+              return session.callPeer(PeerProtocol.STORE_CHECKPOINT, checkpoint.withOrders(orders));
             },
             loop);
   }
@@ -116,6 +141,6 @@ final class StreamPass implements ChangeStream.Target {
         .readState(
             database,
             database.computeKey(HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId)))
-        .thenApply(receipt -> Timelines.exportState(receipt, session.computeTimeline()));
+        .thenApply(session::exportState);
   }
 }

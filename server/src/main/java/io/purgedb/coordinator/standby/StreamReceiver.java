@@ -38,7 +38,7 @@ record StreamReceiver(LinkSession session) {
    */
   CompletableFuture<PeerProtocol.MissingChunks> findMissingChunks(
       Document owner, boolean isHandover) {
-    Document incoming = session.importState(owner);
+
     return session
         .context()
         .writer()
@@ -47,8 +47,9 @@ record StreamReceiver(LinkSession session) {
             stored -> {
               LongSet ids =
                   isHandover
-                      ? HandoverMerge.mergeStates(stored, incoming).collectChunkIds()
-                      : Chunks.collectIds(stored.merge(incoming));
+                      ? HandoverMerge.mergeStates(session.exportState(stored), owner)
+                          .collectChunkIds()
+                      : Chunks.collectIds(stored.merge(session.importState(owner)));
               ids.removeAll(Chunks.collectIds(stored));
               return new PeerProtocol.MissingChunks(
                   stored.computeRemovalDigest(), ids.toLongArray());

@@ -61,6 +61,7 @@ public final class BackupRoutes {
     routes.add(HttpMethod.GET, "/{db}/_backup", Access.BACKUP, this::readHeader);
     routes.add(HttpMethod.PUT, "/{db}/_backup/states", Access.BACKUP, this::readStates);
     routes.add(HttpMethod.PUT, "/{db}/_backup/chunk", Access.BACKUP, this::readChunk);
+    routes.add(HttpMethod.PUT, "/{db}/_reshard", Access.SERVER_ADMIN, this::beginReshard);
     routes.add(HttpMethod.GET, "/_restores", Access.SERVER_ADMIN, this::listRestores);
     routes.add(HttpMethod.PUT, "/_restores", Access.SERVER_ADMIN, this::beginRestore);
     routes.add(HttpMethod.PUT, "/_restores/deletion", Access.SERVER_ADMIN, this::finishDeletions);
@@ -244,8 +245,7 @@ public final class BackupRoutes {
         header.revsLimit(),
         selectSettings(header.properties()),
         parameters.getBoolean("replace", false),
-        Objects.requireNonNullElseGet(
-            parameters.findString("instance"), () -> UUID.randomUUID().toString()),
+        getInstanceId(parameters),
         new DatabaseState.Staging(
             RestorePhase.MERGING_REGISTRY,
             header.getBackupNumber(),
@@ -285,6 +285,21 @@ public final class BackupRoutes {
             header.databaseId(),
             LegalHoldRules.selectHolds(header.properties()))
         .thenApply(staging -> describeRestores(List.of(staging)));
+  }
+
+  private CompletableFuture<Response> beginReshard(Request request) {
+    DatabaseInfo database = request.getDatabase();
+    return restores
+        .beginReshard(
+            database,
+            request.getParameters().getInt("q", 0, 0, Integer.MAX_VALUE),
+            getInstanceId(request.getParameters()))
+        .thenApply(staging -> describeRestores(List.of(staging)));
+  }
+
+  private static String getInstanceId(Parameters parameters) {
+    return Objects.requireNonNullElseGet(
+        parameters.findString("instance"), () -> UUID.randomUUID().toString());
   }
 
   private CompletableFuture<Response> storeDocuments(DatabaseInfo staging, Request request) {

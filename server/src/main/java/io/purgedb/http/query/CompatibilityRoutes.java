@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Json;
@@ -26,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The small endpoints that CouchDB's clients expect, and the refusals of unsupported functions. */
 public final class CompatibilityRoutes {
-  public static final String PURGED_INFOS_LIMIT = "purged_infos_limit";
+  private static final String PURGED_INFOS_LIMIT = RestoreRules.PURGED_INFOS_LIMIT_PROPERTY;
   private static final int DEFAULT_PURGED_INFOS_LIMIT = 1000;
   private static final int MAX_PURGE_INFO_COUNT = 10_000;
   private static final int MAX_UUID_COUNT = 1000;

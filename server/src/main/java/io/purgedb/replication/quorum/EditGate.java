@@ -90,6 +90,14 @@ public final class EditGate {
     }
   }
 
+  void checkAcceptsStream(long databaseId) {
+    DatabaseState state =
+        hiddenLifecyclesById.getOrDefault(databaseId, DatabaseLifecycle.CREATED).state();
+    if (!(state instanceof DatabaseState.Staging staging && staging.phase().isReshard())) {
+      checkLinkPhase(databaseId, LinkPhase::acceptsStream);
+    }
+  }
+
   /** Keeps a delayed request of the peer cluster from changing a database in another phase. */
   void checkLinkPhase(long databaseId, Predicate<LinkPhase> isExpected) {
     DatabaseInfo database = linkedDatabasesById.get(databaseId);

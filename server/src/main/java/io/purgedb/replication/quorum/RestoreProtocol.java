@@ -204,7 +204,7 @@ public final class RestoreProtocol {
     ShardCopy copy = copies.getServingCopy(request.shard());
     long databaseId = request.shard().databaseId();
     switch (request.mode()) {
-      case STREAM -> gate.checkLinkPhase(databaseId, LinkPhase::acceptsStream);
+      case STREAM -> gate.checkAcceptsStream(databaseId);
       case PROMOTION -> gate.checkLinkPhase(databaseId, LinkPhase.PROMOTING::equals);
       case HANDOVER -> gate.checkLinkPhase(databaseId, LinkPhase::acceptsHandover);
       default ->

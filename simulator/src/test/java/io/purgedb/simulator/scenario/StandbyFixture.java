@@ -14,6 +14,7 @@ import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.coordinator.job.JobRunner;
@@ -59,6 +60,10 @@ final class StandbyFixture {
 
   record Services(
       SimulatedNode node, ErasureService erasures, BackupService backups, StandbyService standbys) {
+    LegalHoldService openHolds() {
+      return new LegalHoldService(backups.getContext().loop(), node.metadata, erasures);
+    }
+
     /** Resolves the name as the HTTP API does. */
     DatabaseInfo getDatabase() {
       ClusterMetadata state = node.metadata.readLatest().join();
@@ -77,11 +82,19 @@ final class StandbyFixture {
   final Set<String> droppedTexts = new TreeSet<>();
 
   StandbyFixture(long seed) {
+    this(seed, false);
+  }
+
+  StandbyFixture(long seed, boolean isPartitioned) {
     scheduler = new Scheduler(seed);
     random = scheduler.createRandom();
     east = new Region();
     west = new Region();
     west.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
+    if (isPartitioned) {
+      east.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
+      east.cluster.metadata.submit(new MetadataCommand.CreateDatabase(NAME, 3, true)).join();
+    }
   }
 
   /** Makes {@link #west} a complete standby of {@link #east}. */
@@ -187,7 +200,7 @@ final class StandbyFixture {
         .toList();
   }
 
-  static ErasureService.Scope selectBody(String body) {
+  static ErasureService.SelectorScope selectBody(String body) {
     return new ErasureService.SelectorScope(
         Selector.parseExact(JsonTrees.parse(createContent(body).body())));
   }
@@ -272,6 +285,21 @@ final class StandbyFixture {
               services ->
                   services.erasures().submitOrder(services.getDatabase(), scope, "test", "admin"))
           .id();
+    }
+
+    void placeHold(String id) {
+      runRequest(
+          services ->
+              services
+                  .openHolds()
+                  .placeHold(
+                      services.getDatabase(),
+                      new LegalHoldService.HoldRequest(
+                          "case", "test", "admin", true, List.of(id), null, null)));
+    }
+
+    void releaseHold() {
+      runRequest(services -> services.openHolds().releaseHold(services.getDatabase(), "case"));
     }
 
     void releaseOrder(String orderId) {

@@ -20,6 +20,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
+import io.purgedb.selector.Selector;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
 import java.util.List;
@@ -221,6 +222,75 @@ final class StandbyTest {
     assertThat(east.waitForState(orderId, Receipt.State.ERASED).unerasedDisks())
         .extracting(UnerasedDisk::cause)
         .containsExactly(UnerasedDisk.Cause.PEER_DETACHED);
+  }
+
+  @SeededTest
+  void legalHoldRetainsItsDocumentThroughBothKindsOfPromotion(long seed) {
+    startClusters(seed, "a");
+    east.placeHold("a");
+    String orderId = east.submitOrder(selectBody("first-a"));
+    east.waitForState(orderId, Receipt.State.HELD);
+    west.forcePromotion();
+    fixture.waitForStandby();
+    assertThatThrownBy(() -> west.purgeDocument("a")).hasMessageContaining("case");
+    east.runCommand(standbys -> standbys.promoteStandby(NAME));
+    assertThat(east.readBodies("a")).containsExactly("first-a");
+
+    east.releaseHold();
+    east.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(west.hasText("first-a")).isFalse();
+  }
+
+  @SeededTest
+  void matchOfALeavesOnlyOrderThatIsWrittenLaterReachesTheStandby(long seed) {
+    startClusters(seed, "a");
+    Selector selector = selectBody("first-a").selector();
+    east.cluster.network.isolate(2);
+    String orderId = east.submitOrder(new ErasureService.SelectorScope(selector, 10, true));
+    east.waitForState(orderId, Receipt.State.SAVED);
+    fixture.waitForStandby();
+    fixture.lossRate = 1;
+    east.cluster.network.heal();
+    fixture.pollUntil(
+        () ->
+            east.readReceipt(orderId).owed().stream()
+                .anyMatch(owed -> owed.task() == Obligation.Task.ERASE_STANDBY));
+    east.saveBody("b", "first-a");
+    healLink();
+    west.runCommand(standbys -> standbys.promoteStandby(NAME));
+
+    assertThat(west.readBodies("b")).containsExactly("first-a");
+  }
+
+  @SeededTest
+  void forcedPromotionKeepsAnOrderThatWaitedForANodeOfThePrimary(long seed) {
+    startClusters(seed, "a");
+    east.cluster.nodes.get(2).crashProcess();
+    String orderId = east.submitOrder(selectBody("first-a"));
+    east.waitForState(orderId, Receipt.State.SAVED);
+    fixture.waitForStandby();
+    fixture.waitForStandby();
+    fixture.lossRate = 1;
+    west.forcePromotion();
+
+    west.waitForState(orderId, Receipt.State.ERASED);
+  }
+
+  @SeededTest
+  void handoverPurgesNoDocumentUnderALegalHold(long seed) {
+    startClusters(seed, "a");
+    fixture.lossRate = 1;
+    west.forcePromotion();
+    west.placeHold("a");
+    east.purgeDocument("a");
+    fixture.lossRate = 0;
+    fixture.waitUntil(() -> east.hasPhase(LinkPhase.UNRESOLVED::equals));
+    east.runCommand(standbys -> standbys.resolveHandover(NAME, new Resolution(Set.of(), true)));
+    assertThat(west.readBodies("a")).containsExactly("first-a");
+
+    west.releaseHold();
+    east.runCommand(standbys -> standbys.resolveHandover(NAME, Resolution.NONE));
+    assertThat(west.readBodies("a")).isEmpty();
   }
 
   @SeededTest

@@ -78,6 +78,11 @@ public final class TestCluster implements AutoCloseable {
         cluster -> cluster.startServers(options));
   }
 
+  /** Starts a cluster with the same {@link ClusterOptions} in the subdirectory {@code name}. */
+  public TestCluster startSecondCluster(String name) {
+    return startCluster(directory.resolve(name), requireNonNull(options));
+  }
+
   private static TestCluster startCluster(TestCluster cluster, Consumer<TestCluster> starter) {
     try {
       starter.accept(cluster);

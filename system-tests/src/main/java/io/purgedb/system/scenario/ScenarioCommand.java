@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       HotDocumentScenario.class,
       ClinicsScenario.class,
       TopologyScenario.class,
+      RegionsScenario.class,
       UpgradeScenario.class,
       RollingUpgradeScenario.class,
       RecordCommand.class,
