@@ -65,3 +65,4 @@ One profile of 106 µs on `plain`:
 
 The Java code probably waits mostly for memory; the guest has no hardware counters to confirm it. A request allocated 20 KB before the cache, so the requests in flight on one
 worker fill its 2 MB L2 cache. Halving the total needs a request path with far fewer objects and futures, and cheaper indexing.
+[An attempt at the former](request-cpu-cache-misses.md) gained nothing.
