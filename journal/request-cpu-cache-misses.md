@@ -5,7 +5,7 @@
 ## Method
 
 *Busy* is three nodes of 2 workers and the generator on 8 vCPUs of a loaded machine, with 300,000 `plain` documents. Each node ran a different variant in an open loop
-under async-profiler, and a figure omits the compiler. Equal nodes differ by about 2%. *Idle* is the machine of `docs/performance.md`, where all nodes
+under async-profiler, and a figure omits the compiler. Equal nodes differ by up to 5%. The first two changes were measured with polls 3 ms apart. *Idle* is the machine of `docs/performance.md`, where all nodes
 switched between settings every 3.3 s within one run. Busy rows are single runs, and idle rows two.
 
 ## The machine
@@ -29,7 +29,7 @@ The guest has no hardware counters to confirm that.
 | Change | µs without and with it | Decision |
 |---|---|---|
 | Callbacks instead of futures in `Rpc` and `QuorumRead`; no encoder object for each message | 235.4, 237.5; `Rpc` itself 7.4, 6.4 | A tie. Kept for its smaller classes |
-| One object for a point request and for a received proposal; no iterators, slices and digest arrays in the codecs; precomputed route properties | 237.5, 234.9 | A tie. Kept. With the row above, these paths allocate 14.9 instead of 16.4 KB, of 29 KB in all |
+| One object for a point request and for a received proposal; no iterators, slices and digest arrays in the codecs; precomputed route properties | 237.5, 234.9 | A tie. Kept. With the row above, these paths allocate 14.8 instead of 16.4 KB, of 29 KB in all |
 | Responses sent past Netty's pipeline, and shards looked up in primitive maps | 217.4, 220.9; sending 18.3, 17.2 | Rejected |
 | `DocumentCache` with 4,096 slots | 220.9, 220.1; the collector 3.8, 5.2 | Rejected |
 | All responses of an iteration written at its end | 254.2, 257.6 | Rejected |

@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Starts the queries of a loaded node at multiples of a period on its clock. They then share their
- * barriers, their index batches and the cache misses of their code. See journal/request-cpu-cache-misses.md.
- * Thread-safe.
+ * barriers, their index batches and the cache misses of their code. See
+ * journal/request-cpu-cache-misses.md. Thread-safe.
  */
 record QueryPacer(RequestSlots reads, RequestSlots queries, int workerCount) {
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(8);

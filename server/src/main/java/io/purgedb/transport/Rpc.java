@@ -468,8 +468,15 @@ public final class Rpc implements Network.Listener {
     }
 
     private <T> boolean sendMessage(int kind, Codec<T> codec, T body) {
-      return sender.sendMessage(
-          peer.nodeId, kind, callId, registration.method().id(), workClass, codec, body);
+      try {
+        return sender.sendMessage(
+            peer.nodeId, kind, callId, registration.method().id(), workClass, codec, body);
+      } catch (RuntimeException defect) {
+        // A halt would stop every copy that the caller tries. No state has changed.
+        LOGGER.error(
+            "A response of method {} could not be encoded", registration.method().id(), defect);
+        return false;
+      }
     }
   }
 }

@@ -52,8 +52,8 @@ final class QuorumRead implements PeerHealth.Watcher {
   /** Only a read that has outlasted the hedge delay times its local call. */
   private boolean isLate;
 
-  /** Whether the callback has run, or belongs to a repair. */
-  private boolean isFinished;
+  private boolean isRepairing;
+  private boolean isComplete;
 
   /**
    * @param order the copy indexes in the order in which they are asked
@@ -111,7 +111,7 @@ final class QuorumRead implements PeerHealth.Watcher {
 
   @Override
   public boolean isFinished() {
-    return isFinished;
+    return isRepairing || isComplete;
   }
 
   @Override
@@ -181,9 +181,16 @@ final class QuorumRead implements PeerHealth.Watcher {
 
   /** Only the second copy is asked for a digest, so one of two copies returned {@code document}. */
   private void completeRead(@Nullable Document document) {
-    if (!isFinished) {
-      isFinished = true;
+    if (!isComplete) {
+      isComplete = true;
       callback.onSuccess(Objects.requireNonNull(document));
+    }
+  }
+
+  private void failRead(DatabaseException error) {
+    if (!isComplete) {
+      isComplete = true;
+      callback.onFailure(error);
     }
   }
 
@@ -242,7 +249,7 @@ final class QuorumRead implements PeerHealth.Watcher {
 
   /** A repair transfers full histories, so the reads of a hot document share one. */
   private void startRepair() {
-    isFinished = true;
+    isRepairing = true;
     Futures.attachCallback(
         context.loop(),
         repairs.joinOperation(
@@ -252,7 +259,7 @@ final class QuorumRead implements PeerHealth.Watcher {
                 new ReadRepair(
                         context, replicaSet, request.key(), request.id(), startNanos, repaired)
                     .start()),
-        callback);
+        Callback.create(this::completeRead, this::failRead));
   }
 
   private final class CopyCall implements Callback<ReadResponse> {
