@@ -38,6 +38,8 @@ The guest has no hardware counters to confirm that.
 | New queries start every 8 or 16 ms (busy, all nodes at once, four and three alternations) | 304, 295 and 270, 260 | Kept as `QueryPacer`, with 8 ms. Its conditions were added afterwards, and not measured by themselves |
 | New writes also start every 2 or 4 ms | 295, 304 and 260, 260 | Rejected |
 
+Not measured by themselves: `PeerHealth` drops finished watchers early, and the four readers of JSON bytes skip strings with one `JsonTokenizer`.
+
 ## The cost at 70% load
 
 A loop uses spare time for smaller batches instead of sleeping. The idle machine's servers took 12.3 cores at 70% load and about 13 in the closed loop, and the busy
