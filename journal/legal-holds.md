@@ -40,4 +40,4 @@ The purge of retained targets is a job of its own. As a step of the order it wou
 `bin/simulate --holds` lets any number of nodes miss a saved hold, which is more than the metadata group permits. Before scans were compared with the order's version of the holds, 10 of 179 seeds lost a held document.
 `LegalHoldTest` scripts the stale copies and the restores, and each of the four `HoldMutations` makes one of its tests fail.
 
-**Not done.** Counts and facets come from the indexes, which know no holds, so they include documents whose reads are blocked.
+**Not done.** The indexes know no holds, so `total_hits` includes documents whose reads are blocked. Facets first did too, and an independent test by a model read a blocked value from their labels. They now get 403, as reductions do.

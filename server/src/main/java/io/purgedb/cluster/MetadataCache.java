@@ -55,7 +55,7 @@ final class MetadataCache {
             return new StoredState(state.version(), state);
           });
 
-  /** A change that drops no database and no index, which the file would have to erase. */
+  /** A change that drops no database, index or legal hold, which the file would have to erase. */
   private static final class AppendedDelta implements StateFile.ChangeCodec<StoredState> {
     @Override
     public byte @Nullable [] encodeChange(StoredState previous, StoredState next) {
@@ -88,7 +88,10 @@ final class MetadataCache {
       return previous != null
           && (next == null
               || next.id() != previous.id()
-              || !next.indexes().containsAll(previous.indexes()));
+              || !next.indexes().containsAll(previous.indexes())
+              || !next.properties()
+                  .keySet()
+                  .containsAll(LegalHoldRules.selectHolds(previous.properties()).keySet()));
     }
   }
 

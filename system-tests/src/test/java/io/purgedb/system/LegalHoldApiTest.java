@@ -37,7 +37,7 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
     sendRequest(
         "PUT",
         "_design/search",
-        "{'nouveau':{'text':{'fields':['*']}},'options':{'partitioned':false}}",
+        "{'nouveau':{'text':{'fields':['*'],'value_fields':{'patient':'string'}}},'options':{'partitioned':false}}",
         201);
     sendRequest("PUT", "c1:a", "{'patient':'p1','year':2020}", 201);
     sendRequest("PUT", "c1:b", "{'patient':'p1','year':2010}", 201);
@@ -158,6 +158,8 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
     assertThat(sendRequest(nurse, "GET", "_partition/c1/_changes", null, 200).required("results"))
         .isEmpty();
     sendRequest(nurse, "GET", "_design/report/_view/patients?group=true", null, 403);
+    sendRequest(
+        nurse, "GET", "_design/search/_nouveau/text?q=*:*&counts=%5B%22patient%22%5D", null, 403);
     sendRequest(owner, "GET", "c1:a", null, 200);
 
     sendRequest(owner, "DELETE", "_legal_holds/case", null, 401);

@@ -81,6 +81,10 @@ public final class SearchCoordinator {
     query = Query.parse(options.text(), analyzer);
     order = options.resolveOrder(analyzer.getValueFields());
     facets = options.resolveFacets(analyzer.getValueFields());
+    if (!facets.isEmpty() && database.getHolds().mayBlockReadsIn(options.partition())) {
+      throw DatabaseException.createForbidden(
+          "A legal hold blocks reads, and `counts` and `ranges` cannot omit its documents. Use `_aggregate`.");
+    }
     SearchBookmark start =
         bookmark == null ? null : SearchBookmark.decode(bookmark, indexId, query, order);
     after = start == null ? null : start.position();

@@ -11,7 +11,7 @@ const WINDOW_MILLIS = 60_000;
 const BUCKET_LINE =
   /^purgedb_http_request_duration_seconds_bucket\{method="(.+)",route="(.+)",le="(.+)"\} (\S+)$/gm;
 /** The routes that this page and monitoring poll. */
-const POLLING_ROUTE = /^\/(_cluster|_node|_utils|_up$|\{db\}\/_erasures$)/;
+const POLLING_ROUTE = /^\/(_cluster|_node|_standbys$|_utils|_up$|\{db\}\/_erasures$)/;
 
 /** @type {Sample[]} */
 let samples = [];

@@ -5,25 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.LegalHoldRules;
-import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
-import io.purgedb.rule.HoldScope;
-import io.purgedb.rule.LegalHold;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Scripts the races of legal holds that the random simulation reaches rarely or never. */
 class LegalHoldTest extends RestoreTestBase {
   private static final Selector SELECTOR = Selector.parseExact(MATCH.getBytes(UTF_8));
+
+  private int holdNodeId;
 
   @SeededTest
   void copiesThatLackAHoldAdmitNoPurge(long seed) {
@@ -66,34 +66,45 @@ class LegalHoldTest extends RestoreTestBase {
   @SeededTest
   void orderDefersTheMatchesOfCopiesThatLackAHold(long seed) {
     startCluster(seed);
-    Revision revision = saveDocument("a", null, MATCH);
-    saveDocument("b", null, MATCH);
-    cluster.nodes.forEach(node -> node.metadata.setConnected(false));
-    LegalHold hold =
-        new LegalHold(
-            "case",
-            "",
-            "",
-            "",
-            false,
-            1,
-            HoldScope.createForIds(cluster.getDatabase().hashKey(), List.of("a")));
-    cluster
-        .metadata
-        .submit(
-            new MetadataCommand.SetDatabaseProperty(
-                cluster.getDatabase().id(),
-                LegalHoldRules.PROPERTY_PREFIX + "case",
-                hold.formatJson()))
-        .join();
+    // The first copy of this shard scans it, and its node runs the batch.
+    DatabaseInfo database = cluster.getDatabase();
+    int shardIndex = (int) (database.id() % database.getShardCount());
+    SimulatedNode staleNode = cluster.nodes.get(database.placement().get(shardIndex).getFirst());
+    List<String> ids =
+        IntStream.range(0, 100)
+            .mapToObj(String::valueOf)
+            .filter(
+                id ->
+                    database.getShard(database.computeKey(id.getBytes(UTF_8))).index()
+                        == shardIndex)
+            .toList();
+    Revision revision = saveDocument(ids.get(0), null, MATCH);
+    saveDocument(ids.get(1), null, MATCH);
+    staleNode.execute(() -> fixture.getErasures(staleNode));
+    staleNode.metadata.setConnected(false);
+    SimulatedNode node = cluster.nodes.get((staleNode.id + 1) % 3);
+    holdNodeId = node.id;
+    placeHold("case", ids.get(0));
     scheduler.schedule(
-        Duration.ofSeconds(3).toNanos(),
-        () -> cluster.nodes.forEach(node -> node.metadata.setConnected(true)));
+        Duration.ofSeconds(20).toNanos(), () -> staleNode.metadata.setConnected(true));
 
-    Receipt receipt = fixture.waitForState(saveSelectorOrder(), Receipt.State.HELD);
+    String orderId =
+        scheduler
+            .await(
+                node.call(
+                    () ->
+                        fixture
+                            .getErasures(node)
+                            .submitOrder(
+                                cluster.getDatabase(),
+                                new ErasureService.SelectorScope(SELECTOR),
+                                "",
+                                "")))
+            .id();
+    Receipt receipt = fixture.waitForState(orderId, Receipt.State.HELD);
 
-    assertThat(readRevisions("a")).containsExactly(revision);
-    assertThat(readRevisions("b")).isEmpty();
+    assertThat(readRevisions(ids.get(0))).containsExactly(revision);
+    assertThat(readRevisions(ids.get(1))).isEmpty();
     assertThat(receipt.retainedCount()).isEqualTo(1);
     assertThat(receipt.legalHolds()).containsExactly("case");
   }
@@ -177,7 +188,7 @@ class LegalHoldTest extends RestoreTestBase {
   }
 
   private <T> T callHoldService(Function<LegalHoldService, CompletableFuture<T>> request) {
-    SimulatedNode node = cluster.nodes.getFirst();
+    SimulatedNode node = cluster.nodes.get(holdNodeId);
     return scheduler.await(
         node.call(
             () ->
