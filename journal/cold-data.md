@@ -79,5 +79,5 @@ Temporary counters gave the sources in MB/s, for three nodes with 400,000 docume
 | Indexes, in a period without a large merge | 0.8 | 1.6 |
 
 The file system adds up to 4 KiB for the inode in each of about 1,400 syncs a second. New records and the eraser alone take 4.5 bytes for each client byte,
-so 5 is out of reach with any compaction or index. Zeroing and preallocation, the first suspects, are small.
+so 5 leaves no room for compaction, padding and indexes. Zeroing and preallocation, the first suspects, are small.
 On large logs, snapshots and their erasure add up to about half of the log's bytes (calculated). A longer interval would lengthen restarts in proportion, and was not tried.

@@ -45,12 +45,13 @@ That is less than the model's gain. The probable cause is that rounds of 1 MiB w
 CPU for each update was equal in the first pair, and 22% higher in the second.
 
 In [`cold`](cold-data.md#one-million-documents) on 1M documents, a node's files shrank from 2,620-2,710 to 2,190-2,200 MB, and the device's writes rose from 68-75 to 72-87 MB/s.
-Those builds also differ in their indexes and commit interval. On 400,000 documents the stores alone shrank from 722 to 535 MB.
+Those builds also differ in their indexes and commit interval. On 400,000 documents the stores alone shrank from 722 to 535 and 557 MiB.
 So the gain was spent on space. Log order at 1.35 was only modelled.
 
 ## Costs
 
 - Headers stay up to 20 times as long as bodies did, if nearly all updates go to a few documents. The eraser would read them all before it reaches a document's first body.
   Compaction therefore returns to log order once the log's positions exceed three times its size. A chain is then up to about five times as long as before, but
-  its stripped records need no write. The erasure time of such a chain was not measured.
+  its stripped records need no write. With 600,000 cached documents and 1.8M updates of 65 of them, the erasure of the one with half of the updates
+  took 2.6 s instead of 3.7 s, and an update appended 4,017 bytes instead of 5,633 (one run each). An uncached chain was not measured; its reads now fetch 128 KiB backward.
 - Replay without a snapshot, the scrubber and `_compact` also read those headers.
