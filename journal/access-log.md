@@ -13,4 +13,7 @@ Only the choices were built.
 **Cost.** Three nodes of 2 workers on 9 cores of a machine at load 70, 200,000 documents, the plain workload in a closed loop, alternating steps of 10 s:
 147, 139 and 109 us for each request without the log, and 126, 133 and 137 with it. The noise exceeds the budget, so this shows neither that it is met nor that it is missed.
 
+A profile resolves it. Three nodes of 2 workers and the generator on 8 cores, 200,000 documents, the main workload in a closed loop at 23,000 to 24,000 requests a second, three profiles of about 30,000 samples:
+the recorder and the writer had 4.3%, 4.1% and 4.1% of the samples outside the JIT compiler. That omits the garbage collection and the kernel's write-back that they cause.
+
 **Limits.** A search scans the files. The entries of purges and of refused callers are not bounded while the log is unwritable.

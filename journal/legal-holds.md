@@ -38,6 +38,9 @@ The purge of retained targets is a job of its own. As a step of the order it wou
 ## Evidence
 
 `bin/simulate --holds` lets any number of nodes miss a saved hold, which is more than the metadata group permits. Before scans were compared with the order's version of the holds, 10 of 179 seeds lost a held document.
-`LegalHoldTest` scripts the stale copies and the restores, and each of the four `HoldMutations` makes one of its tests fail.
+`LegalHoldTest` scripts the stale copies and the restores, and each of the four `HoldMutations` makes one of its tests fail. The first two versions of one test passed under their mutation, because no stale node ran the batch.
+The final protocol passes 3,300 seeds, or 37 simulated hours.
+
+In the [profiles of the access log](access-log.md), `HoldSet` had under 0.02% of the samples without a hold, and 0.8% in one profile with a selector hold that matched nothing.
 
 **Not done.** The indexes know no holds, so `total_hits` includes documents whose reads are blocked. Facets first did too, and an independent test by a model read a blocked value from their labels. They now get 403, as reductions do.
