@@ -66,6 +66,17 @@ final class DatabaseScanner {
     }
   }
 
+  /** Makes receipts say that the repository {@code location} has the purges before this scan. */
+  void reportRepository(String location) throws IOException, InterruptedException {
+    String query =
+        "?time="
+            + header.time().getEpochSecond()
+            + "&location="
+            + ApiClient.encodeComponent(location);
+    Retries.callWithRetries(
+        () -> client.sendBytes("PUT", path + "/repository" + query, new byte[0]));
+  }
+
   /** Passes every state that was saved before the call, or a newer one, at least once. */
   void scanStates(StateScan.Scope scope, PageConsumer consumer)
       throws IOException, InterruptedException {

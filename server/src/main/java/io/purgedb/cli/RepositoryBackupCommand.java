@@ -87,6 +87,7 @@ final class RepositoryBackupCommand implements Callable<Integer> {
           Retries.callWithRetries(() -> client.getJson("/")).required("uuid").asString();
       writeBackup(repository, scanner, serverId + "/" + scanner.getHeader().databaseId());
       scanner.reportCompletion(false);
+      scanner.reportRepository(options.formatAbsoluteLocation());
       return 0;
     }
   }

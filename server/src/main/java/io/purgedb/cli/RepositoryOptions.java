@@ -24,6 +24,12 @@ final class RepositoryOptions {
       description = "Holds the repository's key. Repeat it to keep several copies.")
   List<Path> keyDirectories = new ArrayList<>();
 
+  String formatAbsoluteLocation() {
+    return location.startsWith("s3:")
+        ? location
+        : Path.of(location).toAbsolutePath().normalize().toString();
+  }
+
   ObjectStore openStore() throws IOException {
     Path directory = Path.of(location).toAbsolutePath().normalize();
     if (keyDirectories.stream()

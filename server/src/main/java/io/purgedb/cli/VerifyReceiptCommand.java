@@ -246,6 +246,7 @@ final class VerifyReceiptCommand implements Callable<Integer> {
             "standing_scope",
             "released_at",
             "released_by",
+            "repositories",
             "unerased_disks")
         .filter(receipt::hasNonNull)
         .forEach(name -> System.out.println("  " + name + ": " + receipt.get(name)));

@@ -30,6 +30,7 @@ public final class LinkRules {
   public static boolean isMirrored(String name) {
     return RestoreRules.SETTINGS.contains(name)
         || name.startsWith(LegalHoldRules.PROPERTY_PREFIX)
+        || name.startsWith(RepositoryProperties.PREFIX)
         || name.equals(DETACHED_PEER_PROPERTY);
   }
 

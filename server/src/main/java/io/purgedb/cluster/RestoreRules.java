@@ -294,6 +294,7 @@ public final class RestoreRules {
     if (replaced != null) {
       properties.compute(
           LinkRules.DETACHED_PEER_PROPERTY, (key, _) -> replaced.properties().get(key));
+      properties.putAll(RepositoryProperties.selectProperties(replaced));
       // Rights that were revoked since the backup stay revoked.
       properties.compute(
           DatabaseInfo.SECURITY_PROPERTY, (key, _) -> replaced.properties().get(key));

@@ -62,9 +62,15 @@ class RepositoryTest extends BackupTestBase {
       Files.copy(file, copy.resolve(file.getFileName()));
     }
 
-    waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
+    String receiptPath = submitOrder(Map.of("patient", "p1"));
+    waitForReceipt(receiptPath, "erased");
     sendRequest("POST", "_purge", Map.of("purged", "*", "tree", List.of(purgedLeaf)), 201);
     String time = parseTime(runCommand(0, "backup", name));
+    JsonNode listed = sendRequest("GET", receiptPath, null, 200).at("/repositories/0");
+    assertThat(listed.path("location").asString()).isEqualTo(location);
+    assertThat(listed.path("purged_through").asString()).isEqualTo(time);
+    sendRequest("DELETE", "_backup/repository?location=" + location, null, 200);
+    assertThat(sendRequest("GET", receiptPath, null, 200).has("repositories")).isFalse();
 
     assertThat(decryptRepository())
         .contains("KEPT", "first", "second")

@@ -3,6 +3,7 @@ package io.purgedb.http.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
@@ -10,6 +11,7 @@ import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.http.device.DeviceRegistry;
 import io.purgedb.model.Partition;
 import io.purgedb.runtime.EventLoop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;
@@ -37,6 +39,11 @@ public final class ReceiptExporter {
         .put(
             ReceiptSigner.DIGEST_KEY_MEMBER,
             DigestKey.deriveForOrder(database.hashKey(), receipt.id()).formatHex());
+    List<RepositoryProperties.Repository> repositories =
+        RepositoryProperties.listRepositories(database);
+    if (!repositories.isEmpty()) {
+      json.set("repositories", AdminJson.MAPPER.valueToTree(repositories));
+    }
     return addDeviceCount(json, database, receipt)
         .thenComposeAsync(_ -> loop.offload(() -> signer.signReceipt(json)), loop);
   }
