@@ -59,3 +59,7 @@ In a closed loop of `clinical`, a profile attributed 8 of 245 µs for each reque
 instead of one for each level, then lowered that part from 4.8 to 2.6 µs for each document in a microbenchmark (busy machine).
 A `plain` document has few fields. The cost grows with the number of short values, and was not measured for documents with hundreds.
 The first order with a field still rewrites the logs before it is `erased`.
+
+`bin/scenario backup --workers 4 --rate 16300` on 32 idle vCPUs saved a first order for 10 documents in 592 ms among 200,000, and in 662 ms among 2M (one run each).
+
+The default index exposed a defect: a new index ignored the purged keys that were already in memory, so half a million of them waited for its regular pass. It now counts from the cold keys.

@@ -48,3 +48,19 @@ Merges took a quarter of their time and indexing a tenth. The large run was not 
 ## The states of a copy
 
 `CopyState` replaces five booleans and a separate map of recovery phases. The role in a move, the notice of expiry and the loss guard stay separate: each is durable by itself, and combines with every step of a recovery.
+
+## More steps, and no indexing, in a rebuild
+
+One run each of `bin/scenario rebuild --documents 2000000 --workers 4 --rate 16300` at `12345f28`, on 32 vCPUs, with two patches that were not kept. The disk writes 1.6 GB/s.
+
+| Variant | Converged, s | MB/s | Read p99, worst second | Target's workers, 5 s in | Peak of disk writes, MB/s | Steal time, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Unchanged: 8 steps | 31.1 | 96 | 30 ms | 97% | 616 | 93 |
+| 32 steps | 21.8 | 138 | 9.5 ms | 99% | 1,263 | 22 |
+| 32 steps, and no indexing while a copy recovers | 25.1 | 120 | 11 ms | 84% | 913 | 1 |
+
+The guess was that commits limit the rate. But the target's loops are saturated in every variant, and the disk is busy for only about a third of the time.
+The rest is presumably indexing, which the scenario includes, and which postponing does not shorten. In a profile with 400,000 documents, the compiler took 31% of the target's CPU, indexing 18%, merges 10%, and the zeros of new segments 7%.
+
+32 steps were not kept: the steal time may explain their gain, and each step can hold a document of the maximum size without a reservation.
+400 MB/s leaves four workers 15 µs for each document, less than indexing takes. It needs a transfer of index segments, whose ordinals differ between copies, or indexing on other cores.

@@ -18,6 +18,32 @@ After the first step, 84% of the workers' time was in `Replication.updateCopies`
 | A ring of former states, or of changed names? | Names. 1,024 states of 10,000 references each take 80 MB |
 | Append always? | Only from 16 KiB. A small file is cheap to rewrite, and its damage never looks like a torn append |
 
-**Remaining.** With 10,000 idle databases (40,000 copies for each worker), read p99 was 277 ms and the metrics took 4.6 s. Periodic tasks visit every copy without yielding:
-`SegmentStore.runMaintenance`, `ChunkMaintenance.checkCopies`, `Compactor.runStep` and `RollbackWitnesses`. A deletion, a move, or a change of nodes or cluster properties still visits every copy,
-and a deletion or an index change rewrites the files. Every message holds all nodes and cluster properties.
+## Idle copies
+
+With 10,000 idle databases a worker has 40,000 copies. Periodic tasks visited all of them in one task each.
+
+| Task | Share of an idle node's CPU | Change |
+|---|--:|---|
+| Registry jobs, the eraser, and the sums of compaction and snapshots | 26% | `ShardActivity` lists the copies with unfinished work, and keeps the sums of the others |
+| The test for intact peers | 8% | It tests the busy copies, and each distinct replica set once |
+| Index polls, and the check of chunks | 7% and 6% | A bounded number of idle ones in each period (`RoundRobin`) |
+| The counter of the witnesses | 4% | A count of changes replaces the sum of all sequences |
+
+Each store could instead have woken its indexes. But an index also has deadlines of its own, so that needs a timer queue too, and a missed wake-up would delay an erasure for ever.
+
+Single runs on three nodes of 2 workers and 8 reserved cores, with a profiler and 500 reads a second. The control is an echo in the client, whose p99 was 2 to 4 ms when idle, and 18 to 29 ms during the creation.
+
+| Read p99, ms | Before | Idle copies skipped | Deletions too |
+|---|--:|--:|--:|
+| Without the databases | 9.8 | 29 | 7.1 |
+| During their creation (and its seconds) | 352 (64) | 82 (51) | 64 (54) |
+| Idle (and the cores of all nodes) | 254 (2.4) | 6.1 (0.75) | 3.9 (0.58) |
+| During scrapes of the metrics (and the seconds of one) | 429 (3.3) | 14 (1.2) | 13 (1.0) |
+| During three deletions | 1,777 | 2,168 | 32 |
+| The 8 s after the kill of a node, and the next 10 s | Not run | 362, 5.4 | 3.1, 5.1 |
+
+The first attempt at deletions dropped only the copies of that database, and still had 1,287 ms. A deletion also sets a cluster property, and any change of those visited every copy. Only the registered store matters to a copy.
+That run also had 225 ms after the kill, so the last column may be luck: the loss or return of a peer still visits every link once.
+
+**Remaining.** A move, a change of nodes and the probe of `status` visit every copy in one task. A deletion or an index change rewrites the files. Every message holds all nodes and cluster properties.
+An empty copy takes about 14 KB of heap.

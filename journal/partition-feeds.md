@@ -67,3 +67,22 @@ Socket writes remain the largest cost. In the 2 s around a kill, the JIT compile
 - After a restore, an id with covers and no leaf counted as wholly purged, so a device removed the last instance of a later document. `_purge_diff` now reports `lost`, or `refused` for a later root.
   RxDB keeps no history, so it cannot recognize a later root.
 - The PouchDB helper fetched the server's leaves after the purge, and never repeated a failed fetch. It now fetches first.
+
+## The cost of a feed
+
+One run each of `bin/scenario clinics --documents 200000 --read-rate 1000 --phase-seconds 20 --idle-seconds 10`, with one write a second for 20 feeds, as at full size.
+Three nodes of 2 workers shared 8 reserved cores with the clients. Each feed has a heartbeat of 10 s, and half are longpolls. Heap and CPU are sums of all nodes.
+
+| | 1,680 feeds | 16,800 | Each further feed | 33,000 on one node, **extrapolated** |
+|---|--:|--:|--:|--:|
+| Heap above that without feeds | 14.6 MB | 140.7 MB | 8.3 KB | 280 MB |
+| Cores, idle (0.17 without feeds) | 0.61 | 0.96 | 23 µs/s | 0.8 |
+| Cores, with the writes and reads | 2.31 | 4.17 | 123 µs/s | 4.1 |
+| Delivery p99; read p99; echo p99, ms | 26; 10; 4.1 | 72; 25; 3.4 | | |
+| Read p99 with a killed node, ms | 12 | 272 | | |
+
+The third row includes the writes, and overstates the cost: a lightly loaded node wakes a thread for each row, and the earlier runs carried six times these rows on 12 workers.
+No feed missed a change. The larger run misses both read limits on this small machine.
+
+Heap is linear, so nothing was changed. A review for work that grows with the number of feeds found only the accepting thread's count of open files, at most once a second, and a subscription's pass over its own waiters every 2 s.
+Whether 33,000 reconnections at once keep reads within 50 ms remains unknown.

@@ -19,3 +19,7 @@ The count omits the seconds that overlap a node's own restart.
 
 **Not covered.** A node of the former release that joins during a raise keeps its connections until it restarts. No test changes the format of the metadata or of an index.
 A release that adds a level must pass `FeatureLevelService.getLevel` to its encoders; this one has no such encoder.
+
+**Under load.** One run with `--documents 200000 --rate 8150`, a replica set's share of the target, had three nodes of 2 workers and the generator on 8 reserved cores. None of 790,046 requests through running nodes failed, and the copies were identical.
+Read p99 was 100 to 136 ms, and 315 ms in the worst second; no control was recorded. The scenario restarts each node as soon as `safe-to-stop` permits, while the previous one still compiles.
+It first failed because its patch named a line that had moved to `MessageSender`.
