@@ -44,4 +44,4 @@ One run of `bin/scenario backup --documents 2000000 --workers 4 --rate 16300` at
 Both overlap the rewrite that the scenario's first order causes, and the three nodes share one disk of 1.6 GB/s with the repository. A restore at 400 MB/s would write over 2.4 GB/s to it, because new segments are zeroed first.
 
 **Open.** The target of 400 MB/s is missed. All pages pass through one node, and each copy indexes while it restores, which was 29% of a node's CPU in a profile.
-The purges failed in another database, with a p99 of 10 s. Their cause was not found, and it is unknown whether the former concurrency had it too.
+The purges failed in another database, with a p99 of 10 s. Their cause was not confirmed: only purges failed, which suggests the refusal for an overdue eraser. It is unknown whether the former concurrency had it too.
