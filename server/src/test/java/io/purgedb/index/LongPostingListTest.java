@@ -16,6 +16,34 @@ class LongPostingListTest {
   private static final int DOCUMENT_COUNT = 60_000;
   private static final int RARE_WORD_COUNT = 20_000;
 
+  @Test
+  void phrasesAreExactWhenTheySkipWithinPagesOfBitmaps() {
+    IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(2000, 1 << 20, 1000));
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> texts = new ArrayList<>();
+    for (int number = 0; number < 2500; number++) {
+      StringBuilder text = new StringBuilder();
+      for (int count = random.nextInt(1, 20); count > 0; count--) {
+        // Each letter is half as frequent as the previous one.
+        text.append((char) ('a' + Integer.numberOfTrailingZeros(random.nextInt() | 256)))
+            .append(' ');
+      }
+      texts.add(text.toString());
+      fixture.write("d" + number, texts.getLast());
+    }
+    fixture.scheduler.runUntil(
+        () -> fixture.getStatus(IndexFixture.TEXT_INDEX).segmentCount() == 1);
+
+    for (char first = 'a'; first <= 'i'; first++) {
+      for (char second = 'a'; second <= 'i'; second++) {
+        String phrase = first + " " + second;
+        assertThat(fixture.countHits('"' + phrase + '"'))
+            .as(phrase)
+            .isEqualTo(texts.stream().filter(text -> text.contains(phrase)).count());
+      }
+    }
+  }
+
   /** The rare words cover every document, and so the first and last posting of every page. */
   @Test
   void conjunctionsAreExactOnPagesOfBitmapsAndOfDifferences() {
