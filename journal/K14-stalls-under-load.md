@@ -10,3 +10,5 @@ Two more runs of `large-unread-gets`, at a load average near 100 on 32 cores, ha
 "The node is overloaded": 3,000 clients that repeat a read of 4 MiB exceed the admission limit of point reads, which cannot know a document's size. The first run's collector logs had no allocation stall. No fix was tried.
 
 **Test.** `KnownLoadIssueTest` has these scenarios, and the missed latencies of K12, as expected failures. It needs an idle machine, so CI skips it, and it has not been run.
+
+**Later.** After [these fixes](failover-headroom.md) the three scenarios passed in shortened runs, and left that test.

@@ -69,3 +69,27 @@ The same traces showed these. Each has a deterministic test that fails without i
 
 The capacity step of `heal` had read 47,800 requests/s, against 66,295 in an earlier release. On idle machines, commits that differ in no request path measured 51,069 and 59,148 in `heal`, and 44,765 and 58,453 in `failover`.
 One such step therefore shows no regression; the [alternating runs](request-cpu.md#result) are the evidence.
+
+## The scenarios
+
+These are single runs on idle guests with 32 vCPUs, at `c98fd5ff` unless a row names another commit. That code also has a shorter path for queries and a shorter deferral of indexing, which explain
+part of the gain of searches. Shortened runs had 400,000 documents and a warm-up of 11 s. The echo's p99 was at most 3 ms, and steal time at most 0.1%, but 3.5% in `overload`.
+
+| Scenario | Capacity | Result | p99 of reads, writes, purges and searches, ms |
+|---|--:|---|---|
+| `heal`, split of 35 s | 48,950/s | Passed; converged in 3.2 s | Split 8, 16, 28, 39. First 2 s 14, 25, 34, 68. Catch-up 10, 17, 34, 54 |
+| The same at `b67b1b51` | 58,853/s | Passed; 4.5 s | Split 7, 14, 43, 28. First 2 s 13, 23, 40, 49. Catch-up 11, 20, 26, 91 |
+| `failover`, unchanged | 55,990/s | Passed; worst second 30 ms | Paused 8, 19, 33, 278. Resumed 11, 106, 161, 182. Killed 7, 17, 47, 136. Restarted 9, 22, 33, 73 |
+| `failover`, faults of 10 s, twice at `b67b1b51` | 58,453 and 44,765/s | Passed with 44 ms; **missed** with 61 ms at the pause and 53 at the resume | The second run also had the [late port](restart-latency.md#listening-later), and was saturated before its first fault |
+| `overload`, 15 s | 42,846/s | Passed; worst second 29 ms | 15, 520, 274, 290 |
+| `slow-node`, 20 s, at `b67b1b51` with the late port | 47,288/s | Passed | Healthy 9, 13, 22, 29. Slow 9, 22, 37, 41 |
+| `limits`, eleven cases at `b67b1b51` | | `largest-documents` **missed** | |
+| That case, three times | | Met, at 20, 23 and 31 ms | |
+
+`b67b1b51` lacks the last four fixes of the table above.
+
+**Open.**
+
+- Only `failover` ran at its full size, once.
+- Searches have a p99 of 300 to 490 ms in the second in which a node fails, and had 909 ms in one second of the last catch-up. Neither was traced.
+- The capacities of these runs are mostly below those of the first comparison, 51,000 to 68,000. The machines and the data sizes differ, and no alternating runs were made, so a regression is not excluded.

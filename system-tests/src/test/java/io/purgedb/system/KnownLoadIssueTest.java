@@ -14,13 +14,7 @@ class KnownLoadIssueTest {
   private static final boolean HAS_TWO_CORES = Runtime.getRuntime().availableProcessors() == 2;
 
   @ParameterizedTest
-  @CsvSource({
-    "heal, read p99 at most",
-    "failover, read p99 at most",
-    "overload, p99",
-    "slow-node, p99",
-    "limits --cases=large-unread-gets, cases that missed a condition"
-  })
+  @CsvSource({"cold, p99"})
   void expectedFailureScenarioMeetsItsLatencyLimits(String arguments, String expectedMessage) {
     assumeTrue(!HAS_TWO_CORES);
     expectScenarioFailure(arguments, expectedMessage);
