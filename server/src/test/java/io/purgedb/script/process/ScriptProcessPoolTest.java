@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptResult;
+import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,12 @@ class ScriptProcessPoolTest {
             callTwice(
                 "emit(typeof previous, [sum([1]), Date.now(), +new Date(), Math.random()]); previous = doc; sum = 5"))
         .containsOnly("\"undefined\"\n[1,0,0,0.5]\n");
+  }
+
+  @Test
+  void keepsNoRegularExpressionMatchBetweenDocuments() {
+    List<String> outputs = callTwice("emit(RegExp.$1); /(z+)/.exec('zzz')");
+    KnownBugs.expectFailure("N501", () -> assertThat(outputs.getLast()).doesNotContain("zzz"));
   }
 
   @Test

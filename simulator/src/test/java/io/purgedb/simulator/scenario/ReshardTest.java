@@ -15,11 +15,13 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 final class ReshardTest {
   @SeededTest
@@ -76,6 +78,24 @@ final class ReshardTest {
     region.releaseHold();
     assertThat(region.waitForState(heldOrderId, Receipt.State.ERASED).purgedCount()).isEqualTo(1);
     assertThat(region.readBodies("p:held")).isEmpty();
+  }
+
+  @Test
+  void secondReshardKeepsRetainedTargets() {
+    StandbyFixture fixture = new StandbyFixture(1);
+    Region region = fixture.east;
+    List<String> ids = IntStream.range(0, 80).mapToObj(index -> "held" + index).toList();
+    ids.forEach(id -> region.saveBody(id, "retained"));
+    region.placeHold(ids.toArray(String[]::new));
+    region.waitForState(region.submitOrder(new ErasureService.IdScope(ids)), Receipt.State.HELD);
+
+    for (int shardCount : List.of(6, 12)) {
+      reshardDatabase(fixture, shardCount);
+      fixture.scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    List<String> lostIds = ids.stream().filter(id -> region.readBodies(id).isEmpty()).toList();
+    KnownBugs.expectFailure("N500", () -> assertThat(lostIds).isEmpty());
   }
 
   /** Repeats the command if a fault makes it fail. */

@@ -287,7 +287,7 @@ final class StandbyFixture {
           .id();
     }
 
-    void placeHold(String id) {
+    void placeHold(String... ids) {
       runRequest(
           services ->
               services
@@ -295,7 +295,7 @@ final class StandbyFixture {
                   .placeHold(
                       services.getDatabase(),
                       new LegalHoldService.HoldRequest(
-                          "case", "test", "admin", true, List.of(id), null, null)));
+                          "case", "test", "admin", true, List.of(ids), null, null)));
     }
 
     void releaseHold() {
