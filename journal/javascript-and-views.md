@@ -47,6 +47,7 @@ Milliseconds for PurgeDB and CouchDB 3.3.1; queries are medians of 150. No echo 
 ## Wrong guesses
 
 - That a feed's rows have the bodies of conflicts. The comparison with CouchDB found that a filter saw empty ones.
+- That only a deliberate change of a built-in object carries data between documents. An independent test found purged text in other rows, through `RegExp.$1`.
 - That Fauxton's login needs an anonymous `GET /`. It logs in without that; saving failed, on the parameter `conflicts` of its `PUT`.
 
 ## Not built

@@ -101,6 +101,8 @@
     let userFunction;
     try {
       createFunction ??= compileSource();
+      // Otherwise `RegExp.$1` and its like would hold text of the previous document.
+      /(?:)/.exec('');
       userFunction = createFunction();
       if (typeof userFunction !== 'function') {
         throw new TypeError('The source is no function.');

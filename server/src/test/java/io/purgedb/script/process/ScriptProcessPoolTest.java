@@ -66,7 +66,7 @@ class ScriptProcessPoolTest {
   @Test
   void keepsNoRegularExpressionMatchBetweenDocuments() {
     List<String> outputs = callTwice("emit(RegExp.$1); /(z+)/.exec('zzz')");
-    KnownBugs.expectFailure("N501", () -> assertThat(outputs.getLast()).doesNotContain("zzz"));
+    assertThat(outputs.getLast()).doesNotContain("zzz");
   }
 
   @Test
