@@ -6,6 +6,6 @@
 
 **Cause** (from reading). `ShardSplit.listNewKeys` can give a deferred target two keys in its new shard. `RetentionJob` purges the one without a document, and the next reshard maps that cover to the document's key.
 
-**Possible fixes.** Keep only the deferred key that has a leaf, or permit only powers of two.
+**Fix.** Both counts must be powers of two, for which each child has one key.
 
-**Test.** `ReshardTest.secondReshardKeepsRetainedTargets`, an expected failure.
+**Test.** `ReshardTest.secondReshardKeepsRetainedTargets`.

@@ -18,7 +18,7 @@ That is 45 and 25 MB/s of JSON, against a target of 400. The JVM's warm-up is a 
 **Costs.** A table has 74 bytes for each version, and every backup rewrites all tables. The command holds the tables of up to 24 shards in its heap, and a table must stay under 2 GiB, or about 25M versions for each shard.
 A changed document stores its attachments again.
 
-**Not built.** A key service in place of directories; retention of earlier keys; receipts that name repositories; a partition restored in place; packs compacted without `--full`.
+**Not built.** A key service in place of directories; retention of earlier keys; a partition restored in place; packs compacted without `--full`.
 
 **A defect that a review found.** The first incremental scan returned every cold registry entry, and so ended the current version of a document that had been purged and created again.
 Later backups silently lacked it. No test had the 4,096 purges that make a key cold. `ColdKeyTest.incrementalScanOmitsTheColdEntryOfAnUnchangedDocument` now does.

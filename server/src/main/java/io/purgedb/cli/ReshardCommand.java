@@ -21,7 +21,7 @@ final class ReshardCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DATABASE", description = "The database.")
   String name = "";
 
-  @Option(names = "--q", required = true, description = "A multiple of the current shard count.")
+  @Option(names = "--q", required = true, description = "The new shard count, a power of two.")
   int shardCount;
 
   @Override

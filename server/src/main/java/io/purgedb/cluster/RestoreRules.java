@@ -251,9 +251,12 @@ public final class RestoreRules {
     int count = command.shardCount();
     if (command.initialState() instanceof DatabaseState.Staging staging
         && staging.phase().isReshard()) {
-      if (count == currentCount || count % currentCount != 0) {
+      if (count <= currentCount
+          || Integer.bitCount(count) != 1
+          || Integer.bitCount(currentCount) != 1) {
         throw DatabaseException.createBadRequest(
-            "q is %d, but must be a larger multiple of %d.".formatted(count, currentCount));
+            "q is %d, but must exceed %d, and both must be powers of two."
+                .formatted(count, currentCount));
       }
     } else if (count != currentCount && !isOrphaned(command.initialState())) {
       throw DatabaseException.createConflict(

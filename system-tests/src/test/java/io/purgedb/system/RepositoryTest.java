@@ -110,10 +110,10 @@ class RepositoryTest extends BackupTestBase {
     runCommand(0, "init");
     runCommand(0, "backup", name);
 
-    assertThat(node.runCommand(1, "reshard", name, "--q=3")).contains("multiple of 2");
-    node.runCommand(0, "reshard", name, "--q=6");
+    assertThat(node.runCommand(1, "reshard", name, "--q=6")).contains("powers of two");
+    node.runCommand(0, "reshard", name, "--q=8");
 
-    assertThat(sendRequest("GET", "", null, 200).at("/cluster/q").intValue()).isEqualTo(6);
+    assertThat(sendRequest("GET", "", null, 200).at("/cluster/q").intValue()).isEqualTo(8);
     assertThat(sendRequest("GET", "scan?attachments=true", null, 200)).isEqualTo(expected);
     sendRequest("POST", "_purge", Map.of("scan", "*"), 201);
     waitUntilIndexed();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -15,7 +16,6 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +26,12 @@ import org.junit.jupiter.api.Test;
 final class ReshardTest {
   @SeededTest
   void reshardsUnderLoadAndFaultsLoseNoSavedChange(long seed) {
-    StandbyFixture fixture = new StandbyFixture(seed);
+    StandbyFixture fixture = createFixture(seed, false);
     Region region = fixture.east;
     SequentialClients clients = new SequentialClients(fixture);
     clients.startClients("document", () -> region);
     CompletableFuture<Void> faults = region.injectFaults(4);
-    for (int shardCount : List.of(6, 18)) {
+    for (int shardCount : List.of(4, 16)) {
       fixture.scheduler.runFor(Duration.ofMillis(fixture.random.nextInt(3000)));
       reshardDatabase(fixture, shardCount);
     }
@@ -43,7 +43,7 @@ final class ReshardTest {
 
   @SeededTest
   void reshardKeepsPurgesOrdersAndHolds(long seed) {
-    StandbyFixture fixture = new StandbyFixture(seed, true);
+    StandbyFixture fixture = createFixture(seed, true);
     Region region = fixture.east;
     List<String> ids = IntStream.range(0, 8).mapToObj(index -> "p" + index + ":purged").toList();
     List<Edit> pushes = new ArrayList<>();
@@ -63,7 +63,9 @@ final class ReshardTest {
     orderIds.forEach(id -> region.waitForState(id, Receipt.State.ERASED));
     region.waitForState(heldOrderId, Receipt.State.HELD);
 
-    reshardDatabase(fixture, 9);
+    reshardDatabase(fixture, 4);
+    fixture.scheduler.runFor(Duration.ofSeconds(15));
+    reshardDatabase(fixture, 8);
 
     pushes.forEach(
         push -> assertThatThrownBy(() -> region.saveEdit(push)).hasMessageContaining("purged"));
@@ -82,20 +84,39 @@ final class ReshardTest {
 
   @Test
   void secondReshardKeepsRetainedTargets() {
-    StandbyFixture fixture = new StandbyFixture(1);
+    StandbyFixture fixture = createFixture(1, false);
     Region region = fixture.east;
     List<String> ids = IntStream.range(0, 80).mapToObj(index -> "held" + index).toList();
     ids.forEach(id -> region.saveBody(id, "retained"));
     region.placeHold(ids.toArray(String[]::new));
     region.waitForState(region.submitOrder(new ErasureService.IdScope(ids)), Receipt.State.HELD);
 
-    for (int shardCount : List.of(6, 12)) {
+    for (int shardCount : List.of(4, 8)) {
       reshardDatabase(fixture, shardCount);
       fixture.scheduler.runFor(Duration.ofSeconds(15));
     }
 
     List<String> lostIds = ids.stream().filter(id -> region.readBodies(id).isEmpty()).toList();
-    KnownBugs.expectFailure("N500", () -> assertThat(lostIds).isEmpty());
+    assertThat(lostIds).isEmpty();
+    assertThatThrownBy(
+            () ->
+                region.runRequest(
+                    services ->
+                        services
+                            .backups()
+                            .getRestores()
+                            .beginReshard(services.getDatabase(), 24, "other")))
+        .hasMessageContaining("powers of two");
+  }
+
+  private static StandbyFixture createFixture(long seed, boolean isPartitioned) {
+    StandbyFixture fixture = new StandbyFixture(seed);
+    InMemoryMetadataService metadata = fixture.east.cluster.metadata;
+    metadata.submit(new MetadataCommand.DeleteDatabase(StandbyFixture.NAME)).join();
+    metadata
+        .submit(new MetadataCommand.CreateDatabase(StandbyFixture.NAME, 2, isPartitioned))
+        .join();
+    return fixture;
   }
 
   /** Repeats the command if a fault makes it fail. */

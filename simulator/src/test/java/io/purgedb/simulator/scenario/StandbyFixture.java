@@ -82,19 +82,12 @@ final class StandbyFixture {
   final Set<String> droppedTexts = new TreeSet<>();
 
   StandbyFixture(long seed) {
-    this(seed, false);
-  }
 
-  StandbyFixture(long seed, boolean isPartitioned) {
     scheduler = new Scheduler(seed);
     random = scheduler.createRandom();
     east = new Region();
     west = new Region();
     west.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
-    if (isPartitioned) {
-      east.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
-      east.cluster.metadata.submit(new MetadataCommand.CreateDatabase(NAME, 3, true)).join();
-    }
   }
 
   /** Makes {@link #west} a complete standby of {@link #east}. */
