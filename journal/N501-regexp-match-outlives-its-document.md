@@ -6,6 +6,6 @@
 
 **Cause.** The static properties of `RegExp` persist between the calls of one function.
 
-**Possible fix.** Match an empty pattern before each call.
+**Fix.** Match an empty pattern before each call.
 
-**Test.** `ScriptProcessPoolTest.keepsNoRegularExpressionMatchBetweenDocuments`, an expected failure.
+**Test.** `ScriptProcessPoolTest.keepsNoRegularExpressionMatchBetweenDocuments`.

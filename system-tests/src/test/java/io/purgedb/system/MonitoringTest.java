@@ -51,6 +51,8 @@ class MonitoringTest extends ThreeNodeTestBase {
         Files.readString(Path.of(System.getProperty("purgedb.home"), "monitoring/alerts.yml"));
     assertThat(Pattern.compile("purgedb_\\w+").matcher(rules).results().map(MatchResult::group))
         .isNotEmpty()
+        // It has one series for each database with a standby.
+        .filteredOn(name -> !name.equals("purgedb_standby_lag_seconds"))
         .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
   }
 

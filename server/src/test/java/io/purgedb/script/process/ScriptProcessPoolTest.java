@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptResult;
-import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
