@@ -16,7 +16,7 @@ leaf is one. A device could make such an ancestor a leaf, and then push another 
 | **The purge records a gap, and a leaf whether its fork was seen** | Chosen |
 
 An edit of a leaf with a seen fork stores its generation and the number of gaps above it. Conflicts from there on are admitted until another gap appears.
-The samples of stemmed ancestors stay: they are recorded facts, and without them [a device that is far behind](N35-purged-conflict-refuses-device-edit.md) is refused.
+The samples of stemmed ancestors stay: they are recorded facts, and without them [a device that is far behind](bugs/N35-purged-conflict-refuses-device-edit.md) is refused.
 
 Three limits keep ordinary edits working:
 
@@ -39,4 +39,4 @@ Three nodes, 1,400 documents, `_revs_limit` 5, and random pushes, purges and thr
 `AncestryBoundTest` passes 150,000 random histories. Its first checker failed at seed 13,150, wrongly: a later backup held an ancestor that the purge had reported as a remaining leaf.
 20,000 random states that 0.4.0 encoded keep their digests, their unresolved leaves, and their verdicts on a child of each leaf.
 
-A leaf that an earlier release stored [counts as unseen below a stemmed history](G1-device-returns-stemmed-ancestor.md).
+A leaf that an earlier release stored [counts as unseen below a stemmed history](bugs/G1-device-returns-stemmed-ancestor.md).

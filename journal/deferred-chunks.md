@@ -1,7 +1,7 @@
 # Chunks wait until the rules have tested their write
 
 **Problem.** A selector may read the digest or length of an attachment, which is known only after its last byte. Release 0.4.0 stored the chunks first, and erased them after a refusal.
-They were on disk after `erased` ([N250](N250-refused-upload-outlasts-receipt.md)), and their erasure broke a concurrent retry that shared them ([N303](N303-failed-upload-erases-chunks-of-retry.md)).
+They were on disk after `erased` ([N250](bugs/N250-refused-upload-outlasts-receipt.md)), and their erasure broke a concurrent retry that shared them ([N303](bugs/N303-failed-upload-erases-chunks-of-retry.md)).
 
 | Option (all examined on paper) | Result |
 |---|---|

@@ -1,8 +1,8 @@
 # Requests that overlap a purge take effect in either order
 
 **Problem.** Release 0.4.0 refused a creation whose request had begun before a purge of its id. It dated requests with `TCP_INFO`, `FIONREAD`, two stall detectors
-and three 250 ms thresholds, and asked the copies for the age of their purges. That still admitted some such creations ([P83](P83-json-write-overlaps-purge.md),
-[N316](N316-unread-creation-overlaps-purge.md)) and refused some valid ones ([N314](N314-purge-burst-refuses-slow-creation.md)).
+and three 250 ms thresholds, and asked the copies for the age of their purges. That still admitted some such creations ([P83](bugs/P83-json-write-overlaps-purge.md),
+[N316](bugs/N316-unread-creation-overlaps-purge.md)) and refused some valid ones ([N314](bugs/N314-purge-burst-refuses-slow-creation.md)).
 
 **Why no threshold closes it.** Take two executions. In one, a client sends a creation before a purge, and a proxy delays it. In the other, it sends the same bytes
 after the purge's response. The cluster observes the same events, and must admit the second. So it must admit the first.

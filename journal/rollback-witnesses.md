@@ -3,7 +3,7 @@
 ## Problem
 
 If two or three copies of a shard returned to snapshots on rebooted machines, the only evidence was a log position in the metadata. Each record rewrote the whole metadata on every node,
-so it was made every 16 minutes on 60 nodes. A purge in that time could be undone unnoticed, even after its receipt said `erased`. [The first entry](K5-rollback-without-evidence.md) has that design.
+so it was made every 16 minutes on 60 nodes. A purge in that time could be undone unnoticed, even after its receipt said `erased`. [The first entry](bugs/K5-rollback-without-evidence.md) has that design.
 
 ## Design
 
@@ -12,7 +12,7 @@ Copies that recover together wait for the witnesses outside their placement. A r
 
 | Option | Verdict |
 |---|---|
-| Log positions, ordered by a metadata commit after each start | Rejected. That commit must pause while any disk is full ([N170](N170-position-commit-stops-full-voters.md)), which would block receipts. The 64 retained continuity ids can also expire |
+| Log positions, ordered by a metadata commit after each start | Rejected. That commit must pause while any disk is full ([N170](bugs/N170-position-commit-stops-full-voters.md)), which would block receipts. The 64 retained continuity ids can also expire |
 | A counter, which passes a witness's higher one only after the store has recovered | Chosen. It needs no commit, so `StorePositionRecorder` and `FreeSpaceProbe` are deleted |
 | Six witnesses for the cluster, with a file of slots that a new witness copies | Rejected. It needs a handover and a file format, and sends all updates to six nodes |
 | Five witnesses for each store, which keep the counter as a store attribute | Chosen. The store remembers them, so a new member displaces none, and it sends the counter to a successor itself |

@@ -74,7 +74,7 @@ A profile of `clinical` with two workers, `q=128` and 400,000 documents, at 245 
 **Indexing is no cheaper than before,** and the field index has added to it. Not built:
 
 - Skipping updates that keep their text. It needs a hash for each document, and every update of the workload changes the text.
-- Reads from mapped files, which would save up to a fifth of a search. An I/O error would then [stop the node](N123-failed-mapped-read.md).
+- Reads from mapped files, which would save up to a fifth of a search. An I/O error would then [stop the node](bugs/N123-failed-mapped-read.md).
 - Buffer postings in 1,024 sequential buckets. By estimate, the scans of searches cancel a third of a gain of 2 µs.
 
 A phrase of a rare and a frequent word reads a page of positions for each candidate, so its cost grows with the database. At 5M documents, the mix above is about 80 µs per request.

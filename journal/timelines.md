@@ -3,7 +3,7 @@
 ## Problem
 
 Epochs were integers, so two clusters that each purged an id both closed epoch 0. A restore then returned a purged id
-([N1](N1-standby-restore-returns-erased-patient.md)), or silently dropped a later document (N311). Release 0.4.0 compared clocks for some of these cases.
+([N1](bugs/N1-standby-restore-returns-erased-patient.md)), or silently dropped a later document (N311). Release 0.4.0 compared clocks for some of these cases.
 
 ## Options
 

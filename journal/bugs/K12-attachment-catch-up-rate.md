@@ -12,4 +12,4 @@
 
 **Test.** `ChunkSyncTest.catchUpOfChunksKeepsTheRateLimit`.
 
-**Open.** Read p99 exceeded 50 ms in single seconds of `heal` and `failover` [on 0.3.0](measurements-0.3.0.md). `heal` also missed the limit in [three of three runs](measurements-0.4.0.md#heal-at-commit-885dae3) with 0.4.0, before the fix of N355. It was not repeated at that load afterwards, and `failover` was not measured again. See also [a later run](heal-and-rebuild.md).
+**Open.** Read p99 exceeded 50 ms in single seconds of `heal` and `failover` [on 0.3.0](../measurements-0.3.0.md). `heal` also missed the limit in [three of three runs](../measurements-0.4.0.md#heal-at-commit-885dae3) with 0.4.0, before the fix of N355. It was not repeated at that load afterwards, and `failover` was not measured again. See also [a later run](../heal-and-rebuild.md).

@@ -1,6 +1,6 @@
 # The hash key confirms a guessed id, value or history
 
-**Found by** reading [the two-phase design](two-phase-purge.md), and shown for an id in the simulator.
+**Found by** reading [the two-phase design](../two-phase-purge.md), and shown for an id in the simulator.
 
 **Symptom.** Whoever has a data directory or a backup can test whether a guessed id or selector value was erased. An exact cover likewise confirms a guessed history.
 

@@ -13,7 +13,7 @@
 **Rejected fixes** (reasoned, not run). No timeout closes N172: for 30 s, a dead upload looks like a replicator's upload whose source pauses, and closing those was N5. Closing each later group after 1 s still leaves the first 30 s. It also endangers healthy uploads, which send no packet while they wait with a full receive window.
 Shrinking the reservation of a paused upload is not enough either: it retains a partial chunk of up to 256 KiB, and 300 of those fill the share of a 1 GB heap. A fix must store partial chunks, but the format gives all chunks of an attachment one size.
 
-**Second fix.** No stalled upload has to be closed. An upload that waits receives its body into an encrypted spool file, which needs no buffers. All unfinished uploads count as one [tenant](fair-shares.md),
+**Second fix.** No stalled upload has to be closed. An upload that waits receives its body into an encrypted spool file, which needs no buffers. All unfinished uploads count as one [tenant](../fair-shares.md),
 so they hold at most 75% of the share. A body that has arrived whole cannot stall, and takes its buffers from the rest. With half of the spool space in use, uploads wait as before.
 
 **Cost** (reasoned, not measured). A waiting upload is written twice. One system call a second for each upload.

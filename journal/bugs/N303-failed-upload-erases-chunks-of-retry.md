@@ -7,7 +7,7 @@
 **Cause.** A failed write that overlapped any selector order erases its unused chunks, and the retry shares them.
 
 **Fix.** The chunks are erased only if an order refused the write, if it matches an overlapping selector, or if such a selector reads `_attachments`.
-In those cases a concurrent retry can still get 503, as [the manual](../docs/reference/attachments.md) says.
+In those cases a concurrent retry can still get 503, as [the manual](../../docs/reference/attachments.md) says.
 
 **Cost** (reasoned, not measured). One more test of the overlapping selectors for a failed upload.
 

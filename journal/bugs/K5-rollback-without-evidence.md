@@ -29,7 +29,7 @@ The commits pause while a [disk is full](N170-position-commit-stops-full-voters.
 
 **Tests.** `OperatorMistakeTest.metadataProvesTheRollbackOf*` and `rolledBackCopyWaitsForTheMetadataThatAPeerHasApplied`.
 
-**Replaced** by [rollback witnesses](rollback-witnesses.md), whose entry has the argument for what stays impossible.
+**Replaced** by [rollback witnesses](../rollback-witnesses.md), whose entry has the argument for what stays impossible.
 
 ## K4: an unnoticed bit flip, and a later disk loss
 

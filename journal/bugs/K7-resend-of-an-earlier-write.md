@@ -1,6 +1,6 @@
 # A live coordinator resent a matching write from before an order
 
-**Found by** reading [the design of fence numbers](order-fences.md), and shown in the simulator.
+**Found by** reading [the design of fence numbers](../order-fences.md), and shown in the simulator.
 
 **Symptom.** A write stalled. A selector order that matched it was saved meanwhile. The copy refused the old fence number, the coordinator resent the write with the new one, and the match stayed.
 

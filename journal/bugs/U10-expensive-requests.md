@@ -27,7 +27,7 @@ A large object now indexes its names at the first access, and a section with ove
 was 578, 488, 346 and 386 ms before, and 169, 511, 61 and 264 ms after. The second and fourth documents kept a conflict. Encoding and merging still run on the loop.
 
 **Open.** A purge of 100,000 revisions still runs in long tasks. Below its limit, a selector's
-work is still the product of two sizes, and is [cancelled](fair-shares.md) only between documents. A linear limit would refuse queries that take under 100 ms.
+work is still the product of two sizes, and is [cancelled](../fair-shares.md) only between documents. A linear limit would refuse queries that take under 100 ms.
 
 **Failed attempt.** Without the collector's set of visited revisions, the largest task of that purge allocated 84 MB instead of 94 MB, against the test's 8 MiB.
 A profile shows no single cause: hashing, encoding and decoding each handle all 100,000 covers, which are one message and one record. Short tasks need a purge that is stored in parts.

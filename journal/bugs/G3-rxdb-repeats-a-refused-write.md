@@ -11,6 +11,6 @@ Within 2 s of the release, the repeated write stored the record as a new revisio
 
 A `fetch` that removes the `forbidden` rows prevented both. A later edit on the device still stored the record after the release.
 
-**Not tried.** A `conflict` row might make RxDB fetch the server's state, but would hide the order's id from every other client. The [purge helper](purges-on-devices.md) removes the cause instead, for applications that use it.
+**Not tried.** A `conflict` row might make RxDB fetch the server's state, but would hide the order's id from every other client. The [purge helper](../purges-on-devices.md) removes the cause instead, for applications that use it.
 
 **Test.** `conformance/` checks the refusal with PouchDB. `devices.test.js` runs RxDB with the helper.

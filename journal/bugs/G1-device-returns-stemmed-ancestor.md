@@ -4,7 +4,7 @@
 
 **Symptom.** A document reached generation 2,550, and a device pushed its generation 100, which became a conflict. After the purge of the long branch, another device pushed generation 205, which became the winner.
 
-**Fix.** [The ancestry bound](ancestry-bound.md).
+**Fix.** [The ancestry bound](../ancestry-bound.md).
 
 **Leaves from before 0.5.0** have no record of whether their fork was seen, and no migration can derive it. Two histories give the same bytes in format 4:
 in one, the remaining leaf is a sibling of the purged branch, and in the other its ancestor (`earlierFormatsStoreTheSameStateForAConflictAndAReturnedAncestor`).

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The limits that [the design of the fences](order-fences.md) recorded, checked by a model that had not written it.
+The limits that [the design of the fences](../order-fences.md) recorded, checked by a model that had not written it.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # K16: registry filters grow, and creating databases is quadratic
 
-**Found by** the developers, by reading the code and in the [limits scenario](limits.md).
+**Found by** the developers, by reading the code and in the [limits scenario](../limits.md).
 
 **Symptom.** The heap grows by about 2 bytes for each id ever purged on a copy. The second 50 databases wrote 3.2 times the metadata bytes of the first 50.
 

@@ -20,5 +20,5 @@ Its first version also dropped the new, empty copy, without end.
 
 **Tests.** `LateWriteTest.unsavedMatchOnARemountedDirectoryStaysErased` and `remountAfterAnAcceptedLossReturnsOnlySavedWrites`, and `OpenOrderBugTest.searchOfARemountedDirectoryRetainsEveryMatchFromAfterTheOrder`, which has the time before the search as an expected failure.
 
-**Replaced in 0.5.0.** The search is gone. A recovering copy [takes the rules and tests its own leaves](rules-between-copies.md) before it pulls documents or serves, so the match is never returned:
+**Replaced in 0.5.0.** The search is gone. A recovering copy [takes the rules and tests its own leaves](../rules-between-copies.md) before it pulls documents or serves, so the match is never returned:
 `RuleSyncTest.remountedDirectoryFormsNoQuorumForAMatchThatTheThirdCopyHoldsToo`. After a `leaves_only` order has erased its selector, nothing is left to test against.

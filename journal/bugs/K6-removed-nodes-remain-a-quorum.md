@@ -1,6 +1,6 @@
 # Two removed nodes that still run remain a quorum
 
-**Found by** reading [the design for lost nodes](lost-nodes.md), and shown in the simulator.
+**Found by** reading [the design for lost nodes](../lost-nodes.md), and shown in the simulator.
 
 **Symptom.** Two nodes of one shard are removed as lost, but still run and reach no member. For a client that reaches them, they acknowledge writes, serve purged documents and honor revoked rights.
 

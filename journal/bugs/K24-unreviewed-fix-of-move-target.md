@@ -1,6 +1,6 @@
 # K24: late changes of 0.3.0 had no independent check
 
-**Found by** a model that read [the release check](release-check-0.3.0.md). No failure was reported.
+**Found by** a model that read [the release check](../release-check-0.3.0.md). No failure was reported.
 
 **Gap.** The fix for the false loss of a move's target had run only in the simulator, and the commits after `fe200fd` had no review.
 

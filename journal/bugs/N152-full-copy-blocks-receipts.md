@@ -18,5 +18,5 @@ The remainder is an expected failure in `copyThatMissedAWriteConfirmsAnOrderBySe
 **Why the remainder has no complete fix.** The receipt of a selector order says that no file holds a revision that was superseded before `saved`. If the missed write is an update, the full copy holds such a revision as its leaf.
 It cannot store the successor, and dropping the leaf alone would make it answer that a saved document is absent. The wait is needless only if every missed write is a create, which the copy does not track.
 
-**Closed in 0.5.0.** That argument was wrong: one copy's answer is no quorum. The full copy now [drops the match and refetches the document later](rules-in-the-purge-log.md).
+**Closed in 0.5.0.** That argument was wrong: one copy's answer is no quorum. The full copy now [drops the match and refetches the document later](../rules-in-the-purge-log.md).
 `RuleStorageTest.fullCopyDropsASupersededMatchAndFetchesItsSuccessorLater` tests it, and the expected failure is an ordinary test.

@@ -1,6 +1,6 @@
 # K14: stalls of 1 to 2 s under load
 
-**Found by** the scenarios `overload`, `slow-node` and `limits` on release 0.3.0; see [admission](admission.md) and [limits](limits.md).
+**Found by** the scenarios `overload`, `slow-node` and `limits` on release 0.3.0; see [admission](../admission.md) and [limits](../limits.md).
 
 **Open.** The cause is unknown. No fix was attempted.
 
@@ -11,4 +11,4 @@ Two more runs of `large-unread-gets`, at a load average near 100 on 32 cores, ha
 
 **Test.** `KnownLoadIssueTest` has these scenarios, and the missed latencies of K12, as expected failures. It needs an idle machine, so CI skips it, and it has not been run.
 
-**Later.** After [these fixes](failover-headroom.md) the three scenarios passed in shortened runs, and left that test.
+**Later.** After [these fixes](../failover-headroom.md) the three scenarios passed in shortened runs, and left that test.

@@ -16,7 +16,7 @@ It takes incarnation 1, which every recovery supersedes, so it cannot vote after
 
 One failed and one *rebooted* voter of three still leave no majority, as without a voter change.
 
-The failures with `takeSnapshot` in [metadata-raft.md](metadata-raft.md) were not investigated; no code calls it.
+The failures with `takeSnapshot` in [metadata-raft.md](../metadata-raft.md) were not investigated; no code calls it.
 
 **Cost** (reasoned, not measured). 12 bytes of metadata for each voter.
 

@@ -1,6 +1,6 @@
 # A purge by revision that got 503 removed a later saved write
 
-**Found by** reading [the two-phase design](two-phase-purge.md), and shown on real nodes by an independent test, run by a model.
+**Found by** reading [the two-phase design](../two-phase-purge.md), and shown on real nodes by an independent test, run by a model.
 
 **Symptom.** An edit reached only copy C, and the second phase of a purge of its parent only copy A. B and C then served the edit and saved an update of it, which vanished when A returned.
 A repeated purge could likewise list the edit as `remaining`. The subtree cover of a partial purge had the same defect.
