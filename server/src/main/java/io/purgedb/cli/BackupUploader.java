@@ -7,12 +7,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.Unpooled;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.RestoreService;
+import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.shard.StateScan;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -29,9 +31,15 @@ import java.util.stream.Collectors;
 
 /** Sends the frames of backups and registry exports to one restore. */
 final class BackupUploader {
-  /** The requests that store the chunks of one document. */
+  /** Frames whose keys and shard indexes refer to {@code shardCount} shards. */
+  record Part(int shardCount, FrameSource frames) {}
+
+  /** The requests that store the chunks of one document, whose restored key is {@code ownerKey}. */
   private record ChunkUploads(
-      CompletableFuture<LongSet> neededIds, List<CompletableFuture<?>> requests) {}
+      DocumentKey ownerKey,
+      CompletableFuture<LongSet> neededIds,
+      Map<Long, Chunks.Hash> hashesByFormerId,
+      List<CompletableFuture<?>> requests) {}
 
   /** The cluster discards a restore whose client sends no request for 5 minutes. */
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -40,36 +48,49 @@ final class BackupUploader {
   private static final int MAX_REQUEST_COUNT = 48;
 
   private final RestoreClient restore;
+  private final byte[] hashKey;
+  private final int shardCount;
   private final Set<String> keepIds;
   private final RestoreReport report;
   private long lastRequestNanos = System.nanoTime();
 
-  BackupUploader(RestoreClient restore, Set<String> keepIds, RestoreReport report) {
+  BackupUploader(RestoreClient restore, byte[] hashKey, Set<String> keepIds, RestoreReport report)
+      throws IOException, InterruptedException {
     this.restore = restore;
+    this.hashKey = hashKey;
+    shardCount = restore.sendRequest("status").required("q").intValue();
     this.keepIds = keepIds;
     this.report = report;
   }
 
   /** Sends the covers, the rules and the hidden documents of a registry export or of a backup. */
-  void uploadRegistry(FrameSource source) throws IOException, InterruptedException {
+  void uploadRegistry(Part part) throws IOException, InterruptedException {
+    ShardSplit split = new ShardSplit(hashKey, part.shardCount(), shardCount);
     Progress progress = new Progress("Entries searched for purges");
     try (TaskPool pool = new TaskPool()) {
-      source.readFrames(
-          frame -> {
-            byte[] payload = frame.payload();
-            List<Document> states = frame.decodeStates();
-            List<Document> entries =
-                StateScan.projectStates(states, StateScan.Scope.REGISTRY_AND_HIDDEN);
-            progress.addCount(states.size());
-            if (frame.type() == BackupFile.FrameType.RULES) {
-              pool.submitTask(() -> restore.sendRequest("rules", payload));
-            } else if (!entries.isEmpty()
-                || System.nanoTime() - lastRequestNanos > MAX_IDLE_NANOS) {
-              lastRequestNanos = System.nanoTime();
-              pool.submitTask(
-                  () -> restore.sendRequest("registry", encodeBody(StateScan.DOCUMENTS, entries)));
-            }
-          });
+      part.frames()
+          .readFrames(
+              frame -> {
+                byte[] payload = frame.payload();
+                List<Document> states = frame.decodeStates();
+                List<Document> entries =
+                    StateScan.projectStates(
+                        split.convertStates(states), StateScan.Scope.REGISTRY_AND_HIDDEN);
+                progress.addCount(states.size());
+                if (frame.type() == BackupFile.FrameType.RULES) {
+                  for (RuleBatch batch : decodeBody(RuleBatch.CODEC, payload).splitBatch(split)) {
+                    pool.submitTask(
+                        () -> restore.sendRequest("rules", encodeBody(RuleBatch.CODEC, batch)));
+                  }
+                } else if (!entries.isEmpty()
+                    || System.nanoTime() - lastRequestNanos > MAX_IDLE_NANOS) {
+                  lastRequestNanos = System.nanoTime();
+                  pool.submitTask(
+                      () ->
+                          restore.sendRequest(
+                              "registry", encodeBody(StateScan.DOCUMENTS, entries)));
+                }
+              });
       pool.awaitTasks();
     }
   }
@@ -78,12 +99,12 @@ final class BackupUploader {
    * Sends the documents of the independent {@code parts} of a backup, and returns the number of its
    * entries.
    */
-  long uploadDocuments(List<FrameSource> parts, long expectedCount)
+  long uploadDocuments(List<Part> parts, long expectedCount)
       throws IOException, InterruptedException {
     Progress progress = new Progress("Entries restored", expectedCount);
     try (TaskPool readers = new TaskPool(MAX_READER_COUNT);
         TaskPool requests = new TaskPool(MAX_REQUEST_COUNT)) {
-      for (FrameSource part : parts) {
+      for (Part part : parts) {
         readers.submitTask(
             () -> {
               submitRequests(part, requests, progress);
@@ -96,51 +117,76 @@ final class BackupUploader {
     return progress.getCount();
   }
 
-  private void submitRequests(FrameSource source, TaskPool pool, Progress progress)
+  private void submitRequests(Part part, TaskPool pool, Progress progress)
       throws IOException, InterruptedException {
+    ShardSplit split = new ShardSplit(hashKey, part.shardCount(), shardCount);
     Map<DocumentKey, ChunkUploads> uploadsByOwner = new HashMap<>();
-    source.readFrames(
-        frame -> {
-          byte[] payload = frame.payload();
-          switch (frame.type()) {
-            case STATES -> {
-              pool.submitTask(() -> storeDocuments(decodeBody(StateScan.DOCUMENTS, payload)));
-              progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
-            }
-            case OWNER_START -> {
-              Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
-              uploadsByOwner.put(
-                  owner.key(),
-                  new ChunkUploads(
-                      pool.submitTask(() -> findNeededChunks(owner)), new ArrayList<>()));
-            }
-            case CHUNK -> {
-              BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
-              ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.get(chunk.owner()));
-              long chunkId = Chunks.computeHash(chunk.owner(), chunk.bytes()).id();
-              uploads
-                  .requests()
-                  .add(
-                      pool.submitTask(
-                          () ->
-                              uploads.neededIds().join().contains(chunkId)
-                                  ? restore.sendRequest("chunk", payload)
-                                  : new byte[0]));
-            }
-            case OWNER_END -> {
-              Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
-              ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.remove(owner.key()));
-              pool.submitTask(
-                  () -> {
-                    uploads.requests().forEach(CompletableFuture::join);
-                    return storeDocuments(List.of(owner));
-                  });
-              progress.addCount(1);
-            }
-            case RULES, END_NUMBER -> {}
-            default -> throw new IOException("the backup has a second header");
-          }
-        });
+    part.frames()
+        .readFrames(
+            frame -> {
+              byte[] payload = frame.payload();
+              switch (frame.type()) {
+                case STATES -> {
+                  pool.submitTask(
+                      () ->
+                          storeDocuments(
+                              split.convertStates(decodeBody(StateScan.DOCUMENTS, payload))));
+                  progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
+                }
+                case OWNER_START -> {
+                  Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+                  Document converted = split.convertState(owner).getFirst();
+                  uploadsByOwner.put(
+                      owner.key(),
+                      new ChunkUploads(
+                          converted.key(),
+                          pool.submitTask(() -> findNeededChunks(converted)),
+                          new HashMap<>(),
+                          new ArrayList<>()));
+                }
+                case CHUNK -> {
+                  BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
+                  submitChunk(
+                      chunk, Objects.requireNonNull(uploadsByOwner.get(chunk.owner())), pool);
+                }
+                case OWNER_END -> {
+                  Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+                  ChunkUploads uploads = Objects.requireNonNull(uploadsByOwner.remove(owner.key()));
+                  Document converted =
+                      uploads.ownerKey().equals(owner.key())
+                          ? owner
+                          : ShardSplit.replaceChunkHashes(
+                              split.convertState(owner).getFirst(), uploads.hashesByFormerId());
+                  pool.submitTask(
+                      () -> {
+                        uploads.requests().forEach(CompletableFuture::join);
+                        return storeDocuments(List.of(converted));
+                      });
+                  progress.addCount(1);
+                }
+                case RULES, END_NUMBER -> {}
+                default -> throw new IOException("the backup has a second header");
+              }
+            });
+  }
+
+  private void submitChunk(BackupProtocol.Chunk chunk, ChunkUploads uploads, TaskPool pool)
+      throws IOException, InterruptedException {
+    long formerId = Chunks.computeHash(chunk.owner(), chunk.bytes()).id();
+    BackupProtocol.Chunk converted = new BackupProtocol.Chunk(uploads.ownerKey(), chunk.bytes());
+    if (!converted.owner().equals(chunk.owner())) {
+      uploads
+          .hashesByFormerId()
+          .put(formerId, Chunks.computeHash(converted.owner(), chunk.bytes()));
+    }
+    uploads
+        .requests()
+        .add(
+            pool.submitTask(
+                () ->
+                    uploads.neededIds().join().contains(formerId)
+                        ? restore.sendRequest("chunk", encodeBody(BackupProtocol.CHUNK, converted))
+                        : new byte[0]));
   }
 
   private boolean storeDocuments(List<Document> states) throws IOException, InterruptedException {

@@ -2,12 +2,14 @@ package io.purgedb.cli;
 
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.repository.Manifest;
 import io.purgedb.repository.ObjectStore;
 import io.purgedb.repository.Repository;
 import io.purgedb.repository.ShardUpdate;
+import io.purgedb.repository.TableSplitter;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
@@ -76,12 +78,14 @@ final class RepositoryBackupCommand implements Callable<Integer> {
             "the repository holds another database, whose hash key differs from that of "
                 + database);
       }
+      int tableCount = repository.getManifest().shards().size();
+      int shardCount = scanner.getHeader().shardCount();
       if (!backups.isEmpty()
-          && repository.getManifest().shards().size() != scanner.getHeader().shardCount()) {
+          && tableCount != shardCount
+          && !ShardSplit.canSplit(tableCount, shardCount)) {
         throw new ConfigException(
-            "the repository has another q than "
-                + database
-                + ", so no purge can reach it; use a new repository, and then destroy the keys of this one");
+            "the repository has q=%d, so the purges of %s with q=%d cannot reach it; run reshard --q %d first"
+                .formatted(tableCount, database, shardCount, tableCount));
       }
       String serverId =
           Retries.callWithRetries(() -> client.getJson("/")).required("uuid").asString();
@@ -103,6 +107,8 @@ final class RepositoryBackupCommand implements Callable<Integer> {
                 .skip(Math.max(0, previous.backups().size() - (keptCount - 1L)))
                 .toList());
     int oldestNumber = backups.isEmpty() ? number : backups.getFirst().number();
+    List<Manifest.StoredObject> tables =
+        convertTables(repository, scanner.getHeader(), oldestNumber);
     ByteArrayOutputStream preambleBytes = new ByteArrayOutputStream();
     BackupFile.Writer writer = new BackupFile.Writer(preambleBytes);
     BackupPreamble preamble =
@@ -122,7 +128,9 @@ final class RepositoryBackupCommand implements Callable<Integer> {
         tasks.add(
             pool.submitTask(
                 () -> {
-                  try (ShardUpdate update = new ShardUpdate(repository, shardIndex, isFull)) {
+                  try (ShardUpdate update =
+                      new ShardUpdate(
+                          repository, tables.isEmpty() ? null : tables.get(shardIndex), isFull)) {
                     ShardPosition position =
                         scanner.scanChanges(
                             shardIndex,
@@ -173,6 +181,30 @@ final class RepositoryBackupCommand implements Callable<Integer> {
       System.err.println(
           "purgedb: unused objects remain: " + FailureMessages.describeFailure(failure));
     }
+  }
+
+  /**
+   * Returns the previous backup's table for each shard of {@code header}, or none without a backup.
+   */
+  private static List<Manifest.StoredObject> convertTables(
+      Repository repository, BackupProtocol.Header header, int oldestNumber)
+      throws IOException, InterruptedException {
+    List<Manifest.Shard> shards = repository.getManifest().shards();
+    ShardSplit split = new ShardSplit(header.hashKey(), shards.size(), header.shardCount());
+    if (split.isIdentity()) {
+      return shards.stream().map(Manifest.Shard::table).toList();
+    }
+    List<CompletableFuture<List<Manifest.StoredObject>>> tasks = new ArrayList<>();
+    try (TaskPool pool = new TaskPool(MAX_CONCURRENT_SHARD_COUNT)) {
+      for (int index = 0; index < shards.size(); index++) {
+        int shardIndex = index;
+        tasks.add(
+            pool.submitTask(
+                () -> TableSplitter.splitTable(repository, shardIndex, split, oldestNumber)));
+      }
+      pool.awaitTasks();
+    }
+    return tasks.stream().flatMap(task -> task.join().stream()).toList();
   }
 
   private void addStates(ShardUpdate update, DatabaseScanner scanner, List<Document> states)

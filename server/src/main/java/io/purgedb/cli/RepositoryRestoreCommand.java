@@ -4,6 +4,7 @@ import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
 import io.purgedb.cli.BackupFile.Frame;
 import io.purgedb.cli.BackupFile.FrameType;
+import io.purgedb.cli.BackupUploader.Part;
 import io.purgedb.cli.FrameSource.FrameConsumer;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
@@ -69,8 +70,10 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
       upload.checkConfirmedTime("the repository", latestHeader);
       upload.restoreDatabase(
           header.withRestrictionsOf(latestHeader),
-          List.of(consumer -> readRegistry(repository, consumer)),
-          IntStream.range(0, header.shardCount())
+          List.of(
+              new Part(latestHeader.shardCount(), consumer -> readRegistry(repository, consumer))),
+          // The tables have the latest shard count, and the packs keep the keys of their backup.
+          IntStream.range(0, latestHeader.shardCount())
               .<FrameSource>mapToObj(
                   shardIndex ->
                       consumer -> {
@@ -78,6 +81,7 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
                         ShardReader.readStates(repository, shardIndex, backup.number(), frames);
                         frames.flushStates();
                       })
+              .map(frames -> new Part(header.shardCount(), frames))
               .toList(),
           partitionName == null ? backup.documentCount() : 0);
       return 0;

@@ -46,9 +46,7 @@ final class ReshardCommand implements Callable<Integer> {
         throw failure;
       }
       job.sendRequest("confirm");
-      System.out.printf(
-          "%s has %d shards. Earlier backups cannot replace it, so back it up now.%n",
-          name, shardCount);
+      System.out.printf("%s has %d shards.%n", name, shardCount);
       return 0;
     }
   }

@@ -1,9 +1,12 @@
 package io.purgedb.cli;
 
+import io.purgedb.cli.BackupUploader.Part;
 import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -52,13 +55,15 @@ final class RestoreCommand implements Callable<Integer> {
       BackupProtocol.Header registryHeader =
           registry == null ? null : decodeHeader(registry.readHeader());
       checkRegistry(header, registryHeader);
+      List<Part> registries = new ArrayList<>(List.of(new Part(header.shardCount(), backup)));
+      if (registry != null && registryHeader != null && !path.equals(registryPath)) {
+        registries.addFirst(new Part(registryHeader.shardCount(), registry));
+      }
       // The registry is the newer file, so its security object has the later revocations.
       upload.restoreDatabase(
           registryHeader == null ? header : header.withRestrictionsOf(registryHeader),
-          registry == null || path.equals(registryPath)
-              ? List.of(backup)
-              : List.of(registry, backup),
-          List.of(secondPass),
+          registries,
+          List.of(new Part(header.shardCount(), secondPass)),
           0);
       return 0;
     }
@@ -80,7 +85,9 @@ final class RestoreCommand implements Callable<Integer> {
       throw new ConfigException(
           "%s has another hash key than %s, so it belongs to another database"
               .formatted(registryPath, path));
-    } else if (registry.shardCount() != backup.shardCount()) {
+    } else if (registry.shardCount() != backup.shardCount()
+        && !ShardSplit.canSplit(backup.shardCount(), registry.shardCount())
+        && !ShardSplit.canSplit(registry.shardCount(), backup.shardCount())) {
       throw new ConfigException(
           "%s has another q than %s, so its purges cannot be applied"
               .formatted(registryPath, path));

@@ -54,8 +54,8 @@ final class RestoreUpload {
   /** {@code expectedCount} is the number of entries in {@code documents}, or 0 if it is unknown. */
   void restoreDatabase(
       BackupProtocol.Header header,
-      List<FrameSource> registries,
-      List<FrameSource> documents,
+      List<BackupUploader.Part> registries,
+      List<BackupUploader.Part> documents,
       long expectedCount)
       throws IOException, InterruptedException {
     Set<String> keepIds = keepPath == null ? Set.of() : RestoreReport.readIds(keepPath);
@@ -77,8 +77,8 @@ final class RestoreUpload {
         RestoreClient restore = beginRestore(client, targetName, beginBody);
         restore.waitWhileInPhase(RestorePhase.MERGING_REGISTRY);
         RestoreReport report = new RestoreReport();
-        BackupUploader uploader = new BackupUploader(restore, keepIds, report);
-        for (FrameSource registry : registries) {
+        BackupUploader uploader = new BackupUploader(restore, header.hashKey(), keepIds, report);
+        for (BackupUploader.Part registry : registries) {
           uploader.uploadRegistry(registry);
         }
         restore.sendRequest("finish_registry");

@@ -6,6 +6,7 @@ import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Routing;
+import io.purgedb.model.ShardSplit;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -246,22 +247,32 @@ public final class RestoreRules {
             0));
   }
 
-  /** The keys of covers depend on the shard count, and only a reshard converts them. */
+  /**
+   * Returns the shard count to which a restore converts a backup with {@code backupCount} shards.
+   * The key of a cover can be converted only to more shards, so a restore never undoes a reshard.
+   */
+  public static int selectShardCount(ClusterMetadata state, byte[] hashKey, int backupCount) {
+    return state.databases().values().stream()
+        .filter(each -> !each.getState().isStaging() && Arrays.equals(each.hashKey(), hashKey))
+        .mapToInt(DatabaseInfo::getShardCount)
+        .filter(count -> ShardSplit.canSplit(backupCount, count))
+        .max()
+        .orElse(backupCount);
+  }
+
   private static void checkShardCount(int currentCount, MetadataCommand.BeginRestore command) {
     int count = command.shardCount();
     if (command.initialState() instanceof DatabaseState.Staging staging
         && staging.phase().isReshard()) {
-      if (count <= currentCount
-          || Integer.bitCount(count) != 1
-          || Integer.bitCount(currentCount) != 1) {
+      if (!ShardSplit.canSplit(currentCount, count)) {
         throw DatabaseException.createBadRequest(
             "q is %d, but must exceed %d, and both must be powers of two."
                 .formatted(count, currentCount));
       }
     } else if (count != currentCount && !isOrphaned(command.initialState())) {
       throw DatabaseException.createConflict(
-          "The backup has q=%d, so the purges of the database with q=%d cannot be applied to it."
-              .formatted(count, currentCount));
+          "The backup has q=%d, so the purges of the database with q=%d cannot be applied to it. Reshard that database to q=%d first."
+              .formatted(count, currentCount, count));
     }
   }
 

@@ -13,6 +13,18 @@ import java.util.stream.LongStream;
  * shard that its id selects, so one whose id is unknown has several possible successors.
  */
 public record ShardSplit(byte[] hashKey, int shardCount, int newShardCount) {
+  /** Returns whether a reshard can lead from {@code shardCount} to {@code newShardCount}. */
+  public static boolean canSplit(int shardCount, int newShardCount) {
+    return shardCount < newShardCount
+        && Integer.bitCount(shardCount) == 1
+        && Integer.bitCount(newShardCount) == 1;
+  }
+
+  /** Returns whether no conversion changes anything. */
+  public boolean isIdentity() {
+    return shardCount == newShardCount;
+  }
+
   /** Returns the new shards that the ids of one shard select. */
   public static IntStream listChildren(int shardIndex, int shardCount, int newShardCount) {
     int factor = newShardCount / shardCount;
@@ -21,7 +33,7 @@ public record ShardSplit(byte[] hashKey, int shardCount, int newShardCount) {
 
   /** Returns every key that an id with {@code key} can have: one or two in each child. */
   public List<DocumentKey> listNewKeys(DocumentKey key) {
-    if (Routing.findSalt(hashKey) == null) {
+    if (isIdentity() || Routing.findSalt(hashKey) == null) {
       return List.of(key);
     }
     int shardIndex = key.getShardIndex(shardCount);
@@ -64,6 +76,13 @@ public record ShardSplit(byte[] hashKey, int shardCount, int newShardCount) {
                     state.version(),
                     state.stemVersion()))
         .toList();
+  }
+
+  /** Applies {@link #convertState} to each of {@code states}. */
+  public List<Document> convertStates(List<Document> states) {
+    return isIdentity()
+        ? states
+        : states.stream().flatMap(state -> convertState(state).stream()).toList();
   }
 
   /** Returns {@code state} with the hashes that its chunks have under its new key. */

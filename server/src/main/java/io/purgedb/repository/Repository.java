@@ -84,9 +84,11 @@ public final class Repository implements Closeable {
   }
 
   public KeyTable readTable(int shardIndex) throws IOException {
-    return manifest.shards().isEmpty()
-        ? new KeyTable(List.of(), List.of())
-        : KeyTable.decodeTable(readObject(manifest.shards().get(shardIndex).table()));
+    return readTable(manifest.shards().get(shardIndex).table());
+  }
+
+  KeyTable readTable(StoredObject table) throws IOException {
+    return KeyTable.decodeTable(readObject(table));
   }
 
   /** Stores {@code content} under a new key, and reads it back. */

@@ -38,7 +38,7 @@ public final class ShardUpdate implements AutoCloseable {
       Manifest.Shard shard, Set<String> packNames, long documentCount, long purgedCount) {}
 
   private final Repository repository;
-  private final int shardIndex;
+  private final Manifest.@Nullable StoredObject previousTable;
   private final int backupNumber;
   private final boolean isFull;
   private final Packs packs;
@@ -48,9 +48,10 @@ public final class ShardUpdate implements AutoCloseable {
   private long purgedCount;
 
   /** If {@code isFull}, the new backup has only the states that are added. */
-  public ShardUpdate(Repository repository, int shardIndex, boolean isFull) {
+  public ShardUpdate(
+      Repository repository, Manifest.@Nullable StoredObject previousTable, boolean isFull) {
     this.repository = repository;
-    this.shardIndex = shardIndex;
+    this.previousTable = previousTable;
     this.isFull = isFull;
     backupNumber = repository.getManifest().version() + 1;
     packs = new Packs(repository.store);
@@ -60,7 +61,7 @@ public final class ShardUpdate implements AutoCloseable {
   public void addState(Document state, ChunkSource chunks)
       throws IOException, InterruptedException {
     if (!state.leaves().isEmpty() && !HiddenIds.isHidden(state.id())) {
-      addedVersions.add(writeVersion(state, backupNumber, Version.NO_END, chunks));
+      addedVersions.add(writeVersion(state.key(), state, backupNumber, Version.NO_END, chunks));
     }
     if (!isFull) {
       changedKeys.add(state.key());
@@ -80,7 +81,10 @@ public final class ShardUpdate implements AutoCloseable {
   public Result writeTable(ShardPosition position, @Nullable RuleSet rules, int oldestBackupNumber)
       throws IOException, InterruptedException {
     packs.flushPack();
-    KeyTable previous = repository.readTable(shardIndex);
+    KeyTable previous =
+        previousTable == null
+            ? new KeyTable(List.of(), List.of())
+            : repository.readTable(previousTable);
     Map<DocumentKey, Document> registry = new LinkedHashMap<>();
     Map<DocumentKey, Document> newPurges = mergeRegistry(previous.registry(), registry);
     List<Version> candidates = new ArrayList<>();
@@ -177,6 +181,7 @@ public final class ShardUpdate implements AutoCloseable {
     }
     long[] chunkIds = listChunkIds(state);
     return writeVersion(
+        version.documentKey(),
         merge.state(),
         version.firstBackup(),
         version.endBackup(),
@@ -185,14 +190,15 @@ public final class ShardUpdate implements AutoCloseable {
                 version.key(), version.extents().get(1 + Arrays.binarySearch(chunkIds, id))));
   }
 
-  private Version writeVersion(Document state, int firstBackup, int endBackup, ChunkSource chunks)
+  private Version writeVersion(
+      DocumentKey documentKey, Document state, int firstBackup, int endBackup, ChunkSource chunks)
       throws IOException, InterruptedException {
     byte[] key = packs.createKey();
     List<Extent> extents = new ArrayList<>(List.of(packs.writeState(key, state)));
     for (long chunkId : listChunkIds(state)) {
       extents.add(packs.writeBlock(key, chunks.readChunk(state, chunkId)));
     }
-    return new Version(state.key(), firstBackup, endBackup, key, List.copyOf(extents));
+    return new Version(documentKey, firstBackup, endBackup, key, List.copyOf(extents));
   }
 
   /** Returns the ids in the order of their extents. */

@@ -103,23 +103,66 @@ class RepositoryTest extends BackupTestBase {
   }
 
   @Test
-  void reshardKeepsTheContentAndRefusesEarlierBackups() throws Exception {
-    database.purgeDocuments(node, database.createDocuments(node, "d", 20).subList(0, 5));
-    sendRequest("PUT", "scan", createAttachment("KEPT"), 201);
-    JsonNode expected = sendRequest("GET", "scan?attachments=true", null, 200);
+  void purgesAfterAReshardReachEarlierBackupsWhichStayRestorable() throws Exception {
+    List<TestDocument> documents = database.createDocuments(node, "d", 30);
+    database.purgeDocuments(node, documents.subList(0, 5));
+    putDocument("reassigned", Map.of("patient", "p1", "text", "PURGED-REVISION"));
+    String purgedLeaf = "1-" + "a".repeat(32);
+    sendRequest(
+        "PUT", "tree?new_edits=false&rev=" + purgedLeaf, createAttachment("PURGED-LEAF"), 201);
+    sendRequest(
+        "PUT", "tree?new_edits=false&rev=1-" + "b".repeat(32), createAttachment("KEPT"), 201);
+    JsonNode expectedTree = sendRequest("GET", "tree?attachments=true", null, 200);
+    waitForReceipt(submitOrder(Map.of("patient", "p0")), "erased");
     runCommand(0, "init");
     runCommand(0, "backup", name);
+    node.runCommand(0, "backup", name, backup);
+    putDocument("reassigned", Map.of("patient", "p2"));
+    database.purgeDocuments(node, documents.subList(5, 10));
 
     assertThat(node.runCommand(1, "reshard", name, "--q=6")).contains("powers of two");
     node.runCommand(0, "reshard", name, "--q=8");
+    assertThat(sendRequest("GET", "tree?attachments=true", null, 200)).isEqualTo(expectedTree);
+    database.purgeDocuments(node, documents.subList(10, 15));
+    sendRequest("POST", "_purge", Map.of("tree", List.of(purgedLeaf)), 201);
+    waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
 
-    assertThat(sendRequest("GET", "", null, 200).at("/cluster/q").intValue()).isEqualTo(8);
-    assertThat(sendRequest("GET", "scan?attachments=true", null, 200)).isEqualTo(expected);
-    sendRequest("POST", "_purge", Map.of("scan", "*"), 201);
+    // Only the cluster has the new shard count.
+    runCommand(0, "restore", "--replace");
+    assertReshardedDatabase(expectedTree);
+
+    assertThat(decryptRepository()).contains("PURGED-REVISION", "PURGED-LEAF");
+    String output = runCommand(0, "backup", name);
+    assertThat(output).contains("keys of 12 purged versions");
+    assertThat(decryptRepository()).contains("KEPT").doesNotContain("PURGED");
+    String registry = backup + ".registry";
+    String registryTime = parseTime(node.runCommand(0, "export-registry", name, registry));
+
+    // Only the registry export has it, and then only the repository.
+    sendRequest("DELETE", "?erase_registry=true", null, 200);
+    node.runCommand(
+        0, "restore", backup, "--registry=" + registry, "--confirm-registry-time=" + registryTime);
+    assertReshardedDatabase(expectedTree);
+    sendRequest("DELETE", "?erase_registry=true", null, 200);
+    runCommand(0, "restore", "--backup=1", "--confirm-registry-time=" + parseTime(output));
+    assertReshardedDatabase(expectedTree);
+
+    sendRequest("POST", "_purge", Map.of("tree", "*"), 201);
     waitUntilIndexed();
     database.assertContent(cluster.getNodes());
-    assertThat(runCommand(1, "backup", name)).contains("use a new repository");
-    assertThat(runCommand(1, "restore", "--replace")).contains("The backup has q=2");
+    runCommand(0, "backup", name);
+    assertThat(decryptRepository()).doesNotContain("KEPT");
+  }
+
+  private void assertReshardedDatabase(JsonNode expectedTree) {
+    assertThat(sendRequest("GET", "", null, 200).at("/cluster/q").intValue()).isEqualTo(8);
+    assertThat(sendRequest("GET", "_all_docs?startkey=%22d%22", null, 200).path("rows"))
+        .hasSize(16);
+    assertThat(sendRequest("GET", "tree?attachments=true&conflicts=true", null, 200))
+        .isEqualTo(expectedTree);
+    for (String patient : List.of("p0", "p1")) {
+      sendRequest("PUT", "new", Map.of("patient", patient), 403);
+    }
   }
 
   @Test

@@ -10,8 +10,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.replication.quorum.RestoreProtocol;
-import io.purgedb.rule.DeferredTargets;
-import io.purgedb.rule.Rule;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -155,26 +153,13 @@ final class ReshardCopy implements ChangeStream.Target {
   @Override
   public CompletableFuture<?> storeRules(RuleBatch batch) {
     return Futures.awaitAll(
-        ShardSplit.listChildren(batch.shardIndex(), split.shardCount(), split.newShardCount())
-            .mapToObj(
-                child ->
-                    new RuleBatch(
-                        child,
-                        batch.rules().stream().map(rule -> convertRule(rule, child)).toList()))
+        batch.splitBatch(split).stream()
             .map(
                 converted ->
                     context
                         .writer()
                         .storeShardRules(staging, converted, RestoreProtocol.Mode.STREAM))
             .toList());
-  }
-
-  private Rule convertRule(Rule rule, int shardIndex) {
-    return rule.withDeferredTargets(
-        DeferredTargets.fromKeys(
-            rule.deferredTargets().keys().stream()
-                .flatMap(key -> split.listNewKeys(key).stream())
-                .filter(key -> staging.getShard(key).index() == shardIndex)));
   }
 
   @Override

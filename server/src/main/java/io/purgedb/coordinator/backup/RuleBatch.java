@@ -3,6 +3,8 @@ package io.purgedb.coordinator.backup;
 import io.purgedb.model.Document;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardSplit;
+import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleSelector;
@@ -48,6 +50,27 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
     return rule.selector() instanceof RuleSelector.Plain
         ? rule.mergeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.Erased()))
         : rule;
+  }
+
+  /** Returns one batch for each child of this shard, with the deferred targets of that child. */
+  public List<RuleBatch> splitBatch(ShardSplit split) {
+    return split.isIdentity()
+        ? List.of(this)
+        : ShardSplit.listChildren(shardIndex, split.shardCount(), split.newShardCount())
+            .mapToObj(
+                child ->
+                    new RuleBatch(
+                        child,
+                        rules.stream().map(rule -> convertRule(rule, split, child)).toList()))
+            .toList();
+  }
+
+  private static Rule convertRule(Rule rule, ShardSplit split, int childIndex) {
+    return rule.withDeferredTargets(
+        DeferredTargets.fromKeys(
+            rule.deferredTargets().keys().stream()
+                .flatMap(key -> split.listNewKeys(key).stream())
+                .filter(key -> key.getShardIndex(split.newShardCount()) == childIndex)));
   }
 
   public List<Rule> listSelectorRules() {

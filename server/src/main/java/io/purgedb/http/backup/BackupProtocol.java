@@ -53,11 +53,21 @@ public final class BackupProtocol {
       return withProperty(NUMBER_PROPERTY, Integer.toString(number));
     }
 
-    /** Returns this header with the security object and the legal holds of {@code other}. */
+    /**
+     * Returns this header with the security object and the legal holds of {@code other}, and with
+     * the larger shard count.
+     */
     public Header withRestrictionsOf(Header other) {
       Map<String, String> merged = new TreeMap<>(properties);
       LegalHoldRules.replaceHolds(merged, other.properties);
-      return new Header(databaseId, name, time, hashKey, shardCount, revsLimit, merged)
+      return new Header(
+              databaseId,
+              name,
+              time,
+              hashKey,
+              Math.max(shardCount, other.shardCount),
+              revsLimit,
+              merged)
           .withProperty(
               DatabaseInfo.SECURITY_PROPERTY, other.properties.get(DatabaseInfo.SECURITY_PROPERTY));
     }

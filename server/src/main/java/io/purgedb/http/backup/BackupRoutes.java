@@ -4,6 +4,7 @@ import static io.purgedb.http.backup.BackupProtocol.decodeBody;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LegalHoldRules;
@@ -114,7 +115,7 @@ public final class BackupRoutes {
               throw DatabaseException.createConflict("Nothing was restored. " + reason);
           default -> "PUBLISHED";
         };
-    return Response.serializeJson(200, Map.of("phase", phase));
+    return Response.serializeJson(200, Map.of("phase", phase, "q", database.getShardCount()));
   }
 
   private static Response confirmRestore(DatabaseInfo database) {
@@ -215,13 +216,14 @@ public final class BackupRoutes {
    */
   private CompletableFuture<Response> finishDeletions(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
-    MetadataCommand.BeginRestore command = createBeginCommand(request, header);
+
     return acknowledgeStep(
         metadata
             .readLatest()
             .thenCompose(
                 state -> {
-                  RestoreRules.checkRestoreAfterDeletions(state, command);
+                  RestoreRules.checkRestoreAfterDeletions(
+                      state, createBeginCommand(state, request, header));
                   return Futures.awaitAll(
                           DeletionRules.listRetained(state, header.hashKey()).stream()
                               .map(this::acceptLoss)
@@ -236,11 +238,11 @@ public final class BackupRoutes {
   }
 
   private static MetadataCommand.BeginRestore createBeginCommand(
-      Request request, BackupProtocol.Header header) {
+      ClusterMetadata state, Request request, BackupProtocol.Header header) {
     Parameters parameters = request.getParameters();
     return new MetadataCommand.BeginRestore(
         Objects.requireNonNullElse(parameters.findString("name"), header.name()),
-        header.shardCount(),
+        RestoreRules.selectShardCount(state, header.hashKey(), header.shardCount()),
         header.hashKey(),
         header.revsLimit(),
         selectSettings(header.properties()),
@@ -279,11 +281,14 @@ public final class BackupRoutes {
 
   private CompletableFuture<Response> beginRestore(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
-    return restores
-        .beginRestore(
-            createBeginCommand(request, header),
-            header.databaseId(),
-            LegalHoldRules.selectHolds(header.properties()))
+    return metadata
+        .readLatest()
+        .thenCompose(
+            state ->
+                restores.beginRestore(
+                    createBeginCommand(state, request, header),
+                    header.databaseId(),
+                    LegalHoldRules.selectHolds(header.properties())))
         .thenApply(staging -> describeRestores(List.of(staging)));
   }
 

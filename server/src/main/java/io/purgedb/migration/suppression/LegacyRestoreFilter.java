@@ -3,7 +3,6 @@ package io.purgedb.migration.suppression;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.migration.LegacyOrders;
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
@@ -22,14 +21,13 @@ public final class LegacyRestoreFilter {
   public static CompletableFuture<List<Document>> applyOrders(
       LegacySuppression suppression, int backupNumber, List<Document> states) {
     // The cover of an order by ids misses only a document that another cluster re-created.
-    List<DocumentKey> recreatedKeys =
+    List<Document> recreatedStates =
         states.stream()
             .filter(state -> !HiddenIds.isHidden(state.id()))
             .filter(state -> state.leaves().stream().anyMatch(leaf -> leaf.epoch() > 0))
-            .map(Document::key)
             .toList();
     return suppression
-        .findErasedKeys(Math.abs(backupNumber), recreatedKeys)
+        .findErasedKeys(Math.abs(backupNumber), recreatedStates)
         .thenCombine(
             suppression.findSuppressedRevisions(Math.max(backupNumber, 0), states),
             (erasedKeys, revisionsByState) -> {

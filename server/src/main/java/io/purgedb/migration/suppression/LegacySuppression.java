@@ -5,12 +5,16 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Revision;
+import io.purgedb.model.Routing;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.rule.IncomingRevision;
 import io.purgedb.runtime.EventLoop;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -90,16 +94,32 @@ public final class LegacySuppression {
   }
 
   /**
-   * Returns those of {@code keys} that an order by ids of 0.4.0 purged after the backup started.
+   * Returns the keys of those {@code states} that an order by ids of 0.4.0 purged after the backup
+   * started.
    */
   public CompletableFuture<List<DocumentKey>> findErasedKeys(
-      int backupNumber, List<DocumentKey> keys) {
+      int backupNumber, List<Document> states) {
+    // A counter names the key that its id had before any reshard.
+    DatabaseInfo database = records.database();
+    Map<DocumentKey, DocumentKey> keysByFormerKey = new LinkedHashMap<>();
+    for (Document state : states) {
+      keysByFormerKey.put(state.key(), state.key());
+      for (int count = 1; ShardSplit.canSplit(count, database.getShardCount()); count *= 2) {
+        keysByFormerKey.put(Routing.computeKey(database.hashKey(), count, state.id()), state.key());
+      }
+    }
     return records
-        .mapConcurrently(keys, key -> records.readCounter(createErasedIdCounter(key)))
+        .mapConcurrently(
+            List.copyOf(keysByFormerKey.keySet()),
+            key -> records.readCounter(createErasedIdCounter(key)))
         .thenApply(
             numbersByKey ->
-                keys.stream()
-                    .filter(key -> numbersByKey.getOrDefault(key, 0) >= Math.max(1, backupNumber))
+                keysByFormerKey.entrySet().stream()
+                    .filter(
+                        entry ->
+                            numbersByKey.getOrDefault(entry.getKey(), 0)
+                                >= Math.max(1, backupNumber))
+                    .map(Map.Entry::getValue)
                     .toList());
   }
 
