@@ -13,8 +13,10 @@ import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.HandoverMerge;
+import io.purgedb.model.StreamVersions;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +29,30 @@ import org.jspecify.annotations.Nullable;
 record StreamReceiver(LinkSession session) {
   CompletableFuture<?> storeStates(List<Document> states) {
     BackupContext context = session.context();
-    return context
-        .writer()
-        .storeStates(session.database(), session.importStates(states), RestoreProtocol.Mode.STREAM)
+    List<Document> imported = session.importStates(states);
+    return Futures.concatenateAll(
+            imported.stream()
+                .filter(state -> state.stemVersion() > 0)
+                .map(this::createVersionStates)
+                .toList())
+        .thenCompose(this::mergeStates)
+        .thenCompose(_ -> mergeStates(imported))
         .thenCompose(_ -> context.defineIndexes(session.database(), states));
+  }
+
+  private CompletableFuture<?> mergeStates(List<Document> states) {
+    return session
+        .context()
+        .writer()
+        .storeStates(session.database(), states, RestoreProtocol.Mode.STREAM);
+  }
+
+  private CompletableFuture<List<Document>> createVersionStates(Document state) {
+    return session
+        .context()
+        .writer()
+        .readState(session.database(), state.key())
+        .thenApply(stored -> StreamVersions.createVersionState(stored, state).stream().toList());
   }
 
   /**

@@ -21,6 +21,7 @@ import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
 import java.util.List;
@@ -144,6 +145,41 @@ final class StandbyTest {
     healLink();
 
     assertThat(west.readBodies("a")).containsExactly("edit20", "streamed");
+  }
+
+  @SeededTest
+  void copyThatMissedAForcedPromotionDropsNoLaterUpdate(long seed) {
+    startClusters(seed, "a");
+    assertEditSurvivesStemmedStateOfOneCopy();
+  }
+
+  @SeededTest
+  void copyThatMissedAForcedPromotionDropsNoLaterCreation(long seed) {
+    startClusters(seed);
+    assertEditSurvivesStemmedStateOfOneCopy();
+  }
+
+  private void assertEditSurvivesStemmedStateOfOneCopy() {
+    fixture.droppedTexts.add("unsent");
+    IntStream.rangeClosed(1, 20).forEach(index -> east.saveBody("a", "unsent" + index));
+    west.cluster.network.holdMessagesContaining("unsent");
+    fixture.droppedTexts.clear();
+    fixture.pollUntil(() -> west.hasText("unsent"));
+    fixture.lossRate = 1;
+    SimulatedNode holder =
+        west.cluster.nodes.stream()
+            .filter(node -> node.disk.containsText("unsent"))
+            .findFirst()
+            .orElseThrow();
+    holder.crashProcess();
+
+    west.forcePromotion();
+    west.saveBody("a", "promoted");
+    west.cluster.network.releaseHeldMessages();
+    holder.start();
+    healLink();
+
+    assertThat(west.readBodies("a")).contains("promoted");
   }
 
   @SeededTest
