@@ -21,3 +21,17 @@ Three checks had become weaker, and are strict again:
 
 No test became shorter. Unit and simulator tests get one JVM for every 8 cores, and system tests one cluster for every 6. From 16 cores, the conformance tests
 overlap the compilation and the unit tests. `faults` starts first, and its 8 minutes are the lower bound of the system tests.
+
+### With 0.5.0
+
+The suite took 23 min 45 s again: 5:39 for `server`, 0:32 for `bench`, 3:35 for `simulator` and 13:16 for `system-tests`, one after the other.
+`faults` alone took 633 and 732 s in two runs, so it bounds the system tests.
+
+| Option | Gain | Decision |
+|---|---|---|
+| A second Maven thread from 16 cores, so that `bench` overlaps `server`, and `simulator` overlaps `system-tests` | Up to 4:07, calculated | Chosen. The simulator has no real timeouts, and adds four JVMs to the first minutes of the system tests |
+| More clusters at once | At most a minute, because of `faults` | Rejected |
+| Divide the faults between two clusters | Needs more clusters at once | Rejected: it changes the sequence of faults that the seed selects, and loses their combinations |
+| Overlap the system tests with the tests of `server` too | Up to 3:50, calculated | Rejected: both have real timeouts, and the conformance tests already run then |
+
+The two threads were also tried with an empty local Maven repository, where they download the same plugins at once.
