@@ -195,6 +195,8 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
                         analyzer, request.query(), SortOrder.DOCUMENT_KEY, document)
                     != null)) {
           rows.add(new Row(hit, document.id(), document.leaves().getFirst().revision()));
+        } else if (evaluation.getDatabase().getHolds().mayBlockReadsIn(request.partition())) {
+          rows.add(Row.createBlocked(hit));
         }
         return true;
       }

@@ -39,7 +39,16 @@ public final class SearchProtocol {
       int minLoadCount) {}
 
   /** A match, with its id and winning revision if it has been loaded. */
-  public record Row(SearchResult.Hit hit, byte @Nullable [] id, @Nullable Revision revision) {}
+  public record Row(SearchResult.Hit hit, byte @Nullable [] id, @Nullable Revision revision) {
+    /** Returns the placeholder for a loaded match whose reads a legal hold may block. */
+    static Row createBlocked(SearchResult.Hit hit) {
+      return new Row(hit, new byte[0], null);
+    }
+
+    public boolean isBlocked() {
+      return id != null && revision == null;
+    }
+  }
 
   /**
    * A {@link SearchResult} for {@code shards}.

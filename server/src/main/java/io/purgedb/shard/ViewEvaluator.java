@@ -52,6 +52,7 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
         });
     buffer.writeBoolean(request.isDescending()).writeInt(request.groupLevel());
     buffer.writeInt(request.maxRowCount()).writeInt(request.maxBytes());
+    buffer.writeBoolean(request.mayBlockReads());
   }
 
   private static ViewRequest readRequest(ByteBuf buffer) {
@@ -63,7 +64,8 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
         buffer.readBoolean(),
         buffer.readInt(),
         buffer.readInt(),
-        buffer.readInt());
+        buffer.readInt(),
+        buffer.readBoolean());
   }
 
   private static void writePage(ByteBuf buffer, ViewPage page) {

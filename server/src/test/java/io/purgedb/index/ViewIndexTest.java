@@ -140,7 +140,8 @@ class ViewIndexTest {
 
   private List<String> scanView(int groupLevel) {
     ViewRequest request =
-        new ViewRequest(INDEX_ID, null, List.of(ViewRange.ALL), false, groupLevel, 10_000, 1 << 20);
+        new ViewRequest(
+            INDEX_ID, null, List.of(ViewRange.ALL), false, groupLevel, 10_000, 1 << 20, false);
     return fixture.await(fixture.manager.scanView(fixture.copy, request)).rows().stream()
         .map(
             row ->

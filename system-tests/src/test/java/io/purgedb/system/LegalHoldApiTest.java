@@ -168,6 +168,86 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
         .allSatisfy(result -> assertThat(result).containsAnyOf("c1:a", "\"p1\""));
   }
 
+  @Test
+  void revealsNoWordOfABlockedDocumentInCountsOrScores() {
+    sendRequest("PUT", "c1:d", "{'note':'asthma gout'}", 201);
+    sendRequest("PUT", "c2:e", "{'note':'asthma eczema'}", 201);
+    sendRequest("PUT", "_legal_holds/case", "{'ids':['c1:d'],'block_reads':true}", 201);
+
+    for (String query : List.of("%s", "%s&limit=0", "p2+OR+%s&limit=1")) {
+      assertThat(searchText(query.formatted("gout")).required("total_hits"))
+          .isEqualTo(searchText(query.formatted("absent")).required("total_hits"));
+    }
+    assertThat(searchText("asthma").required("hits"))
+        .isEqualTo(searchText("eczema").required("hits"));
+  }
+
+  @Test
+  void pagesThroughTheHitsThatFollowManyBlockedOnes() {
+    String documents =
+        IntStream.range(0, 550)
+            .mapToObj(
+                index ->
+                    index < 400
+                        ? "{'_id':'c1:%d','note':'gout gout'}".formatted(index)
+                        : "{'_id':'c2:%d','note':'mild gout'}".formatted(index))
+            .collect(Collectors.joining(","));
+    sendRequest("POST", "_bulk_docs", "{'docs':[" + documents + "]}", 201);
+    sendRequest("PUT", "_legal_holds/case", "{'partition':'c1','block_reads':true}", 201);
+
+    JsonNode first = searchText("gout&limit=10");
+    JsonNode second =
+        searchText("gout&limit=200&bookmark=" + first.required("bookmark").stringValue());
+
+    assertThat(first.required("total_hits").asInt()).isEqualTo(100);
+    assertThat(first.required("total_hits_relation").stringValue()).startsWith("GREATER");
+    assertThat(second.required("total_hits").asInt()).isEqualTo(150);
+    assertThat(Stream.of(first, second).flatMap(page -> page.findValuesAsString("id").stream()))
+        .hasSize(150)
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id.startsWith("c2:"));
+  }
+
+  @Test
+  void revealsNoKeyOfABlockedDocumentInOffsetsOrStatistics() {
+    defineView("emit(doc.patient)");
+    sendRequest("PUT", "_legal_holds/case", "{'partition':'c1','block_reads':true}", 201);
+
+    JsonNode page = sendRequest("GET", "_design/report/_view/rows?startkey=%22p2%22", null, 200);
+
+    assertThat(List.of(page.required("offset"), page.required("total_rows")))
+        .allMatch(JsonNode::isNull);
+    assertThat(sendRequest("GET", "_all_docs?startkey=%22c2%22", null, 200).toString())
+        .contains("\"offset\":null");
+    assertThat(
+            sendRequest("POST", "_find", "{'selector':{'year':2010},'execution_stats':true}", 200)
+                .toString())
+        .doesNotContain("total_keys_examined", "total_docs_examined");
+  }
+
+  @Test
+  void namesNoBlockedDocumentInTheFailureOfAView() {
+    defineView("if (doc.year == 2010) for (var row = 0; row <= 1e4; row++) emit()");
+    sendRequest("PUT", "_legal_holds/case", "{'ids':['c1:b'],'block_reads':true}", 201);
+
+    assertThat(sendRequest("GET", "_design/report/_view/rows", null, 500).toString())
+        .contains("rows")
+        .doesNotContain("c1:b");
+  }
+
+  private void defineView(String statements) {
+    sendRequest(
+        "PUT",
+        "_design/report",
+        "{'options':{'partitioned':false},'views':{'rows':{'map':'function(doc){%s}'}}}"
+            .formatted(statements),
+        201);
+  }
+
+  private JsonNode searchText(String query) {
+    return sendRequest("GET", "_design/search/_nouveau/text?q=" + query, null, 200);
+  }
+
   private List<String> runQueries(HttpEndpoint user) {
     return Stream.of(
             sendRequest(user, "GET", "_all_docs", null, 200),

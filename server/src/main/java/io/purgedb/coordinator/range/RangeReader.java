@@ -34,6 +34,7 @@ public final class RangeReader {
   private long remainingRowCount;
   private long documentCount = -1;
   private long offset;
+  private boolean mayBlockReads;
 
   public RangeReader(
       FanOut fanOut,
@@ -44,6 +45,7 @@ public final class RangeReader {
       boolean includesBodies) {
     this.fanOut = fanOut;
     this.database = database;
+    this.mayBlockReads = database.getHolds().blocksReads();
     this.fetcher = new DocumentFetcher(fanOut, database, includesBodies);
     this.unscannedRange = range;
     this.shards = ShardQuery.getAllShards(database);
@@ -53,6 +55,7 @@ public final class RangeReader {
 
   /** Scans, and counts in, only the shard of {@code partition}. Call it before the first read. */
   public RangeReader restrictToShardOf(Partition partition) {
+    mayBlockReads = database.getHolds().mayBlockReadsIn(partition);
     shards = ShardQuery.getShardOf(database, partition);
     return this;
   }
@@ -67,9 +70,12 @@ public final class RangeReader {
     return documentCount;
   }
 
-  /** Returns the position of the first row among those documents, as of the first batch. */
+  /**
+   * Returns the position of the first row among those documents, as of the first batch, or -1 if
+   * that could reveal an id whose reads a legal hold blocks.
+   */
   public long getOffset() {
-    return offset;
+    return mayBlockReads ? -1 : offset;
   }
 
   /** Returns the next documents. There may be none although the reader is not finished. */

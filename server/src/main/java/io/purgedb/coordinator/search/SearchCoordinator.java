@@ -17,6 +17,7 @@ import io.purgedb.index.search.SortOrder;
 import io.purgedb.index.search.TextSearch;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.Bookmark;
@@ -28,7 +29,9 @@ import io.purgedb.shard.ShardQuery;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * expects to be on the page. The coordinator scores the rows again with the summed statistics. A
  * further round asks only the shards that may have left out a better row, have not loaded a needed
  * one, or have counted too few. Keys spread documents evenly, so that is rare.
+ *
+ * <p>The index includes the documents whose reads a legal hold blocks. Under such a hold, a search
+ * therefore counts only the matches that it has loaded, and ranks without document frequencies.
  */
 public final class SearchCoordinator {
   /** Up to this many matches, the count is always exact. */
@@ -48,7 +54,14 @@ public final class SearchCoordinator {
   /** A third round needs hits that change between the search of their index and their load. */
   private static final int MAX_ROUND_COUNT = 16;
 
+  /** Replaces {@link #MIN_EXACT_COUNT} under a hold that blocks reads. */
+  private static final int MAX_LOADED_COUNT = 100;
+
+  private static final int MAX_BATCH_ROW_COUNT = 1024;
+
   private record RankedRow(SortOrder.Position position, Row row, int pageIndex) {}
+
+  private record Ranking(long totalCount, boolean isCountExact, List<RankedRow> rows) {}
 
   private final FanOut fanOut;
   private final DatabaseInfo database;
@@ -59,11 +72,17 @@ public final class SearchCoordinator {
   private final Query query;
   private final SortOrder order;
   private final FacetCounts.Request facets;
-  private final SortOrder.@Nullable Position after;
+  private final SortOrder.@Nullable Position startPosition;
+  private final boolean mayBlockReads;
   private final List<Page> pages = new ArrayList<>();
   private @Nullable ScoreWeights weights;
   private boolean needsExactCount;
   private int roundCount;
+
+  /** The arguments of the running {@link #rankRows}. */
+  private SortOrder.@Nullable Position after;
+
+  private int rowLimit;
 
   /** Throws status 400 if {@code options} or {@code bookmark} do not fit {@code index}. */
   public SearchCoordinator(
@@ -81,19 +100,67 @@ public final class SearchCoordinator {
     query = Query.parse(options.text(), analyzer);
     order = options.resolveOrder(analyzer.getValueFields());
     facets = options.resolveFacets(analyzer.getValueFields());
-    if (!facets.isEmpty() && database.getHolds().mayBlockReadsIn(options.partition())) {
+    mayBlockReads = database.getHolds().mayBlockReadsIn(options.partition());
+    if (!facets.isEmpty() && mayBlockReads) {
       throw DatabaseException.createForbidden(
           "A legal hold blocks reads, and `counts` and `ranges` cannot omit its documents. Use `_aggregate`.");
     }
     SearchBookmark start =
         bookmark == null ? null : SearchBookmark.decode(bookmark, indexId, query, order);
-    after = start == null ? null : start.position();
+    startPosition = start == null ? null : start.position();
     weights = start == null ? null : start.weights();
     needsExactCount =
         options.limit() == 0 || !facets.isEmpty() || !order.equals(SortOrder.RELEVANCE);
   }
 
   public CompletableFuture<SearchHits> run() {
+    return (mayBlockReads ? rankReadableRows() : rankRows(startPosition, options.limit()))
+        .thenApply(this::createResult);
+  }
+
+  private CompletableFuture<Ranking> rankReadableRows() {
+    int maxCount = Math.max(MAX_LOADED_COUNT, options.limit());
+    return collectReadableRows(null, maxCount + 1, maxCount + 1, new LinkedHashMap<>())
+        .thenCompose(
+            counted ->
+                (startPosition == null
+                        ? CompletableFuture.completedFuture(counted)
+                        : collectReadableRows(
+                            startPosition, options.limit(), options.limit(), new LinkedHashMap<>()))
+                    .thenApply(
+                        rows ->
+                            new Ranking(
+                                Math.min(maxCount, counted.size()),
+                                counted.size() <= maxCount,
+                                rows.stream().limit(options.limit()).toList())));
+  }
+
+  /** Returns {@code minCount} or more readable rows after {@code start}, or else all of them. */
+  private CompletableFuture<List<RankedRow>> collectReadableRows(
+      SortOrder.@Nullable Position start,
+      int minCount,
+      int batchRowCount,
+      Map<DocumentKey, RankedRow> rowsByKey) {
+    return rankRows(start, batchRowCount)
+        .thenCompose(
+            batch -> {
+              batch.rows.stream()
+                  .filter(ranked -> !ranked.row.isBlocked())
+                  .forEach(ranked -> rowsByKey.putIfAbsent(ranked.position.documentKey(), ranked));
+              return rowsByKey.size() >= minCount || batch.rows.size() < batchRowCount
+                  ? CompletableFuture.completedFuture(List.copyOf(rowsByKey.values()))
+                  : collectReadableRows(
+                      batch.rows.getLast().position,
+                      minCount,
+                      Math.min(2 * batchRowCount, MAX_BATCH_ROW_COUNT),
+                      rowsByKey);
+            });
+  }
+
+  private CompletableFuture<Ranking> rankRows(SortOrder.@Nullable Position start, int limit) {
+    after = start;
+    rowLimit = limit;
+    roundCount = 0;
     Partition partition = options.partition();
     return runRound(
         partition != null
@@ -102,7 +169,7 @@ public final class SearchCoordinator {
         0);
   }
 
-  private CompletableFuture<SearchHits> runRound(BitSet shards, int neededRowCount) {
+  private CompletableFuture<Ranking> runRound(BitSet shards, int neededRowCount) {
     if (++roundCount > MAX_ROUND_COUNT) {
       throw DatabaseException.createUnavailable("The matching documents keep changing.");
     }
@@ -110,7 +177,7 @@ public final class SearchCoordinator {
         database.placement().getFirst().containsAll(database.placement().getLast());
     int shardCount = options.partition() == null ? database.getShardCount() : 1;
     // Spare rows replace those that stop matching before they are loaded.
-    int limit = options.limit() + (roundCount > 2 ? options.limit() / 4 + roundCount : 0);
+    int limit = rowLimit + (roundCount > 2 ? rowLimit / 4 + roundCount : 0);
     SearchRequest request =
         new SearchRequest(
             indexId,
@@ -154,10 +221,10 @@ public final class SearchCoordinator {
     for (Page page : pages.subList(1, pages.size())) {
       sum = sum.add(page.statistics());
     }
-    return sum;
+    return mayBlockReads ? sum.omitFrequencies() : sum;
   }
 
-  private CompletableFuture<SearchHits> mergePages() {
+  private CompletableFuture<Ranking> mergePages() {
     ScoreWeights globalWeights = weights != null ? weights : sumStatistics().computeWeights();
     weights = globalWeights;
     List<RankedRow> rows = new ArrayList<>();
@@ -172,7 +239,7 @@ public final class SearchCoordinator {
       }
     }
     rows.sort(Comparator.comparing(RankedRow::position, order));
-    rows = rows.subList(0, Math.min(rows.size(), options.limit()));
+    rows = rows.subList(0, Math.min(rows.size(), rowLimit));
     needsExactCount |= !isCountExact && totalCount <= MIN_EXACT_COUNT;
     BitSet incompleteShards = new BitSet();
     int[] rowCounts = new int[pages.size()];
@@ -189,17 +256,16 @@ public final class SearchCoordinator {
       }
     }
     return incompleteShards.isEmpty()
-        ? CompletableFuture.completedFuture(
-            createResult(totalCount, isCountExact, rows, globalWeights))
+        ? CompletableFuture.completedFuture(new Ranking(totalCount, isCountExact, rows))
         : runRound(incompleteShards, neededRowCount + 1);
   }
 
   /** Returns whether a match that follows the rows of {@code page} may belong in {@code rows}. */
   private boolean mayOmitRow(Page page, List<RankedRow> rows, ScoreWeights globalWeights) {
-    if (!page.hasMoreRows() || options.limit() == 0) {
+    if (!page.hasMoreRows() || rowLimit == 0) {
       return false;
     }
-    if (rows.size() < options.limit() || page.rows().isEmpty()) {
+    if (rows.size() < rowLimit || page.rows().isEmpty()) {
       return true;
     }
     SearchResult.Hit lastHit = page.rows().getLast().hit();
@@ -211,10 +277,14 @@ public final class SearchCoordinator {
         || globalWeights.computeBound(page.weights(), lastHit.position().score()) >= end.score();
   }
 
-  private SearchHits createResult(
-      long totalCount, boolean isCountExact, List<RankedRow> rows, ScoreWeights globalWeights) {
+  private SearchHits createResult(Ranking ranking) {
+    List<RankedRow> rows = ranking.rows;
+    ScoreWeights globalWeights = Objects.requireNonNull(weights);
     List<SearchHits.Hit> hits = new ArrayList<>(rows.size());
     for (RankedRow ranked : rows) {
+      if (ranked.row.isBlocked()) {
+        throw DatabaseException.createUnavailable("A legal hold changed during the search.");
+      }
       hits.add(
           createHit(
               Objects.requireNonNull(ranked.row.id()),
@@ -224,8 +294,8 @@ public final class SearchCoordinator {
     FacetCounts counts = facets.createCounts();
     pages.forEach(page -> counts.addAll(page.facets()));
     return new SearchHits(
-        totalCount,
-        isCountExact,
+        ranking.totalCount,
+        ranking.isCountExact,
         hits,
         rows.isEmpty()
             ? bookmark

@@ -52,6 +52,7 @@ public final class ViewReader {
   private final ViewDefinition view;
   private final ViewOptions options;
   private final boolean isReduced;
+  private final boolean mayBlockReads;
   private final BitSet shards;
 
   private int nextRangeIndex;
@@ -80,7 +81,8 @@ public final class ViewReader {
     view = ViewDefinition.parseFields(index.fields());
     isReduced = options.checkView(view, database.isPartitioned());
     Partition partition = options.partition();
-    if (isReduced && database.getHolds().mayBlockReadsIn(partition)) {
+    mayBlockReads = database.getHolds().mayBlockReadsIn(partition);
+    if (isReduced && mayBlockReads) {
       throw DatabaseException.createForbidden(
           "A legal hold blocks reads, and a reduction cannot omit its documents. Use `reduce=false` or `_aggregate`.");
     }
@@ -94,6 +96,11 @@ public final class ViewReader {
 
   public boolean isReduced() {
     return isReduced;
+  }
+
+  /** Returns whether the row count and the offset may include documents whose reads are blocked. */
+  public boolean mayCountBlockedRows() {
+    return mayBlockReads;
   }
 
   /** Returns whether no page follows the current one. */
@@ -152,7 +159,8 @@ public final class ViewReader {
             options.isDescending(),
             isReduced ? options.groupLevel() : ViewRequest.NO_REDUCTION,
             Math.min(shardLimit, maxShardLimit),
-            MAX_SCANNED_BYTES / shards.cardinality());
+            MAX_SCANNED_BYTES / shards.cardinality(),
+            mayBlockReads);
     return fanOut
         .run(new ShardQuery<>(database, ViewEvaluator.METHOD, shards, _ -> request))
         .thenCompose(
@@ -187,7 +195,7 @@ public final class ViewReader {
    * those.
    */
   private CompletableFuture<List<ViewRow>> omitBlockedRows(List<ViewRow> scanned) {
-    return database.getHolds().mayBlockReadsIn(options.partition())
+    return mayBlockReads
         ? selectFetchedRows(
             new DocumentFetcher(fanOut, database, false), scanned, new ArrayList<>())
         : completedFuture(scanned);

@@ -86,10 +86,12 @@ final class FindRoutes {
 
   private CompletableFuture<Response> findDocuments(Request request) {
     MangoOptions options = MangoOptions.readBody(request, OPTION_NAMES);
+    Partition partition = PartitionPaths.findPartition(request);
     ResultRenderer renderer =
         new ResultRenderer(
             options,
-            request.getEditCaller().isAdmin() || PartitionPaths.findPartition(request) == null);
+            request.getEditCaller().isAdmin() || partition == null,
+            request.getDatabase().getHolds().mayBlockReadsIn(partition));
     return queries
         .openFind(request.getDatabase(), parseRequest(request, options))
         .thenCompose(
@@ -219,10 +221,13 @@ final class FindRoutes {
     /** A JSON index is not ordered by partition, so its scan counts the documents of others. */
     private final boolean mayCountOtherPartitions;
 
+    private final boolean mayBlockReads;
+
     private boolean isStarted;
     private long resultCount;
 
-    ResultRenderer(MangoOptions options, boolean mayCountOtherPartitions) {
+    ResultRenderer(MangoOptions options, boolean mayCountOtherPartitions, boolean mayBlockReads) {
+      this.mayBlockReads = mayBlockReads;
       this.mayCountOtherPartitions = mayCountOtherPartitions;
       renderer =
           new DocumentRenderer(false, false, options.getBoolean("conflicts", false), false, 0);
@@ -253,7 +258,7 @@ final class FindRoutes {
       writer.writeName("bookmark").writeString(Bookmark.format(reader.getBookmark()));
       if (includesStatistics) {
         writer.writeName("execution_stats").beginObject();
-        if (mayCountOtherPartitions || reader.getPlan().index() == null) {
+        if (!mayBlockReads && (mayCountOtherPartitions || reader.getPlan().index() == null)) {
           writer.writeName("total_keys_examined").writeNumber(reader.getExaminedCount());
           writer.writeName("total_docs_examined").writeNumber(reader.getExaminedCount());
         }

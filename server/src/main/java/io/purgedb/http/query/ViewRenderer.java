@@ -93,7 +93,10 @@ final class ViewRenderer implements RowStream.BatchRenderer {
   }
 
   private void writeHeader(JsonWriter writer) {
-    if (!reader.isReduced()) {
+    if (reader.mayCountBlockedRows()) {
+      writer.writeName("total_rows").writeNull();
+      writer.writeName("offset").writeNull();
+    } else if (!reader.isReduced()) {
       writer.writeName("total_rows").writeNumber(reader.getTotalRowCount());
       writer.writeName("offset").writeNumber(reader.getOffset());
     }

@@ -9,7 +9,10 @@ public interface Analyzer {
   @SuppressWarnings("MutablePublicArray") // It is empty.
   byte[] NO_VALUES = {};
 
-  /** Returns what {@link #analyze} takes in place of each of the stored {@code documents}. */
+  /**
+   * Returns what {@link #analyze} takes in place of the stored {@code documents}, for a prefix of
+   * them that fits in memory, at least for the first.
+   */
   default CompletableFuture<List<Document>> mapDocuments(List<Document> documents) {
     return CompletableFuture.completedFuture(documents);
   }

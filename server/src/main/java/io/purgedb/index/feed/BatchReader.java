@@ -133,6 +133,7 @@ final class BatchReader {
       documents.add(load.join());
       sizeBytes += documents.getLast().getContentSizeBytes();
     }
-    return new Batch(removedOrdinals, reindexedOrdinals, documents, sizeBytes, position);
+    return new Batch(
+        removedOrdinals, reindexedOrdinals, reindexedSequences, documents, sizeBytes, position);
   }
 }

@@ -352,10 +352,10 @@ public final class IndexFeeder {
     }
     return consumer
         .applyBatch(batch)
-        .thenRun(
-            () -> {
-              position = batch.position();
-              if (reader.isComplete() && checkValidity()) {
+        .thenAccept(
+            appliedPosition -> {
+              position = appliedPosition;
+              if (reader.isComplete() && position.equals(batch.position()) && checkValidity()) {
                 state = State.READY;
                 completeSequence = position.updateSequence();
                 waiters.completeThrough(completeSequence);

@@ -33,6 +33,11 @@ public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
           documentCount + other.documentCount, totalLength + other.totalLength, sums);
     }
 
+    /** Returns statistics that give every clause the same weight. */
+    public Statistics omitFrequencies() {
+      return new Statistics(documentCount, totalLength, new long[documentFrequencies.length]);
+    }
+
     public ScoreWeights computeWeights() {
       float[] weights = new float[documentFrequencies.length];
       for (int clause = 0; clause < weights.length; clause++) {

@@ -56,7 +56,7 @@ public final class IndexAudit {
     return analyzer
         .mapDocuments(documents)
         .thenCompose(mapped -> loop.offload(() -> computeFingerprints(mapped)))
-        .thenAccept(
+        .thenCompose(
             expected -> {
               for (int index = 0; index < expected.length; index++) {
                 if (expected[index] == getFingerprint(ordinal + index)) {
@@ -69,6 +69,11 @@ public final class IndexAudit {
                   differenceCount++;
                 }
               }
+              return expected.length == documents.size()
+                  ? CompletableFuture.completedFuture(null)
+                  : checkDocuments(
+                      ordinal + expected.length,
+                      documents.subList(expected.length, documents.size()));
             });
   }
 

@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.model.Document;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,25 +24,32 @@ public interface IndexConsumer {
   /**
    * Changes, which may be unsynced. Each ordinal occurs at most once.
    *
+   * @param reindexedSequences the ascending update sequences of {@code reindexedOrdinals}
    * @param documents the state of each of {@code reindexedOrdinals}, which replaces the indexed one
    * @param position the position of the index after the batch
    */
   record Batch(
       IntList removedOrdinals,
       IntList reindexedOrdinals,
+      LongList reindexedSequences,
       List<Document> documents,
       long sizeBytes,
       Position position) {
+    /** Returns the prefix that {@code mapped} replaces, of a batch that follows {@code start}. */
     @SuppressWarnings("ReferenceEquality") // Most analyzers return their argument.
-    Batch withDocuments(List<Document> mapped) {
+    Batch withDocuments(List<Document> mapped, Position start) {
+      int count = mapped.size();
       return mapped == documents
           ? this
           : new Batch(
               removedOrdinals,
-              reindexedOrdinals,
+              reindexedOrdinals.subList(0, count),
+              reindexedSequences.subList(0, count),
               mapped,
               mapped.stream().mapToLong(Document::getContentSizeBytes).sum(),
-              position);
+              count == documents.size()
+                  ? position
+                  : new Position(reindexedSequences.getLong(count - 1), start.purgeSequence()));
     }
   }
 
@@ -75,8 +83,8 @@ public interface IndexConsumer {
   /** Returns whether batches must wait for background work. */
   boolean isStalled();
 
-  /** Completes when queries reflect {@code batch}. */
-  CompletableFuture<Void> applyBatch(Batch batch);
+  /** Applies a prefix of {@code batch}, and returns its position once queries reflect it. */
+  CompletableFuture<Position> applyBatch(Batch batch);
 
   /** Returns the position from which the index would resume after a commit at this moment. */
   Position getCommitPosition();

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One copy's share of a {@link SegmentIndex}: its position, and the locations of its documents. */
 public final class IndexMember implements IndexConsumer {
+  /** A batch that its analyzer enlarges by more is repeated later if the buffers are full. */
+  private static final int MAX_STALLED_GROWTH_BYTES = 16 << 10;
+
   public final ShardStore copy;
   public final int shard;
   public final boolean isFirstCopy;
@@ -109,10 +112,18 @@ public final class IndexMember implements IndexConsumer {
   }
 
   @Override
-  public CompletableFuture<Void> applyBatch(Batch batch) {
+  public CompletableFuture<Position> applyBatch(Batch batch) {
     return analyzer
         .mapDocuments(batch.documents())
-        .thenCompose(mapped -> index.applyBatch(this, batch.withDocuments(mapped)));
+        .thenCompose(
+            documents -> {
+              Batch mapped = batch.withDocuments(documents, position);
+              // The batches of all copies were admitted by the size of their stored documents.
+              return mapped.sizeBytes() - batch.sizeBytes() > MAX_STALLED_GROWTH_BYTES
+                      && isStalled()
+                  ? CompletableFuture.completedFuture(position)
+                  : index.applyBatch(this, mapped).thenApply(_ -> mapped.position());
+            });
   }
 
   @Override

@@ -35,6 +35,9 @@ public final class ViewAnalyzer implements Analyzer {
   /** After this many aborted calls, each of which may take seconds, no document is mapped. */
   private static final int MAX_FAILURE_COUNT = 2;
 
+  /** A batch ends with the document whose terms reach this total size. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
   private final ViewDefinition definition;
   private final Script script;
   private final boolean isPartitioned;
@@ -72,18 +75,20 @@ public final class ViewAnalyzer implements Analyzer {
     List<byte[]> inputs =
         documents.stream().filter(this::includesDocument).map(ViewAnalyzer::createInput).toList();
     ArrayDeque<ScriptResult> results = new ArrayDeque<>();
-    while (results.size() < inputs.size() && failureCount.get() < MAX_FAILURE_COUNT) {
-      results.addAll(runner.callPrefix(script, inputs.subList(results.size(), inputs.size())));
-      if (results.getLast().status() == ScriptResult.Status.ABORTED) {
-        failureCount.incrementAndGet();
-      }
-    }
     List<Document> mapped = new ArrayList<>(documents.size());
-    for (Document document : documents) {
-      mapped.add(
-          replaceBody(
-              document,
-              includesDocument(document) ? createTerms(document.id(), results.poll()) : List.of()));
+    int inputIndex = 0;
+    for (long sizeBytes = 0; sizeBytes < MAX_BATCH_BYTES && mapped.size() < documents.size(); ) {
+      Document document = documents.get(mapped.size());
+      List<byte[]> terms = List.of();
+      if (includesDocument(document)) {
+        if (results.isEmpty() && failureCount.get() < MAX_FAILURE_COUNT) {
+          results.addAll(runner.callPrefix(script, inputs.subList(inputIndex, inputs.size())));
+        }
+        inputIndex++;
+        terms = createTerms(document.id(), results.poll());
+      }
+      mapped.add(replaceBody(document, terms));
+      sizeBytes += mapped.getLast().getContentSizeBytes();
     }
     return mapped;
   }
@@ -108,6 +113,7 @@ public final class ViewAnalyzer implements Analyzer {
       return List.of(ViewTerms.createSkippedTerm(id));
     }
     if (result.status() != ScriptResult.Status.RETURNED) {
+      failureCount.incrementAndGet();
       return List.of(ViewTerms.createFailureTerm(id, new String(result.output(), UTF_8)));
     }
     try {

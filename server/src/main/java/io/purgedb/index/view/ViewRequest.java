@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupLevel the number of elements of an array key that identify a group; 0 for one group
  *     in each range, or {@link #NO_REDUCTION}
  * @param maxBytes the size after which no further row starts
+ * @param mayBlockReads whether a legal hold may block the reads of a document in the view
  */
 public record ViewRequest(
     long indexId,
@@ -18,6 +19,7 @@ public record ViewRequest(
     boolean isDescending,
     int groupLevel,
     int maxRowCount,
-    int maxBytes) {
+    int maxBytes,
+    boolean mayBlockReads) {
   public static final int NO_REDUCTION = -1;
 }

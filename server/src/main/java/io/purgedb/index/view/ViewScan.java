@@ -46,7 +46,7 @@ final class ViewScan {
       totalRowCount += cursor.countRows(ViewRange.ALL);
       byte[] term = cursor.findFailureTerm();
       if (term != null && term[0] == ViewTerms.FAILURE_NAMESPACE) {
-        throw ScriptResult.createError(ViewTerms.describeFailure(term, request.partition()));
+        throw ScriptResult.createError(ViewTerms.describeFailure(term, request));
       }
       hasSkipped |= term != null;
       offset +=

@@ -35,6 +35,9 @@ public final class ViewTerms {
 
   private record Emission(byte[] sortKey, byte[] key, byte[] value) {}
 
+  /** Bounds what the sort keys and the repeated id add to the output for one document. */
+  private static final int MAX_OVERHEAD_BYTES = 8 << 20;
+
   private static final byte[] NO_BYTES = {};
   private static final byte[] NULL_JSON = "null".getBytes(UTF_8);
   private static final Comparator<Emission> EMISSION_ORDER =
@@ -58,7 +61,9 @@ public final class ViewTerms {
     return prefixBytes(ROW_NAMESPACE, partition == null ? NO_BYTES : partition.getLowerBound());
   }
 
-  /** Converts the {@code output} of a map function. */
+  /**
+   * Converts the {@code output} of a map function, or returns a failure term if it is too large.
+   */
   static List<byte[]> createRowTerms(byte[] id, boolean isPartitioned, byte[] output) {
     List<Emission> emissions = new ArrayList<>();
     for (int end = output.length - 1; end > 0; ) {
@@ -74,6 +79,7 @@ public final class ViewTerms {
     }
     emissions.sort(EMISSION_ORDER);
     List<byte[]> terms = new ArrayList<>(emissions.size());
+    long sizeBytes = 0;
     for (Emission emission : emissions) {
       ByteArrayOutputStream term = new ByteArrayOutputStream(128);
       term.write(ROW_NAMESPACE);
@@ -87,6 +93,13 @@ public final class ViewTerms {
       term.write('\n');
       term.writeBytes(emission.value);
       terms.add(term.toByteArray());
+      sizeBytes += term.size();
+      if (sizeBytes - output.length > MAX_OVERHEAD_BYTES) {
+        return List.of(
+            createFailureTerm(
+                id,
+                "The ids and sort keys of its rows have over " + MAX_OVERHEAD_BYTES + " bytes."));
+      }
     }
     return terms;
   }
@@ -101,10 +114,13 @@ public final class ViewTerms {
     return prefixBytes(SKIPPED_NAMESPACE, id);
   }
 
-  /** Returns the reason in a failure term, with its id unless that is outside {@code partition}. */
-  static String describeFailure(byte[] term, @Nullable Partition partition) {
+  /** Returns the reason in a failure term, with its id if {@code request} may read that. */
+  static String describeFailure(byte[] term, ViewRequest request) {
+    Partition partition = request.partition();
     String[] parts = new String(term, 1, term.length - 1, UTF_8).split("\n", 2);
-    boolean isReadable = partition == null || partition.containsId(parts[1].getBytes(UTF_8));
+    boolean isReadable =
+        !request.mayBlockReads()
+            && (partition == null || partition.containsId(parts[1].getBytes(UTF_8)));
     return "The map function fails on "
         + (isReadable ? "`" + parts[1] + "`" : "a document")
         + ". "

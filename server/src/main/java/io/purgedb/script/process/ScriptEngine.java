@@ -18,9 +18,12 @@ import org.graalvm.polyglot.Value;
 
 /**
  * Gives each script a GraalJS context of its own, without access to Java classes, files, sockets,
- * threads or the environment. {@code runtime.js} has CouchDB's calling conventions.
+ * threads or the environment. {@code runtime.js} has CouchDB's calling conventions. A call that
+ * changes a built-in object is the last of its context, so no call can affect another.
  */
 final class ScriptEngine {
+  private record Instance(Context context, Value function, BuiltInSnapshot builtIns) {}
+
   private static final int MAX_CONTEXT_COUNT = 128;
 
   /**
@@ -44,37 +47,54 @@ final class ScriptEngine {
               ::build);
 
   /** The least recently used one is first. */
-  private final LinkedHashMap<Script, Value> functionsByScript =
+  private final LinkedHashMap<Script, Instance> instancesByScript =
       new LinkedHashMap<>(16, 0.75f, true);
 
   /** Returns a function that throws {@link PolyglotException} if the heap is exhausted. */
   Function<byte[], ScriptResult> getFunction(Script script) {
-    Value function = functionsByScript.computeIfAbsent(script, this::createFunction);
-    if (functionsByScript.size() > MAX_CONTEXT_COUNT) {
-      functionsByScript.pollFirstEntry().getValue().getContext().close();
+    // With this object as the key, no call compares the sources.
+    Instance instance = instancesByScript.remove(script);
+    if (instance != null) {
+      instancesByScript.put(script, instance);
+    } else if (instancesByScript.size() == MAX_CONTEXT_COUNT) {
+      instancesByScript.pollFirstEntry().getValue().context.close();
     }
-    return input -> callFunction(function, input);
+    return input -> callScript(script, input);
   }
 
-  private Value createFunction(Script script) {
-    return Context.newBuilder("js")
-        .engine(engine)
-        .sandbox(SandboxPolicy.CONSTRAINED)
-        .build()
-        .eval(runtime)
-        .execute(script.kind().name(), script.source(), script.modules());
+  int getContextCount() {
+    return instancesByScript.size();
   }
 
-  private static ScriptResult callFunction(Value function, byte[] input) {
-    Value value;
+  private Instance createInstance(Script script) {
+    Context context =
+        Context.newBuilder("js").engine(engine).sandbox(SandboxPolicy.CONSTRAINED).build();
+    Value function =
+        context.eval(runtime).execute(script.kind().name(), script.source(), script.modules());
+    return new Instance(context, function, new BuiltInSnapshot(context));
+  }
+
+  private ScriptResult callScript(Script script, byte[] input) {
+    Instance instance = instancesByScript.computeIfAbsent(script, this::createInstance);
+    ScriptResult result;
     try {
-      value = function.execute(new String(input, UTF_8));
+      result = callFunction(instance.function, input);
+      if (instance.builtIns.matchesContext()) {
+        return result;
+      }
     } catch (PolyglotException failure) {
       if (failure.isResourceExhausted() || failure.isInternalError()) {
         throw failure;
       }
-      return ScriptResult.createAborted("The function threw a value that has no description.");
+      result = ScriptResult.createAborted("The function threw a value that has no description.");
     }
+    instancesByScript.remove(script);
+    instance.context.close();
+    return result;
+  }
+
+  private static ScriptResult callFunction(Value function, byte[] input) {
+    Value value = function.execute(new String(input, UTF_8));
     ScriptResult result =
         value.isString()
             ? new ScriptResult(ScriptResult.Status.RETURNED, value.asString().getBytes(UTF_8))

@@ -6,9 +6,11 @@
   const MAX_REASON_LENGTH = 4096;
   const { parse, stringify } = JSON;
   const { keys: listKeys, defineProperty } = Object;
+  const { deleteProperty, set: setProperty } = Reflect;
+  const SystemFunction = Function;
   const global = globalThis;
   const modules = parse(modulesJson, (_, value) => Object.freeze(value));
-  const moduleFactories = new Map();
+  const moduleFactories = { __proto__: null };
   let createFunction = null;
   let loadedModules = null;
   let rows = '';
@@ -16,9 +18,17 @@
 
   const encodeValue = (value) => stringify(value) ?? 'null';
 
-  function emit(key, value) {
+  // An arrow function has no lazily created `prototype`, which `BuiltInSnapshot` would miss.
+  const emit = (key, value) => {
     rowCount++;
     rows += encodeValue(key) + '\n' + encodeValue(value) + '\n';
+  };
+
+  // Each call needs a new function object, because `body` can reach it as `arguments.callee`.
+  function compileFactory(parameters, body) {
+    // This throws unless `body` is complete by itself.
+    new SystemFunction(parameters, body);
+    return new SystemFunction(`return function (${parameters}) {\n${body}\n}`);
   }
 
   function requireModule(directory, path) {
@@ -31,18 +41,18 @@
       }
     }
     const id = names.join('/');
-    if (!moduleFactories.has(id)) {
+    if (!(id in moduleFactories)) {
       const text = names.reduce((parent, name) => parent?.[name], modules);
       if (typeof text !== 'string') {
         throw new Error(`The design document has no module \`${id}\`.`);
       }
-      moduleFactories.set(id, new Function('module', 'exports', 'require', text));
+      moduleFactories[id] = compileFactory('module, exports, require', text);
     }
     loadedModules ??= new Map();
     if (!loadedModules.has(id)) {
       const module = { id, exports: {} };
       loadedModules.set(id, module);
-      moduleFactories.get(id)(module, module.exports, (next) => requireModule(names.slice(0, -1), next));
+      moduleFactories[id]()(module, module.exports, (next) => requireModule(names.slice(0, -1), next));
     }
     return loadedModules.get(id).exports;
   }
@@ -52,6 +62,7 @@
     const SystemDate = Date;
     SystemDate.now = () => 0;
     global.Date = SystemDate.prototype.constructor = new Proxy(SystemDate, {
+      __proto__: null,
       apply: () => new SystemDate(0).toString(),
       construct: (_, values, target) => Reflect.construct(SystemDate, values.length ? values : [0], target),
     });
@@ -61,12 +72,12 @@
   // The source is an expression, or statements of which the last is a function that may lack a name.
   function compileSource() {
     try {
-      return new Function(`return (${source}\n)`);
+      return compileFactory('', `return (${source}\n)`);
     } catch (syntaxError) {
       for (const { index } of [...source.matchAll(/\bfunction\b/g)].reverse()) {
         try {
           new Function(source.slice(0, index));
-          return new Function(`${source.slice(0, index)}\n;return ${source.slice(index)}`);
+          return compileFactory('', `${source.slice(0, index)}\n;return ${source.slice(index)}`);
         } catch {
           // This function is not at the top level.
         }
@@ -103,7 +114,7 @@
       createFunction ??= compileSource();
       // Otherwise `RegExp.$1` and its like would hold text of the previous document.
       /(?:)/.exec('');
-      userFunction = createFunction();
+      userFunction = createFunction()();
       if (typeof userFunction !== 'function') {
         throw new TypeError('The source is no function.');
       }
@@ -148,19 +159,23 @@
   }
 
   return (argumentsJson) => {
+    // The promise jobs of the previous call ran after its `finally` block.
+    rows = '';
+    rowCount = 0;
+    loadedModules = null;
     try {
       return callScript(argumentsJson);
     } finally {
-      rows = '';
-      rowCount = 0;
-      loadedModules = null;
       // A variable that the function did not declare is an enumerable global, or replaces a helper.
+      // Undoing these frequent changes saves the new context that any other change costs.
       const names = listKeys(global);
       for (let index = 0; index < names.length; index++) {
-        delete global[names[index]];
+        deleteProperty(global, names[index]);
       }
-      global.sum = helpers.sum;
-      global.log = helpers.log;
+      if (global.sum !== helpers.sum || global.log !== helpers.log) {
+        setProperty(global, 'sum', helpers.sum);
+        setProperty(global, 'log', helpers.log);
+      }
     }
   };
 });

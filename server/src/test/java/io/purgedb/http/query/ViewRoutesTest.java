@@ -77,6 +77,31 @@ class ViewRoutesTest {
         .containsExactly(7);
   }
 
+  @Test
+  void failsWhileTheRowsOfADocumentExceedTheirSizeLimit() {
+    String id = "a:" + "x".repeat(1000);
+    String path = "/patients/_design/global/_view/rows";
+    cluster.write(id, "{\"count\":10000}");
+    assertThat(client.sendGet(path).json().toString()).contains("script_error", "bytes");
+
+    cluster.write(id, "{\"count\":3}");
+    assertThat(listNumbers(client.sendGet(path), "value")).containsExactly(3);
+  }
+
+  @Test
+  void indexesEveryDocumentOfABatchWhoseRowsExceedTheBatchSize() {
+    cluster.write(
+        IntStream.range(0, 5).mapToObj(index -> "a:" + index + "x".repeat(1000)).toList(),
+        "{\"size\":600}");
+    cluster.write(
+        "_design/large",
+        "{\"views\":{\"rows\":{\"reduce\":\"_count\",\"map\":\"function (doc) { while (doc.size--) emit(); }\"}}}");
+
+    assertThat(
+            listNumbers(client.sendGet("/patients/_partition/a/_design/large/_view/rows"), "value"))
+        .containsExactly(3000);
+  }
+
   private static List<Integer> listNumbers(SimulatedClient.Reply reply, String name) {
     return reply.json().path("rows").valueStream().map(row -> row.path(name).asInt()).toList();
   }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptProcessPoolTest {
   @ParameterizedTest
@@ -68,6 +69,66 @@ class ScriptProcessPoolTest {
     assertThat(outputs.getLast()).doesNotContain("zzz");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "isArray",
+        "toJSON",
+        "require",
+        "JSON",
+        "Math.max",
+        "Math[0]",
+        "Math.max.previous",
+        "emit.previous",
+        "(emit.prototype ?? {}).previous",
+        "Date.previous",
+        "RegExp.input",
+        "Intl.Collator.prototype.previous",
+        "Error.stackTraceLimit",
+        "Object.prototype.previous",
+        "Object.prototype[7]",
+        "Array.prototype[7]",
+        "Object.getPrototypeOf([].values()).previous",
+        "Object.getPrototypeOf(function* () {}).previous",
+        "Object.getOwnPropertyDescriptor(Map.prototype, 'size').get.previous",
+        "outer.previous",
+        "outer.prototype.previous",
+        "require('lib').factory.previous"
+      })
+  void keepsNoAssignedValueBetweenDocuments(String target) {
+    assertIndependentCalls("emit(String(%s)); %s = 'secret'".formatted(target, target));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "emit(1); emit = null",
+        "emit(1); Promise.resolve().then(() => emit('secret'))",
+        "emit(typeof late); Promise.resolve().then(() => { late = 1; })",
+        "emit(typeof hidden); Object.defineProperty(globalThis, 'hidden', {value: 1})",
+        "emit(Math.min.name); Object.defineProperty(Math.min, 'name', {value: 'secret'})",
+        "emit(Math.previous); Object.setPrototypeOf(Math, {previous: 1})",
+        "emit(typeof [].map); delete Array.prototype.map",
+        "count = 1; emit(count); Object.preventExtensions(globalThis)",
+        "emit(Object.isExtensible(Math)); Object.preventExtensions(Math)",
+        "emit(Array.prototype.length++)",
+        "var count = 0; String.prototype.next ??= () => ++count; emit(''.next())"
+      })
+  void keepsNoSideEffectBetweenDocuments(String statements) {
+    assertIndependentCalls(statements);
+  }
+
+  private static void assertIndependentCalls(String statements) {
+    List<String> outputs =
+        callTwice(
+            new Script(
+                1,
+                Script.Kind.MAP,
+                "var outer = arguments.callee; function (doc) { " + statements + " }",
+                "{\"lib\":\"exports.factory = arguments.callee\"}"));
+    assertThat(outputs.getLast()).isNotEmpty().isEqualTo(outputs.getFirst());
+  }
+
   @Test
   void sharesNoBuiltInObjectBetweenDatabases() {
     String source = "function (doc) { emit(Object.secret); Object.secret = 1; }";
@@ -88,8 +149,12 @@ class ScriptProcessPoolTest {
   }
 
   private static List<String> callTwice(String statements) {
+    return callTwice(createMap(statements));
+  }
+
+  private static List<String> callTwice(Script script) {
     return ScriptProcessPool.INSTANCE
-        .callAll(createMap(statements), Collections.nCopies(2, "[{}]".getBytes(UTF_8)))
+        .callAll(script, Collections.nCopies(2, "[{}]".getBytes(UTF_8)))
         .stream()
         .map(output -> new String(output, UTF_8))
         .toList();

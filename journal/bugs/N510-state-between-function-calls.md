@@ -1,0 +1,19 @@
+# N510: state passes from one call of a function to the next
+
+**Found by** a model's reading of the code; the promise jobs also by an independent test on a real process.
+
+**Symptom.** After `isArray = 1`, later documents silently had no rows. A value stored in a built-in object, a helper or a polyfill's closure reached other rows, also after its purge.
+A row that a promise job emitted went to the next document.
+
+**Cause.** One context served all calls of a function, and only new global variables, `sum` and `log` were reset.
+
+| Option | Decision |
+|---|---|
+| A context for each call | Rejected: 2 to 4 ms, 300 times the call |
+| Freezing the built-in objects | Rejected: in sloppy mode a polyfill's assignment fails silently, and so does `counts['constructor'] = 1` |
+| Comparing the built-in objects in JavaScript after each batch | Rejected: misses a change that a later call of the batch undoes |
+| Comparing their shapes and values in Java after each call, and discarding a changed context | Chosen. It depends on GraalJS's object model, so an upgrade of GraalJS must pass the tests below |
+
+Rows and modules are now reset before a call, because promise jobs run after its `finally` block. The functions around the source and the modules are new objects in each call.
+
+**Tests.** `ScriptProcessPoolTest.keepsNoAssignedValueBetweenDocuments` and `keepsNoSideEffectBetweenDocuments`; `ScriptEngineTest` shows that ordinary functions keep their context.
