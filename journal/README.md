@@ -142,6 +142,7 @@ Each entry records one design decision or measurement: the problem, the options 
 ## Measurements and release checks
 
 - [The first working version](baseline.md)
+- [Compatibility and the release archive of 0.5.0](compatibility-0.5.0.md)
 - [Measurements of 0.2.0](measurements-0.2.0.md)
 - [Measurements for 0.3.0](measurements-0.3.0.md)
 - [Measurements for 0.4.0](measurements-0.4.0.md)
