@@ -11,7 +11,7 @@ Most CouchDB applications have views and validation functions, and could not mov
 | GraalJS 25.0.5 as an interpreter | 7 to 8 µs to parse a document of 1.3 kB and serialize one row, and 19 µs in the first 50,000 calls. 1.4 s to start; 2 to 4 ms for a context. Adds 62 MB of libraries | Chosen |
 
 A context for each document would cost 300 times the call. So a context serves one function of one database, and each call evaluates the source again and deletes new globals (2 µs).
-Freezing the built-in objects would close the remaining channel between documents. It was rejected, because a polyfill would then throw, and a map function that throws silently has no rows.
+A call that changes a built-in object is the last of its context; see [N510](bugs/N510-state-between-function-calls.md), which is later than the measurements below.
 
 ## Sources in the metadata
 

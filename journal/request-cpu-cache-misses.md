@@ -35,7 +35,7 @@ The guest has no hardware counters to confirm that.
 | All responses of an iteration written at its end | 254.2, 257.6 | Rejected |
 | The JVM's default inlining, after 170 s of warm-up; and its default trap limit too | 196.8, 197.5; and 194.3 | Rejected |
 | No compact object headers | 227.8, 226.8 | Rejected |
-| New queries start every 8 or 16 ms (busy, all nodes at once, four and three alternations) | 304, 295 and 270, 260 | Kept as `QueryPacer`, with 8 ms. Its conditions were added afterwards, and not measured by themselves |
+| New queries start every 8 or 16 ms (busy, all nodes at once, four and three alternations) | 304, 295 and 270, 260 | Kept as `QueryPacer`, with 8 ms. With its conditions, switched in one cluster (`plain`, closed loop, 200,000 documents, 8 cores, 6 s each, always off first): 108, 102; 119, 94; 105, 99. At 70% load it gained 0 to 5% |
 | New writes also start every 2 or 4 ms | 295, 304 and 260, 260 | Rejected |
 
 Not measured by themselves: `PeerHealth` drops finished watchers early, and the four readers of JSON bytes skip strings with one `JsonTokenizer`.

@@ -16,4 +16,7 @@ A row that a promise job emitted went to the next document.
 
 Rows and modules are now reset before a call, because promise jobs run after its `finally` block. The functions around the source and the modules are new objects in each call.
 
+**Cost.** A warm call on a document of 1.4 kB takes 26 to 30 µs of CPU instead of 11 to 15, and one that changes a built-in object 1.2 to 4.7 ms. Flat arrays in the comparison gave 24 to 27 µs, and were not kept.
+Three alternating builds of 100,000 documents on 8 cores took 5,593, 2,246 and 2,076 ms instead of 4,780, 1,565 and 1,408.
+
 **Tests.** `ScriptProcessPoolTest.keepsNoAssignedValueBetweenDocuments` and `keepsNoSideEffectBetweenDocuments`; `ScriptEngineTest` shows that ordinary functions keep their context.
