@@ -14,3 +14,9 @@ These limits were fixed before the run. A failed request counts as over the limi
 
 **Plan.** Sixty servers in three zones, as many `clinical` documents of 1.5 KB as the disks and the time permit, and a page cache of a fifth of each node's files.
 The generators check every answer. A bare echo between the same machines and their steal time are the control. `verify` compares all copies at the end.
+
+## Result
+
+The targets were missed, with 100M `clinical` documents at 163,000 requests/s. About 80% of the global searches got 503, with a p99 of 15 to 30 s.
+They collapsed already at 480 searches a second with all data cached. Read p99 was about 180 ms, and no answer was wrong.
+The control without searches is void, and `verify` did not finish. The cause is not established.
