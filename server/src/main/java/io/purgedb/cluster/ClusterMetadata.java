@@ -1,6 +1,7 @@
 package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,9 @@ public record ClusterMetadata(
     List<MetadataHistory.Timeline> timelines,
     Map<Integer, Long> voterTokens) {
 
+  /** Absent at {@link FeatureLevels#FIRST_LEVEL}. */
+  public static final String FEATURE_LEVEL_PROPERTY = "feature_level";
+
   public ClusterMetadata(
       long version,
       String clusterId,
@@ -55,6 +59,20 @@ public record ClusterMetadata(
         properties,
         timelines,
         voterTokens);
+  }
+
+  /** Returns the highest level whose messages and formats a node with this state may produce. */
+  public int getFeatureLevel() {
+    String level = properties.get(FEATURE_LEVEL_PROPERTY);
+    return level == null ? FeatureLevels.FIRST_LEVEL : Integer.parseInt(level);
+  }
+
+  /**
+   * Returns whether every node understands the messages and formats of {@code level}. A node must
+   * read them regardless, because the sender may have a newer state.
+   */
+  public boolean hasFeatureLevel(int level) {
+    return getFeatureLevel() >= level;
   }
 
   public MetadataHistory getHistory() {

@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import static io.purgedb.cluster.ClusterMetadata.FEATURE_LEVEL_PROPERTY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
@@ -29,7 +30,6 @@ public final class FeatureLevelService {
   /** The committed level, and the levels at which each member can run. */
   public record Report(int level, List<NodeLevels> nodes) {}
 
-  private static final String PROPERTY_NAME = "feature_level";
   private static final String FILE_PREFIX = "feature-level-";
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -73,16 +73,11 @@ public final class FeatureLevelService {
     rpc.register(PREPARE, level -> storeLevel(level.intValue()).thenApply(_ -> getLocalLevels()));
   }
 
-  /** Returns the highest level whose messages and formats a node with {@code state} may produce. */
-  public static int getLevel(ClusterMetadata state) {
-    String level = state.properties().get(PROPERTY_NAME);
-    return level == null ? FeatureLevels.FIRST_LEVEL : Integer.parseInt(level);
-  }
-
   /** Returns the levels at which this node can still run. Thread-safe. */
   public FeatureLevels getLocalLevels() {
     return new FeatureLevels(
-        Math.max(storedLevel, getLevel(metadata.getCurrent())), FeatureLevels.SUPPORTED.max());
+        Math.max(storedLevel, metadata.getCurrent().getFeatureLevel()),
+        FeatureLevels.SUPPORTED.max());
   }
 
   /** Thread-safe. */
@@ -108,11 +103,13 @@ public final class FeatureLevelService {
 
   private CompletableFuture<ClusterMetadata> commitLevel(int level) {
     ClusterMetadata state = metadata.getCurrent();
-    return getLevel(state) >= level
+    return state.getFeatureLevel() >= level
         ? completedFuture(state)
         : metadata.submit(
             new MetadataCommand.SetClusterProperty(
-                PROPERTY_NAME, state.properties().get(PROPERTY_NAME), Integer.toString(level)));
+                FEATURE_LEVEL_PROPERTY,
+                state.properties().get(FEATURE_LEVEL_PROPERTY),
+                Integer.toString(level)));
   }
 
   private static void checkSupport(Report report, int level) {
@@ -142,7 +139,7 @@ public final class FeatureLevelService {
                                     rpc.call(id, PREPARE, level, CALL_TIMEOUT_NANOS)
                                         .handle((levels, _) -> new NodeLevels(id, levels)))
                             .toList())
-                    .thenApply(nodes -> new Report(getLevel(state), nodes)),
+                    .thenApply(nodes -> new Report(state.getFeatureLevel(), nodes)),
             loop);
   }
 

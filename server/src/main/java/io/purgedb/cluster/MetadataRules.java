@@ -13,6 +13,7 @@ import io.purgedb.cluster.MetadataCommand.SetVoters;
 import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Routing;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The effect of each {@link MetadataCommand}. Every voter evaluates these functions, so they are
- * pure, and a changed result needs a new operation type in the Raft log.
+ * pure, and a changed result must depend on a new feature level of the state.
  */
 final class MetadataRules {
   static final int HASH_KEY_BYTES = Routing.RANDOM_BYTES;
@@ -63,6 +64,18 @@ final class MetadataRules {
         Collections.emptySortedMap(),
         MetadataHistory.INITIAL_TIMELINES,
         Map.of());
+  }
+
+  /** Returns version 1 of a cluster that starts at {@code featureLevel}. */
+  static ClusterMetadata createFirstVersion(
+      String clusterId, Collection<NodeInfo> nodes, int featureLevel) {
+    ClusterMetadata empty = createEmpty(0, clusterId, nodes);
+    return createNext(
+        empty,
+        empty.databases(),
+        featureLevel == FeatureLevels.FIRST_LEVEL
+            ? Map.of()
+            : Map.of(ClusterMetadata.FEATURE_LEVEL_PROPERTY, Integer.toString(featureLevel)));
   }
 
   /**

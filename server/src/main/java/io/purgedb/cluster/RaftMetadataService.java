@@ -8,6 +8,7 @@ import io.purgedb.cluster.raft.RaftMembership;
 import io.purgedb.cluster.raft.RaftVoter;
 import io.purgedb.cluster.raft.VoterHost;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.SingleFlight;
 import io.purgedb.runtime.io.FileSystem;
@@ -132,7 +133,8 @@ public final class RaftMetadataService implements MetadataService {
     voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
     ClusterMetadata cached = cache.getCurrent();
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
-    ClusterMetadata newClusterState = MetadataRules.createEmpty(1, clusterId, nodes);
+    ClusterMetadata newClusterState =
+        MetadataRules.createFirstVersion(clusterId, nodes, FeatureLevels.SUPPORTED.max());
     lossGuard = new MetadataLossGuard(cache);
     lossAcceptance =
         new LossAcceptance(
@@ -506,7 +508,8 @@ public final class RaftMetadataService implements MetadataService {
   private static ClusterMetadata createInitialState(ClusterMetadata committed) {
     return committed.voterEpoch() > 0
         ? committed
-        : MetadataRules.createEmpty(1, committed.clusterId(), committed.nodes().values());
+        : MetadataRules.createFirstVersion(
+            committed.clusterId(), committed.nodes().values(), committed.getFeatureLevel());
   }
 
   /** Joins the group of the epoch of {@code initialState}. */

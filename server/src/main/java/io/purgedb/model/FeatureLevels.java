@@ -9,8 +9,11 @@ public record FeatureLevels(int min, int max) {
   /** The level of a cluster that was never raised: that of release 0.5.0. */
   public static final int FIRST_LEVEL = 5;
 
-  /** The levels at which this build can run. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(5, 5);
+  /** The level of release 0.6.0. */
+  public static final int LEVEL_6 = 6;
+
+  /** The levels at which this build can run. A new cluster starts at the highest. */
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST_LEVEL, LEVEL_6);
 
   public boolean containsLevel(int level) {
     return min <= level && level <= max;

@@ -52,7 +52,8 @@ final class MetadataStateMachineTest {
     assertFailure(new SetDatabaseProperty(databaseId, "_indexes_version", "x"), 400, "bad_request");
     assertFailure(new SetClusterProperty("name", null, "x".repeat(65_536)), 413, "too_large");
     assertThat(machine.getState().databases()).containsOnlyKeys("patients");
-    assertThat(machine.getState().properties()).isEmpty();
+    assertThat(machine.getState().properties())
+        .containsOnlyKeys(ClusterMetadata.FEATURE_LEVEL_PROPERTY);
   }
 
   @Test
@@ -76,7 +77,9 @@ final class MetadataStateMachineTest {
 
     assertThat(getDatabase().revsLimit()).isEqualTo(5);
     assertThat(getDatabase().properties()).hasSize(1).containsEntry("security", "{}");
-    assertThat(machine.getState().properties()).hasSize(1).containsEntry("policy", "2");
+    assertThat(machine.getState().properties())
+        .containsOnlyKeys(ClusterMetadata.FEATURE_LEVEL_PROPERTY, "policy")
+        .containsEntry("policy", "2");
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,9 @@ public final class InMemoryMetadataService implements MetadataService {
   }
 
   public InMemoryMetadataService(List<NodeInfo> nodes) {
-    state = MetadataRules.createEmpty(1, "in-memory", Placement.assignVoters(nodes));
+    state =
+        MetadataRules.createFirstVersion(
+            "in-memory", Placement.assignVoters(nodes), FeatureLevels.SUPPORTED.max());
   }
 
   /** Returns nodes that alternate between {@code zoneCount} zones, or have none if that is 0. */

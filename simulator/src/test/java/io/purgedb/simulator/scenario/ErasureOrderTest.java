@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
@@ -134,6 +135,7 @@ class ErasureOrderTest {
     fixture.getNode(2).metadata.setConnected(true);
     assertErased();
     assertThat(metadata.getCurrent().properties().keySet())
+        .filteredOn(name -> !name.equals(ClusterMetadata.FEATURE_LEVEL_PROPERTY))
         .allMatch(name -> name.startsWith("_store/"));
   }
 

@@ -66,7 +66,8 @@ final class RollingUpgradeScenario extends LatencyScenario {
           node.startProcess(currentRelease);
           node.waitUntilListeningOrExited();
           assertThat(node.isRunning()).as("the former release runs").isFalse();
-          assertThat(node.readLog()).contains("has feature level 6, but this release supports 5");
+          assertThat(node.readLog())
+              .contains("has feature level 7, but this release supports 5 to 6");
           node.startProcess(nextRelease);
         });
 
