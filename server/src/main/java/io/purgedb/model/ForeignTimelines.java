@@ -49,7 +49,7 @@ public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives
     return removedLives.contains(getLife(leaf));
   }
 
-  private static Entry getLife(Leaf leaf) {
+  static Entry getLife(Leaf leaf) {
     return new Entry(leaf.lineage().timeline(), leaf.epoch());
   }
 

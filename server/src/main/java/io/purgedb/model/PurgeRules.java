@@ -57,7 +57,8 @@ public final class PurgeRules {
               .merge(computeGapsOfUnknownRevisions(document, covers))
               .merge(UnresolvedPurges.computeIntentMarkers(purge.id(), subtrees))
               .merge(UnresolvedPurges.computeMarkers(remaining))
-              .merge(computeEmptySubtreeMarkers(document, remaining));
+              .merge(computeEmptySubtreeMarkers(document, remaining))
+              .addTimelines(Timelines.collectEndedLives(document, remaining));
     }
     boolean isComplete =
         includesCovers(document, covers)

@@ -1,6 +1,8 @@
 package io.purgedb.model;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Orders the purges and creations of a document between databases.
@@ -95,6 +97,29 @@ public final class Timelines {
             && countOwnEpochs(covers) > 0
         ? covers.addTimelines(ForeignTimelines.createRemovedLife(removed))
         : covers;
+  }
+
+  /**
+   * Returns the lives of {@code previous} that a purge ends while their epoch stays open, because
+   * leaves of other lives remain. A later watermark replaces the exact covers, which are the only
+   * other evidence of that purge. The root stands for a life of the own timeline.
+   */
+  static ForeignTimelines collectEndedLives(Document previous, Document remaining) {
+    Set<ForeignTimelines.Entry> remainingLives =
+        remaining.leaves().stream().map(ForeignTimelines::getLife).collect(Collectors.toSet());
+    ForeignTimelines endedLives = ForeignTimelines.NONE;
+    for (Leaf leaf : previous.leaves()) {
+      long timeline = leaf.lineage().timeline();
+      if (timeline != LEGACY && !remainingLives.contains(ForeignTimelines.getLife(leaf))) {
+        endedLives =
+            endedLives.merge(
+                timeline == OWN
+                    ? ForeignTimelines.createRemovedRoot(
+                        hashRoot(previous.id(), leaf.getOldestRevision()))
+                    : ForeignTimelines.createRemovedLife(leaf));
+      }
+    }
+    return endedLives;
   }
 
   /**

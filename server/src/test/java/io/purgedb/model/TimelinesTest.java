@@ -127,6 +127,36 @@ class TimelinesTest {
         .isEqualTo(Outcome.CONFLICT);
   }
 
+  @Test
+  void foreignTreePurgedBesideAnotherRootIsNoConflictAfterTheIdIsPurged() {
+    Document backup = Timelines.exportState(applyEdits(ABSENT, CREATE), 2);
+    Document purged =
+        applyEdits(
+            backup,
+            createReplicate(createRevision(1, 7)),
+            Documents.createPurge(backup.getWinner().revision()),
+            PURGE);
+
+    RestoreMerge merge = Documents.restoreBackup(Timelines.exportState(purged, 3), backup);
+
+    assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
+    assertThat(merge.keepDroppedLeaves().leaves()).isEmpty();
+  }
+
+  @Test
+  void ownTreePurgedBesideAForeignOneIsNoConflictAfterAnotherTimelinePurgesTheId() {
+    Document own = applyEdits(ABSENT, CREATE);
+    Document foreign = Timelines.exportState(applyEdits(ABSENT, createUpdate(null, 2)), 4);
+    Document remaining =
+        applyEdits(own.merge(foreign), Documents.createPurge(own.getWinner().revision()));
+    Document purged = applyEdits(Timelines.exportState(remaining, 2), PURGE);
+
+    RestoreMerge merge = mergeClusters(purged, own);
+
+    assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
+    assertThat(merge.keepDroppedLeaves().leaves()).isEmpty();
+  }
+
   private static RestoreMerge mergeClusters(Document purged, Document source) {
     return Documents.restoreBackup(
         Timelines.exportState(purged, 3), Timelines.exportState(source, 2));
