@@ -18,6 +18,7 @@ import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.feed.IndexCheckpoint;
+import io.purgedb.index.segment.DirectoryEraser;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyUpdate;
@@ -227,7 +228,7 @@ public final class Worker {
       return CompletableFuture.completedFuture(false);
     }
     return loop.offload(
-        () -> !fileSystem.exists(indexDirectory) || fileSystem.list(indexDirectory).isEmpty());
+        () -> DirectoryEraser.listIndexDirectories(fileSystem, indexDirectory).isEmpty());
   }
 
   public CompletableFuture<Void> close() {

@@ -304,6 +304,26 @@ class IndexManagerTest {
         .containsExactly(PurgeCheckpoint.ERASER, "index/ids");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"5.31-tombstones", "5-fields", "5-fields-first", "5.0-ids", "5-7000"})
+  void restartErasesIndexDirectoriesOfDroppedCopies(String name) throws IOException {
+    Path directory = Path.of("/indexes", name);
+    Path foreignDirectory = Path.of("/indexes/lost+found");
+    fixture.crash(false);
+    fixture.indexDisk.createDirectories(directory);
+    fixture.indexDisk.createDirectories(foreignDirectory);
+    try (FileHandle file = fixture.indexDisk.open(directory.resolve("4.segment"))) {
+      file.write(ByteBuffer.wrap("secretid".getBytes(UTF_8)), 0);
+    }
+
+    fixture.open();
+    fixture.await(fixture.compactIndexes());
+
+    assertThat(fixture.indexDisk.findFilesContaining("secretid")).isEmpty();
+    assertThat(fixture.indexDisk.exists(directory)).isFalse();
+    assertThat(fixture.indexDisk.exists(foreignDirectory)).isTrue();
+  }
+
   @Test
   void droppingCopyFailsWaitingQueriesAndErasesEverything() {
     writeFillers(20);

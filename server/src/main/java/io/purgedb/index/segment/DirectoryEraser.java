@@ -30,13 +30,12 @@ public final class DirectoryEraser {
 
   /** Erases the subdirectories of {@code parent} that an earlier process left behind. */
   public void eraseUnused(Path parent, Predicate<Path> isUsed) {
-    FileSystem fileSystem = resources.fileSystem;
     startupScan =
-        runWithRetries(() -> fileSystem.exists(parent) ? fileSystem.list(parent) : List.of())
+        runWithRetries(() -> listIndexDirectories(resources.fileSystem, parent))
             .thenAccept(
                 paths -> {
                   for (Path path : paths) {
-                    if (!isClosed && !isUsed.test(path) && isIndexDirectory(path)) {
+                    if (!isClosed && !isUsed.test(path)) {
                       eraseDirectory(path, () -> CompletableFuture.completedFuture(null));
                     }
                   }
@@ -44,8 +43,18 @@ public final class DirectoryEraser {
     resources.haltOnFailure(startupScan);
   }
 
-  private static boolean isIndexDirectory(Path path) {
-    return path.getFileName().toString().matches("-?\\d+(\\.\\d+)?-(ids|-?\\d+)(-first)?");
+  /**
+   * Returns the entries of {@code parent} that an index of any kind has created: their names start
+   * with the id of a database or shard. That excludes the {@code lost+found} of a mount point.
+   * Blocks.
+   */
+  public static List<Path> listIndexDirectories(FileSystem fileSystem, Path parent)
+      throws IOException {
+    return fileSystem.exists(parent)
+        ? fileSystem.list(parent).stream()
+            .filter(path -> path.getFileName().toString().matches("-?\\d+(\\.\\d+)?-.+"))
+            .toList()
+        : List.of();
   }
 
   /** Calls {@code closer} now, and erases {@code path} when its result completes. */
