@@ -3,6 +3,7 @@ package io.purgedb.cluster;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.SingleFlight;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.HedgePolicy;
 import io.purgedb.transport.HedgedCall;
@@ -57,6 +58,7 @@ public final class IndexArbiter {
   private final MetadataService metadata;
   private final IndexReservations reservations;
   private final PeerHealth health;
+  private final SingleFlight<Long, ClusterMetadata> fences = new SingleFlight<>();
 
   /** Completing a future releases the reservation with that id. Used only on the loop. */
   private final Map<Long, CompletableFuture<Void>> releases = new HashMap<>();
@@ -79,6 +81,21 @@ public final class IndexArbiter {
   public CompletableFuture<Runnable> reserveIndexes(SetIndexes command) {
     return CompletableFuture.supplyAsync(() -> reserveOnVoters(command), loop)
         .thenCompose(Function.identity());
+  }
+
+  /**
+   * Makes every {@link SetIndexes} that was prepared before this call fail with status 409, unless
+   * it has committed. Returns a later state, before which no node serves the database.
+   */
+  public CompletableFuture<ClusterMetadata> fenceEarlierChanges(long databaseId) {
+    // No design document has the empty id, so the command only raises the version of the indexes.
+    SetIndexes fence = new SetIndexes(databaseId, "", List.of(), Long.MAX_VALUE);
+    return CompletableFuture.completedFuture(fence)
+        .thenComposeAsync(
+            _ ->
+                fences.joinNextOperation(
+                    databaseId, () -> metadata.submit(fence).whenCompleteAsync((_, _) -> {}, loop)),
+            loop);
   }
 
   private CompletableFuture<Boolean> serveReservation(Request request) {

@@ -22,6 +22,7 @@ import io.purgedb.runtime.Futures;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -107,17 +108,60 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   }
 
   /**
-   * Completes once the metadata has the indexes of the saved design document {@code designId}, or
-   * fails with status 503.
+   * Completes once every node serves with the indexes of the saved design document {@code
+   * designId}, or fails with status 503.
    */
   public CompletableFuture<?> publishIndexes(DatabaseInfo database, String designId) {
-    return synchronize(database, designId)
+    return commitIndexes(database, designId, metadata.getCurrent(), 1)
         .exceptionally(
             failure -> {
               throw DatabaseException.createUnavailable(
                   "The design document is saved, but its indexes are not in effect yet: "
                       + DatabaseException.unwrap(failure).getMessage());
             });
+  }
+
+  /**
+   * Equal definitions in {@code state} need a command too: some nodes may lack them, and a command
+   * for an earlier revision may still commit.
+   */
+  private CompletableFuture<DatabaseInfo> commitIndexes(
+      DatabaseInfo database, String designId, ClusterMetadata state, int attemptNumber) {
+    return documents
+        .read(database, designId.getBytes(StandardCharsets.UTF_8), false)
+        .thenCompose(
+            document -> {
+              checkAttemptNumber(attemptNumber);
+              DatabaseInfo current = state.getCurrentState(database);
+              List<IndexDefinition> definitions = definitionCache.getDefinitions(document);
+              if (!DesignDocuments.hasIndexes(current, designId, definitions)) {
+                return submitIndexes(
+                    current,
+                    designId,
+                    definitions,
+                    state.version(),
+                    next -> synchronize(current, designId, next, attemptNumber + 1),
+                    next -> commitIndexes(current, designId, next, attemptNumber + 1));
+              }
+              if (definitions.isEmpty() && isFirstRevision(document)) {
+                return CompletableFuture.completedFuture(current);
+              }
+              return arbiter
+                  .fenceEarlierChanges(current.id())
+                  .thenCompose(
+                      next ->
+                          DesignDocuments.hasIndexes(
+                                  next.getCurrentState(current), designId, definitions)
+                              ? CompletableFuture.completedFuture(current)
+                              : commitIndexes(current, designId, next, attemptNumber + 1));
+            });
+  }
+
+  /** Returns whether {@code document} has never had another revision. */
+  private static boolean isFirstRevision(Document document) {
+    return document.covers().isEmpty()
+        && document.leaves().size() == 1
+        && document.leaves().getFirst().revision().generation() == 1;
   }
 
   /** As {@link #publishIndexes}, if {@code key} is that of a design document with indexes. */
@@ -218,7 +262,10 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Returns the database once its indexes of {@code designId} equal that design document. */
+  /**
+   * Returns the database once its indexes of {@code designId} equal that design document in this
+   * node's metadata. Only {@link #publishIndexes} justifies an acknowledgement.
+   */
   public CompletableFuture<DatabaseInfo> synchronize(DatabaseInfo database, String designId) {
     return synchronize(database, designId, metadata.getCurrent(), 1);
   }
@@ -235,25 +282,41 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
               if (DesignDocuments.hasIndexes(current, designId, definitions)) {
                 return CompletableFuture.completedFuture(current);
               }
-              if (attemptNumber == MAX_ATTEMPT_COUNT) {
-                throw DatabaseException.createUnavailable("The index definitions keep changing.");
-              }
+              checkAttemptNumber(attemptNumber);
               // The document is read again afterwards, because an edit during the command may
               // have found the earlier metadata equal to itself.
-              return submitIndexes(current, designId, definitions, state.version())
-                  .thenCompose(next -> synchronize(current, designId, next, attemptNumber + 1));
+              Function<ClusterMetadata, CompletableFuture<DatabaseInfo>> repetition =
+                  next -> synchronize(current, designId, next, attemptNumber + 1);
+              return submitIndexes(
+                  current, designId, definitions, state.version(), repetition, repetition);
             });
   }
 
-  private CompletableFuture<ClusterMetadata> submitIndexes(
-      DatabaseInfo database, String designId, List<IndexDefinition> definitions, long readVersion) {
+  private static void checkAttemptNumber(int attemptNumber) {
+    if (attemptNumber >= MAX_ATTEMPT_COUNT) {
+      throw DatabaseException.createUnavailable("The index definitions keep changing.");
+    }
+  }
+
+  /** Continues with the state after the command, or with the latest one after status 409. */
+  private CompletableFuture<DatabaseInfo> submitIndexes(
+      DatabaseInfo database,
+      String designId,
+      List<IndexDefinition> definitions,
+      long readVersion,
+      Function<ClusterMetadata, CompletableFuture<DatabaseInfo>> onCommit,
+      Function<ClusterMetadata, CompletableFuture<DatabaseInfo>> onConflict) {
     return metadata
         .submit(new MetadataCommand.SetIndexes(database.id(), designId, definitions, readVersion))
-        .exceptionallyCompose(
-            failure ->
-                DatabaseException.hasStatus(failure, 409)
-                    ? metadata.readLatest()
-                    : CompletableFuture.failedFuture(failure));
+        .handle(
+            (next, failure) -> {
+              if (failure == null) {
+                return onCommit.apply(next);
+              }
+              DatabaseException.requireStatus(failure, 409);
+              return metadata.readLatest().thenCompose(onConflict);
+            })
+        .thenCompose(Function.identity());
   }
 
   /** Returns the body of the design document {@code designId}, or fails with status 404. */

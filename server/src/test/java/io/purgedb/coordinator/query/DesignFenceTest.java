@@ -1,0 +1,64 @@
+package io.purgedb.coordinator.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.model.Edit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An edit of a design document needs a metadata command even if the cached indexes equal its own.
+ */
+final class DesignFenceTest {
+  private static final String DESIGN_ID = "_design/rules";
+  private static final String VALIDATION =
+      "{\"language\":\"query\",\"validate_doc_update\":{\"newDoc.type\":\"note\"}}";
+
+  private final QueryCluster cluster = new QueryCluster(3, 1);
+
+  @Test
+  void commandForAnEarlierRevisionCannotUndoAnAcknowledgedEdit() {
+    cluster.write(DESIGN_ID, VALIDATION);
+    List<IndexDefinition> validation = cluster.getDatabase().indexes();
+    MetadataCommand delayedRemoval =
+        new MetadataCommand.SetIndexes(
+            cluster.getDatabase().id(),
+            DESIGN_ID,
+            List.of(),
+            cluster.metadata.getCurrent().version());
+
+    cluster.write(DESIGN_ID, VALIDATION);
+
+    assertThat(cluster.awaitFailure(cluster.metadata.submit(delayedRemoval)).getStatus())
+        .isEqualTo(409);
+    assertThat(cluster.getDatabase().indexes()).hasSize(1).isEqualTo(validation);
+  }
+
+  @Test
+  void repeatedWriteIsNotAcknowledgedFromTheCache() {
+    cluster.write(DESIGN_ID, VALIDATION);
+    cluster.metadata.setAvailability(true, false);
+
+    assertThat(
+            cluster
+                .awaitFailure(cluster.startWrite(DESIGN_ID, QueryCluster.createContent(VALIDATION)))
+                .getStatus())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void repeatedPurgeIsNotAcknowledgedFromTheCache() {
+    cluster.write(DESIGN_ID, VALIDATION);
+    cluster.purge(List.of(DESIGN_ID));
+    cluster.metadata.setAvailability(true, false);
+
+    assertThat(
+            cluster
+                .awaitFailure(cluster.startEdit(new Edit.PurgeAll(DESIGN_ID.getBytes(UTF_8))))
+                .getStatus())
+        .isEqualTo(503);
+  }
+}
