@@ -55,32 +55,15 @@ public final class AccessRecorder {
   }
 
   void recordResponse(Request request, int status) {
-    Route route = request.route;
     // The refusals of an unwritable log must not extend its backlog.
-    if (route == null || !(hasLoggedDatabase || request.isLogged()) || request.isRefusedByLog) {
+    if (!(hasLoggedDatabase || request.isLogged()) || request.isRefusedByLog) {
       return;
     }
-    if (request.isLogged()
-        || (request.database != null
-            && route.pattern().equals(SETTING_PATTERN)
-            && route.method().equals(HttpMethod.PUT))) {
-      int idOffset = route.pattern().indexOf("/{id}");
-      if (idOffset >= 0 && !route.pattern().contains("/_erasures")) {
-        int idIndex =
-            (int)
-                route
-                    .pattern()
-                    .chars()
-                    .limit(idOffset)
-                    .filter(character -> character == '/')
-                    .count();
-        request.recordAccess(request.getSegments().get(idIndex).getBytes(StandardCharsets.UTF_8));
-      }
+    if (request.isLogged() || changesSetting(request)) {
+      recordPathId(request);
       writeEntry(request, status, request.takeAccessedIds());
-    } else if (status == 401
-        && request.caller.account() == null
-        && (request.findHeader(HttpHeaderNames.AUTHORIZATION) != null
-            || route.access() == Access.PUBLIC)) {
+    }
+    if (isFailedLogin(request, status)) {
       writer.appendLine(
           beginEntry(request)
               .writeName("event")
@@ -88,6 +71,33 @@ public final class AccessRecorder {
               .endObject()
               .endLine()
               .takeBytes());
+    }
+  }
+
+  private static boolean changesSetting(Request request) {
+    Route route = request.route;
+    return request.database != null
+        && route != null
+        && route.pattern().equals(SETTING_PATTERN)
+        && route.method().equals(HttpMethod.PUT);
+  }
+
+  private static boolean isFailedLogin(Request request, int status) {
+    Route route = request.route;
+    return status == 401
+        && route != null
+        && request.caller.account() == null
+        && (request.findHeader(HttpHeaderNames.AUTHORIZATION) != null
+            || route.access() == Access.PUBLIC);
+  }
+
+  private static void recordPathId(Request request) {
+    String pattern = request.route == null ? "" : request.route.pattern();
+    int idOffset = pattern.indexOf("/{id}");
+    if (idOffset >= 0 && !pattern.contains("/_erasures")) {
+      int idIndex =
+          (int) pattern.chars().limit(idOffset).filter(character -> character == '/').count();
+      request.recordAccess(request.getSegments().get(idIndex).getBytes(StandardCharsets.UTF_8));
     }
   }
 
@@ -100,17 +110,18 @@ public final class AccessRecorder {
   }
 
   private void writeEntry(Request request, int status, List<byte[]> ids) {
+    DatabaseInfo database = Objects.requireNonNull(request.findLoggedDatabase());
     JsonWriter entry = beginEntry(request);
-    entry.writeName("database").writeString(request.getDatabase().name());
+    entry.writeName("database").writeString(database.name());
     entry.writeName("user").writeString(AuditLog.getUserName(request));
     String endUser = request.findTextHeader(END_USER_HEADER);
     if (endUser != null) {
       entry.writeName("end_user").writeString(endUser);
     }
     entry.writeName("method").writeString(request.getMethod().name());
-    entry.writeName("route").writeString(Objects.requireNonNull(request.route).pattern());
+    entry.writeName("route").writeString(request.route == null ? "" : request.route.pattern());
     entry.writeName("status").writeNumber(status).writeName("documents").beginArray();
-    ids.forEach(id -> entry.writeString(computeHash(request.getDatabase(), id)));
+    ids.forEach(id -> entry.writeString(computeHash(database, id)));
     writer.appendLine(entry.endArray().endObject().endLine().takeBytes());
   }
 

@@ -77,6 +77,10 @@ public final class Authorizer {
     if (cors.isPreflight(request)) {
       return completedFuture(CorsPolicy.PREFLIGHT_ROUTE);
     }
+    if (!request.getSegments().isEmpty()) {
+      request.namedDatabase =
+          findServingDatabase(metadata.getCurrent(), request.getSegments().getFirst());
+    }
     cors.checkRequestOrigin(request);
     Route route = routes.find(request.getMethod(), request.getSegments());
     request.route = route;
@@ -251,6 +255,7 @@ public final class Authorizer {
     }
     String name = request.getSegments().getFirst();
     if (isOwnUserDocument(caller, request.getSegments())) {
+      checkLogCapacity(route, request);
       return completedFuture(routes.find(request.getMethod(), Uris.splitPath(OWN_USER_PATTERN)));
     }
     DatabaseInfo cached = findServingDatabase(metadata.getCurrent(), name);

@@ -45,6 +45,10 @@ public final class Request {
   // The connection sets these before it calls the handler.
   @Nullable Route route;
   @Nullable DatabaseInfo database;
+
+  /** The cached database that the path names, also for a request that resolves none. */
+  @Nullable DatabaseInfo namedDatabase;
+
   @Nullable BodySource bodySource;
   @Nullable Supplier<CompletableFuture<Void>> accessCheck;
   @Nullable RequestResources resources;
@@ -131,7 +135,13 @@ public final class Request {
   }
 
   public boolean isLogged() {
-    return database != null && database.hasAccessLog();
+    DatabaseInfo logged = findLoggedDatabase();
+    return logged != null && logged.hasAccessLog();
+  }
+
+  /** Returns the database to whose access log this request belongs, or null. */
+  @Nullable DatabaseInfo findLoggedDatabase() {
+    return database != null ? database : namedDatabase;
   }
 
   synchronized List<byte[]> takeAccessedIds() {

@@ -1,5 +1,7 @@
 package io.purgedb.pipeline;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.design.DesignDocuments;
@@ -25,10 +27,9 @@ import io.purgedb.selector.Selector;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -67,68 +68,82 @@ final class DocumentValidator implements EditStage {
   @Override
   public CompletableFuture<EditResult> processEdit(EditContext context, Edit edit, EditChain next) {
     DatabaseInfo database = context.database();
-    boolean readsOldDocument =
-        database.indexes().stream()
-            .anyMatch(
-                each ->
-                    each.isValidation()
-                        && (each.hasScript()
-                            || getSelector(each)
-                                .getMemberNames()
-                                .contains(DesignDocuments.OLD_DOCUMENT)));
-    return (readsOldDocument
+    CompletableFuture<Edit> validated =
+        readsOldDocument(database) || ResolvedEdit.hasStubs(edit)
             ? next.read(database, edit.id(), edit instanceof Edit.Replicate)
-            : CompletableFuture.completedFuture(
-                Document.createAbsent(database.computeKey(edit.id()))))
-        .thenCompose(stored -> checkUpload(context, stored, edit))
-        .thenCompose(_ -> next.edit(database, edit));
+                .thenCompose(stored -> validateEdit(context, stored, edit))
+            : completedFuture(edit).thenCompose(_ -> validateEdit(context, null, edit));
+    return validated.thenCompose(resolved -> next.edit(database, resolved));
   }
 
   @Override
   public CompletableFuture<Void> checkUpload(EditContext context, Document owner, Edit edit) {
-    if (edit instanceof Edit.Replicate replicate
-        && owner.findDescendant(replicate.path().getFirst()) != null) {
-      return CompletableFuture.completedFuture(null);
-    }
-    CompletableFuture<Boolean> checks = CompletableFuture.completedFuture(true);
-    for (IndexDefinition definition : context.database().indexes()) {
-      if (definition.type() == IndexDefinition.Type.SCRIPT_VALIDATION) {
-        checks = checks.thenCompose(_ -> callFunction(definition, context, owner, edit));
-      } else if (definition.isValidation()) {
-        checks =
-            getSelector(definition).isExpensive()
-                    || edit.getContentSizeBytes() + DocumentSizes.estimateEncodedBytes(owner)
-                        > MAX_INLINE_BYTES
-                ? checks.thenComposeAsync(
-                    _ -> loop.offload(() -> checkEdit(definition, owner, edit)), loop)
-                : checks.thenApply(_ -> checkEdit(definition, owner, edit));
-      }
-    }
-    return checks.thenRun(() -> {});
+    return ResolvedEdit.isResolvable(edit)
+        ? validateEdit(context, owner, edit).thenRun(() -> {})
+        : completedFuture(null);
   }
 
-  /** Returns true, or fails with the function's refusal or with status 409. */
-  private CompletableFuture<Boolean> callFunction(
-      IndexDefinition definition, EditContext context, Document stored, Edit edit) {
-    DatabaseInfo database = context.database();
-    Leaf old = findOldLeaf(stored, edit);
+  private boolean readsOldDocument(DatabaseInfo database) {
+    return database.indexes().stream()
+        .anyMatch(each -> each.isValidation() && (each.hasScript() || readsOldDocument(each)));
+  }
 
+  private boolean readsOldDocument(IndexDefinition definition) {
+    return getSelector(definition).getMemberNames().contains(DesignDocuments.OLD_DOCUMENT);
+  }
+
+  /** Returns the edit to store, or fails with a refusal. */
+  private CompletableFuture<Edit> validateEdit(
+      EditContext context, @Nullable Document stored, Edit edit) {
+    if (stored != null
+        && edit instanceof Edit.Replicate replicate
+        && stored.findDescendant(replicate.path().getFirst()) != null) {
+      return completedFuture(edit);
+    }
+    boolean isLarge =
+        edit.getContentSizeBytes()
+                + (stored == null ? 0 : DocumentSizes.estimateEncodedBytes(stored))
+            > MAX_INLINE_BYTES;
+    CompletableFuture<ResolvedEdit> checks =
+        runTask(isLarge, () -> new ResolvedEdit(context.database(), stored, edit));
+    for (IndexDefinition definition : context.database().indexes()) {
+      if (definition.type() == IndexDefinition.Type.SCRIPT_VALIDATION) {
+        checks = checks.thenCompose(resolved -> callFunction(definition, context, resolved));
+      } else if (definition.isValidation()) {
+        boolean isLong = isLarge || getSelector(definition).isExpensive();
+        checks =
+            checks.thenCompose(resolved -> runTask(isLong, () -> checkEdit(definition, resolved)));
+      }
+    }
+    return checks.thenApply(ResolvedEdit::getEdit);
+  }
+
+  /** Runs {@code task} off the event loop if it {@code isLong}. */
+  private CompletableFuture<ResolvedEdit> runTask(boolean isLong, Supplier<ResolvedEdit> task) {
+    return isLong
+        ? completedFuture(task).thenComposeAsync(_ -> loop.offload(task::get), loop)
+        : completedFuture(task).thenApply(Supplier::get);
+  }
+
+  /** Returns {@code resolved}, or fails with the function's refusal. */
+  private CompletableFuture<ResolvedEdit> callFunction(
+      IndexDefinition definition, EditContext context, ResolvedEdit resolved) {
+    DatabaseInfo database = context.database();
+    byte[] id = resolved.getEdit().id();
+    Leaf old = resolved.getOldLeaf();
     byte[] arguments =
         Script.joinArguments(
             List.of(
-                serializeRevision(
-                    edit.id(),
-                    getPath(edit),
-                    Objects.requireNonNull(DesignDocuments.findContent(edit))),
+                serializeRevision(id, resolved.getPath(), resolved.getContent()),
                 old == null
                     ? "null".getBytes(StandardCharsets.UTF_8)
-                    : serializeRevision(edit.id(), List.of(old.revision()), old.content()),
+                    : serializeRevision(id, List.of(old.revision()), old.content()),
                 JsonTrees.serialize(context.caller().createUserContext(database)),
                 database.getSecurityJson().getBytes(StandardCharsets.UTF_8)));
     return scripts
         .callScript(DesignScripts.listScripts(database.id(), definition).getFirst(), arguments)
         .thenApply(ScriptResult::requireOutput)
-        .thenApply(_ -> true);
+        .thenApply(_ -> resolved);
   }
 
   private static byte[] serializeRevision(byte[] id, List<Revision> path, Content content) {
@@ -150,52 +165,32 @@ final class DocumentValidator implements EditStage {
         });
   }
 
-  private static List<Revision> getPath(Edit edit) {
-    return edit instanceof Edit.Replicate replicate
-        ? replicate.path()
-        : Stream.ofNullable(((Edit.Update) edit).parent()).toList();
-  }
-
-  /** Returns the undeleted leaf that is {@code oldDoc}, or throws status 409. */
-  private static @Nullable Leaf findOldLeaf(Document stored, Edit edit) {
-    List<Revision> path = getPath(edit);
-    Leaf parentLeaf =
-        path.stream().map(stored::findLeaf).filter(Objects::nonNull).findFirst().orElse(null);
-    // Otherwise a parent that arrives after this check would escape it.
-    if (parentLeaf == null && edit instanceof Edit.Update && !path.isEmpty()) {
-      throw DatabaseException.createConflict();
-    }
-    Leaf old = parentLeaf != null ? parentLeaf : stored.getWinner();
-    return old == null || old.isDeleted() ? null : old;
-  }
-
-  /** Returns true, or throws status 403 or 409. */
-  private boolean checkEdit(IndexDefinition definition, Document stored, Edit edit) {
+  /** Returns {@code resolved}, or throws status 403. */
+  private ResolvedEdit checkEdit(IndexDefinition definition, ResolvedEdit resolved) {
     Selector selector = getSelector(definition);
-    List<Revision> path = getPath(edit);
+    byte[] id = resolved.getEdit().id();
+    List<Revision> path = resolved.getPath();
     ObjectNode input = JsonNodeFactory.instance.objectNode();
     input.set(
         DesignDocuments.NEW_DOCUMENT,
         RevisionTrees.createTree(
-                edit.id(),
+                id,
                 path.isEmpty() ? NO_REVISION : path.getFirst(),
-                Objects.requireNonNull(DesignDocuments.findContent(edit)),
+                resolved.getContent(),
                 _ -> true)
             .without(path.isEmpty() ? List.of("_rev") : List.of()));
-    if (selector.getMemberNames().contains(DesignDocuments.OLD_DOCUMENT)) {
-      Leaf old = findOldLeaf(stored, edit);
-      if (old != null) {
-        input.set(
-            DesignDocuments.OLD_DOCUMENT,
-            RevisionTrees.createTree(edit.id(), old.revision(), old.content(), _ -> true));
-      }
+    Leaf old = resolved.getOldLeaf();
+    if (old != null && readsOldDocument(definition)) {
+      input.set(
+          DesignDocuments.OLD_DOCUMENT,
+          RevisionTrees.createTree(id, old.revision(), old.content(), _ -> true));
     }
     if (!selector.matches(input)) {
       throw DatabaseException.createForbidden(
           "document is not valid: it fails `validate_doc_update` of "
               + definition.designDocumentId());
     }
-    return true;
+    return resolved;
   }
 
   private Selector getSelector(IndexDefinition definition) {

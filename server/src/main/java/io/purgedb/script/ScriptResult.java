@@ -18,6 +18,8 @@ public record ScriptResult(Status status, byte[] output) {
     ABORTED
   }
 
+  private static final String ERROR_NAME = "script_error";
+
   public static ScriptResult createAborted(String reason) {
     return new ScriptResult(Status.ABORTED, reason.getBytes(UTF_8));
   }
@@ -41,6 +43,11 @@ public record ScriptResult(Status status, byte[] output) {
   }
 
   public static DatabaseException createError(String reason) {
-    return new DatabaseException(500, "script_error", reason);
+    return new DatabaseException(500, ERROR_NAME, reason);
+  }
+
+  /** Returns whether {@code error} is the failure of a function, after which nothing is stored. */
+  public static boolean isScriptError(DatabaseException error) {
+    return error.getError().equals(ERROR_NAME);
   }
 }

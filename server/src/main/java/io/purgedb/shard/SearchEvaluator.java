@@ -21,6 +21,7 @@ import io.purgedb.shard.SearchProtocol.Row;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -126,6 +127,7 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
       final List<Target> targets = new ArrayList<>();
       final List<Row> rows = new ArrayList<>();
       int visitedCount;
+      boolean hasChangedHit;
 
       PageLoad(SearchResult result) {
         this.result = result;
@@ -182,23 +184,51 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
         return count;
       }
 
-      /** Leaves out a document that has stopped matching since the search. */
+      /** Matches a document again if it has changed since the search. */
       private boolean visitDocument(Document document) {
         ShardStore copy = targets.get(visitedCount).copy();
         SearchResult.Hit hit = result.hits().get(visitedCount++);
         int ordinal = copy.findOrdinal(document.key());
         boolean isChanged =
             ordinal < 0 || copy.getUpdateSequence(ordinal) > result.updateSequences()[hit.shard()];
-        if (DocumentLoader.isLive(document)
-            && (!isChanged
-                || TextSearch.matchDocument(
-                        analyzer, request.query(), SortOrder.DOCUMENT_KEY, document)
-                    != null)) {
-          rows.add(new Row(hit, document.id(), document.leaves().getFirst().revision()));
+        SearchResult.Hit current =
+            !DocumentLoader.isLive(document) ? null : isChanged ? matchAgain(hit, document) : hit;
+        if (current != null) {
+          hasChangedHit |= isChanged;
+          rows.add(new Row(current, document.id(), document.leaves().getFirst().revision()));
         } else if (evaluation.getDatabase().getHolds().mayBlockReadsIn(request.partition())) {
           rows.add(Row.createBlocked(hit));
         }
         return true;
+      }
+
+      private SearchResult.@Nullable Hit matchAgain(SearchResult.Hit former, Document document) {
+        SearchResult.Hit hit =
+            TextSearch.matchDocument(analyzer, request.query(), request.order(), document);
+        return hit == null
+            ? null
+            : new SearchResult.Hit(
+                former.shard(),
+                hit.computePosition(result.weights()),
+                hit.lengthCode(),
+                hit.frequencies());
+      }
+
+      /**
+       * Restores the order of the rows. Removes those that moved before the request's start, or
+       * after {@code lastHit}, beyond which the page may lack other matches.
+       */
+      private void sortRows(SearchResult.@Nullable Hit lastHit) {
+        SortOrder order = request.order();
+        SortOrder.Position start = request.after();
+        SortOrder.Position end = lastHit == null ? null : lastHit.computePosition(result.weights());
+        Function<Row, SortOrder.Position> getPosition =
+            row -> row.hit().computePosition(result.weights());
+        rows.removeIf(
+            row ->
+                (start != null && order.compare(getPosition.apply(row), start) <= 0)
+                    || (end != null && order.compare(getPosition.apply(row), end) > 0));
+        rows.sort(Comparator.comparing(getPosition, order));
       }
 
       private Page createPage(int maxRowCount) {
@@ -206,14 +236,20 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
             result.hits().subList(0, Math.min(maxRowCount, result.hits().size()));
         hits.subList(visitedCount, hits.size()).forEach(hit -> rows.add(new Row(hit, null, null)));
         boolean hasAllMatches = result.isCountExact() && result.totalHitCount() == hits.size();
+        boolean hasMoreRows =
+            hits.size() == Math.min(maxRowCount, request.limit()) && !hasAllMatches;
+        long matchCount = result.totalHitCount() - (hits.size() - rows.size());
+        if (hasChangedHit) {
+          sortRows(hasMoreRows ? hits.getLast() : null);
+        }
         return new Page(
             shards,
-            result.totalHitCount() - (hits.size() - rows.size()),
+            matchCount,
             result.isCountExact(),
             result.statistics(),
             result.weights(),
             rows,
-            hits.size() == Math.min(maxRowCount, request.limit()) && !hasAllMatches,
+            hasMoreRows,
             result.facets());
       }
     }

@@ -31,8 +31,11 @@ public record SearchHits(
   /**
    * The UTF-8 id and the winning revision of a matching document.
    *
-   * @param sortValues for each sort key a {@code Float} score, a {@code Double}, a {@code String},
-   *     or null if the document has no value
+   * @param sortValues for each sort key a {@link Score}, a {@code Double}, a {@code String}, or
+   *     null if the document has no value
    */
   public record Hit(byte[] id, Revision revision, List<@Nullable Object> sortValues) {}
+
+  /** A score with the precision that decides the rank. */
+  public record Score(double value) {}
 }

@@ -20,6 +20,9 @@ import tools.jackson.databind.JsonNode;
 /** Calls the handlers of a route table without a socket, so that they run in a simulation. */
 public record SimulatedClient(
     Scheduler scheduler, RouteTable routes, Supplier<DatabaseInfo> database, EventLoop loop) {
+  /** Exceeds the header of any response. */
+  private static final int MIN_BATCH_BYTES = 1024;
+
   public SimulatedClient(Scheduler scheduler, RouteTable routes, Supplier<DatabaseInfo> database) {
     this(scheduler, routes, database, scheduler.createProcess("http").createLoop());
   }
@@ -39,7 +42,16 @@ public record SimulatedClient(
     return sendRequest(HttpMethod.DELETE, uri, "");
   }
 
+  /** Runs {@code action} when the first batch is rendered, and before any other is read. */
+  public Reply sendPostWithPause(String uri, String body, Runnable action) {
+    return sendRequest(HttpMethod.POST, uri, body, action);
+  }
+
   private Reply sendRequest(HttpMethod method, String uri, String body) {
+    return sendRequest(method, uri, body, null);
+  }
+
+  private Reply sendRequest(HttpMethod method, String uri, String body, Runnable pauseAction) {
     HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, uri);
     head.headers().set("Content-Type", Response.JSON_CONTENT_TYPE);
     Request request = new Request(head, null);
@@ -72,6 +84,10 @@ public record SimulatedClient(
       byte[] chunk = scheduler.await(response.source.readChunk());
       bytes.writeBytes(chunk);
       hasMore = chunk.length > 0;
+      if (pauseAction != null && bytes.size() > MIN_BATCH_BYTES) {
+        pauseAction.run();
+        pauseAction = null;
+      }
     }
     request.getResources().releaseAll();
     return new Reply(response.status, Json.parse(bytes.toByteArray()), response.source != null);

@@ -23,6 +23,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
 import io.purgedb.replication.chunk.ChunkPermit;
+import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,8 +148,19 @@ public final class AttachmentService implements EditStage {
       case Verdict.Refused(DatabaseException error) -> throw error;
       case Verdict.Unchanged(EditResult result) ->
           UnresolvedPurges.blocksEdit(owner, edit) ? null : result;
-      case Verdict.Admitted _ -> null;
+      case Verdict.Admitted _ -> {
+        checkHolds(database, owner);
+        yield null;
+      }
     };
+  }
+
+  /** Throws status 403 if a legal hold covers {@code owner}. The copies test that again. */
+  public static void checkHolds(DatabaseInfo database, Document owner) {
+    List<String> names = database.getHolds().findHoldNames(owner);
+    if (!names.isEmpty()) {
+      throw LegalHold.createRefusal("The document", names);
+    }
   }
 
   /** Returns the write {@code edit} with other attachments. */
@@ -307,7 +319,11 @@ public final class AttachmentService implements EditStage {
     return progress.thenCompose(_ -> upload.finishUpload());
   }
 
-  private static List<Attachment> resolveStubs(
+  /**
+   * Replaces each stub of {@code declared} by the attachment of {@code owner} that it names, or
+   * throws status 412.
+   */
+  public static List<Attachment> resolveStubs(
       Document owner, Edit edit, List<Attachment> declared) {
     Map<Revision, List<Attachment>> storedByRevision = new HashMap<>();
     return declared.stream().map(each -> resolveStub(owner, edit, each, storedByRevision)).toList();

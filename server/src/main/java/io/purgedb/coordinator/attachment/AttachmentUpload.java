@@ -91,21 +91,37 @@ public final class AttachmentUpload {
 
   /** Returns the attachment for the edit that must follow. It keeps a declared digest. */
   public CompletableFuture<Attachment> finishUpload() {
-    String digest = "md5-" + Base64.getEncoder().encodeToString(md5.digest());
-    boolean hasForeignDigest = !declared.digest().isEmpty() && !declared.digest().equals(digest);
     Attachment stored =
-        new Attachment(
-            declared.name(),
-            declared.contentType(),
-            declared.revisionPosition(),
-            hasForeignDigest ? declared.digest() : digest,
-            hasForeignDigest,
+        describeBytes(
+            declared,
+            md5.digest(),
             length,
             chunkIds.isEmpty()
                 ? new Attachment.Inline(inlineBytes)
                 : new Attachment.Chunked(
                     sizes.chunkSizeBytes(), chunkIds.toLongArray(), checksums.toLongArray()));
     return Futures.collectAll(List.copyOf(pendingStores)).thenApply(_ -> stored);
+  }
+
+  /**
+   * Returns {@code declared} with the length and digest that an upload of {@code bytes} gives it.
+   */
+  public static Attachment measureInlineData(Attachment declared, byte[] bytes) {
+    return describeBytes(declared, createMd5().digest(bytes), bytes.length, declared.location());
+  }
+
+  private static Attachment describeBytes(
+      Attachment declared, byte[] md5, long length, Attachment.Location location) {
+    String digest = "md5-" + Base64.getEncoder().encodeToString(md5);
+    boolean hasForeignDigest = !declared.digest().isEmpty() && !declared.digest().equals(digest);
+    return new Attachment(
+        declared.name(),
+        declared.contentType(),
+        declared.revisionPosition(),
+        hasForeignDigest ? declared.digest() : digest,
+        hasForeignDigest,
+        length,
+        location);
   }
 
   public static MessageDigest createMd5() {

@@ -75,7 +75,8 @@ final class FindPlanner {
       throw new DatabaseException(400, "invalid_index", warning);
     }
     List<IdRange> ranges =
-        chosen.createRanges(!sortPaths.isEmpty() && request.sort().getFirst().isDescending());
+        chosen.createRanges(
+            request.partition(), !sortPaths.isEmpty() && request.sort().getFirst().isDescending());
     return new FindPlan(
         chosen.index,
         bookmark == null ? ranges : IdRanges.resumeAfter(ranges, bookmark.entry()),

@@ -5,6 +5,7 @@ import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.ElementAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
+import io.purgedb.model.Partition;
 import io.purgedb.selector.Condition;
 import io.purgedb.selector.Condition.Comparison;
 import io.purgedb.selector.FieldPath;
@@ -101,13 +102,21 @@ final class IndexCandidate {
     return paths.size();
   }
 
-  /** Returns disjoint ranges in scan order. */
-  List<IdRange> createRanges(boolean isDescending) {
+  /**
+   * Returns disjoint ranges in scan order. Those of the id-order index lie within {@code
+   * partition}, if that is not null.
+   */
+  List<IdRange> createRanges(@Nullable Partition partition, boolean isDescending) {
     if (isOnElements()) {
       return List.of(IdRange.ALL);
     }
     List<EntryRange> ranges = new ArrayList<>();
     collectRanges(new byte[0], 0, 1, ranges);
+    if (index == null && partition != null) {
+      IdRange.Scope scope = new IdRange.Scope(partition.getLowerBound(), partition.getUpperBound());
+      ranges.replaceAll(
+          range -> new EntryRange(scope.clampId(range.lower), scope.clampId(range.upper)));
+    }
     ranges.removeIf(range -> Arrays.compareUnsigned(range.lower, range.upper) >= 0);
     ranges.sort(Comparator.comparing(EntryRange::lower, Arrays::compareUnsigned));
     List<EntryRange> merged = new ArrayList<>();

@@ -211,7 +211,8 @@ public final class QueryService {
         IndexDefinition.Type.VIEW,
         options.partition() != null,
         index -> {
-          ViewReader reader = new ViewReader(fanOut, scripts, database, index, options);
+          ViewReader reader =
+              new ViewReader(fanOut, scripts, synchronizer, metadata, database, index, options);
           return reader.readPage().thenApply(_ -> reader);
         });
   }

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the live documents of an id range in order. It merges a page of ids from the id indexes,
- * and then fetches only the rows that it returns, so skipped rows are never loaded and each batch
- * is checked again after a new barrier. A caller has at most one read pending.
+ * and then fetches the rows that it returns, so each batch is checked again after a new barrier.
+ * Skipped rows are fetched only if a legal hold may block their reads. A caller has at most one
+ * read pending.
  */
 public final class RangeReader {
   private static final int MAX_PAGE_SIZE = 8192;
@@ -27,6 +28,7 @@ public final class RangeReader {
   private final FanOut fanOut;
   private final DatabaseInfo database;
   private final DocumentFetcher fetcher;
+  private final DocumentFetcher skippedRowFetcher;
   private BitSet shards;
   private @Nullable IdRange unscannedRange;
   private List<byte[]> unfetchedIds = List.of();
@@ -47,6 +49,7 @@ public final class RangeReader {
     this.database = database;
     this.mayBlockReads = database.getHolds().blocksReads();
     this.fetcher = new DocumentFetcher(fanOut, database, includesBodies);
+    this.skippedRowFetcher = new DocumentFetcher(fanOut, database, false);
     this.unscannedRange = range;
     this.shards = ShardQuery.getAllShards(database);
     this.remainingSkipCount = skipCount;
@@ -132,25 +135,40 @@ public final class RangeReader {
     }
     byte[] boundary = page.boundary();
     unscannedRange = boundary == null ? null : range.resumeAfter(boundary);
-    int skipCount = (int) Math.min(remainingSkipCount, page.ids().size());
+    int skipCount = mayBlockReads ? 0 : (int) Math.min(remainingSkipCount, page.ids().size());
     remainingSkipCount -= skipCount;
     unfetchedIds = page.ids().subList(skipCount, page.ids().size());
   }
 
   private CompletableFuture<List<Document>> fetchRows() {
-    int idCount = (int) Math.min(remainingRowCount, unfetchedIds.size());
-    if (idCount == 0) {
+    if (remainingRowCount == 0 || unfetchedIds.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return fetcher
-        .fetchPrefix(unfetchedIds.subList(0, idCount))
+    if (remainingSkipCount > 0) {
+      return fetchLiveDocuments(skippedRowFetcher, remainingSkipCount)
+          .thenApply(
+              skipped -> {
+                remainingSkipCount -= skipped.size();
+                return List.of();
+              });
+    }
+    return fetchLiveDocuments(fetcher, remainingRowCount)
+        .thenApply(
+            rows -> {
+              remainingRowCount -= rows.size();
+              return rows;
+            });
+  }
+
+  /** Consumes up to {@code maxIdCount} of {@link #unfetchedIds}. */
+  private CompletableFuture<List<Document>> fetchLiveDocuments(
+      DocumentFetcher source, long maxIdCount) {
+    return source
+        .fetchPrefix(unfetchedIds.stream().limit(maxIdCount))
         .thenApply(
             documents -> {
               unfetchedIds = unfetchedIds.subList(documents.size(), unfetchedIds.size());
-              List<Document> rows =
-                  documents.stream().filter(DocumentLoader::hasLiveWinner).toList();
-              remainingRowCount -= rows.size();
-              return rows;
+              return documents.stream().filter(DocumentLoader::hasLiveWinner).toList();
             });
   }
 }

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * one, or have counted too few. Keys spread documents evenly, so that is rare.
  *
  * <p>The index includes the documents whose reads a legal hold blocks. Under such a hold, a search
- * therefore counts only the matches that it has loaded, and ranks without document frequencies.
+ * therefore counts only the matches that it has loaded, and ranks with constant statistics.
  */
 public final class SearchCoordinator {
   /** Up to this many matches, the count is always exact. */
@@ -221,7 +221,7 @@ public final class SearchCoordinator {
     for (Page page : pages.subList(1, pages.size())) {
       sum = sum.add(page.statistics());
     }
-    return mayBlockReads ? sum.omitFrequencies() : sum;
+    return mayBlockReads ? sum.omitDocuments() : sum;
   }
 
   private CompletableFuture<Ranking> mergePages() {
@@ -321,7 +321,7 @@ public final class SearchCoordinator {
     for (SortOrder.Key key : order.keys()) {
       byte[] value = position.values()[sortValues.size()];
       if (key.field() == SortOrder.SCORE) {
-        sortValues.add((float) position.score());
+        sortValues.add(new SearchHits.Score(position.score()));
       } else if (value != null && analyzer.getValueFields().isNumber(key.field())) {
         sortValues.add(ValueFields.decodeNumber(value));
       } else {

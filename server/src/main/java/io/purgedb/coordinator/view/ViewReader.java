@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
@@ -16,7 +18,10 @@ import io.purgedb.index.view.ViewRange;
 import io.purgedb.index.view.ViewRequest;
 import io.purgedb.index.view.ViewRow;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptQueue;
 import io.purgedb.shard.ShardQuery;
@@ -30,10 +35,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a view in pages. Each page follows a new barrier, and shows one state of each shard. A
+ * Reads a view in pages. Each page follows a new barrier, and shows one state of each shard. The
+ * reader keeps only a position between pages, so a caller must render a page before it pauses. A
  * caller has at most one read pending.
  */
 public final class ViewReader {
+  /** A row of the current page. {@code inclusion} is its {@code doc}, or null. */
+  public record Row(ViewRow emitted, @Nullable Inclusion inclusion) {}
+
+  /** The {@code leaf} of {@code document} that a row includes. */
+  public record Inclusion(Document document, Leaf leaf) {}
+
   private static final int MAX_PAGE_SIZE = 8192;
   private static final int MAX_RANGE_COUNT = 1024;
 
@@ -52,8 +64,14 @@ public final class ViewReader {
   private final ViewDefinition view;
   private final ViewOptions options;
   private final boolean isReduced;
-  private final boolean mayBlockReads;
   private final BitSet shards;
+  private final DocumentService documents;
+  private final MetadataService metadata;
+  private final DocumentFetcher fetcher;
+  private boolean mayBlockReads;
+
+  /** Follows the number of rows whose documents fit in a page, because the others are discarded. */
+  private int maxPageSize = MAX_PAGE_SIZE;
 
   private int nextRangeIndex;
 
@@ -64,34 +82,48 @@ public final class ViewReader {
   private long remainingRowCount;
   private long totalRowCount = -1;
   private long offset;
-  private List<ViewRow> rows = List.of();
+  private List<Row> rows = List.of();
 
   /** Throws status 400 if {@code options} do not fit the view. */
   public ViewReader(
       FanOut fanOut,
       ScriptQueue scripts,
+      DocumentService documents,
+      MetadataService metadata,
       DatabaseInfo database,
       IndexDefinition index,
       ViewOptions options) {
     this.fanOut = fanOut;
     this.scripts = scripts;
+    this.documents = documents;
+    this.metadata = metadata;
+    fetcher = new DocumentFetcher(fanOut, database, true);
     this.database = database;
     this.options = options;
     indexId = index.id();
     view = ViewDefinition.parseFields(index.fields());
     isReduced = options.checkView(view, database.isPartitioned());
     Partition partition = options.partition();
-    mayBlockReads = database.getHolds().mayBlockReadsIn(partition);
-    if (isReduced && mayBlockReads) {
-      throw DatabaseException.createForbidden(
-          "A legal hold blocks reads, and a reduction cannot omit its documents. Use `reduce=false` or `_aggregate`.");
-    }
+    applyHolds(database.getHolds());
     shards =
         partition == null
             ? ShardQuery.getAllShards(database)
             : ShardQuery.getShardOf(database, partition);
     remainingSkipCount = options.skipCount();
     remainingRowCount = options.limit();
+  }
+
+  private void applyHolds(HoldSet holds) {
+    mayBlockReads |= holds.mayBlockReadsIn(options.partition());
+    if (isReduced && mayBlockReads) {
+      throw DatabaseException.createForbidden(
+          "A legal hold blocks reads, and a reduction cannot omit its documents. Use `reduce=false` or `_aggregate`.");
+    }
+  }
+
+  /** Includes the holds that were saved since the query started. */
+  private HoldSet getCurrentHolds() {
+    return metadata.getCurrent().findDatabase(database.id()).orElse(database).getHolds();
   }
 
   public boolean isReduced() {
@@ -119,19 +151,22 @@ public final class ViewReader {
   }
 
   /**
-   * Returns the rows of the current page. There may be none although the reader is not finished.
+   * Removes the rows of the current page. There may be none although the reader is not finished.
    */
-  public List<ViewRow> getRows() {
-    return rows;
+  public List<Row> takeRows() {
+    List<Row> taken = rows;
+    rows = List.of();
+    return taken;
   }
 
   public CompletableFuture<Void> readPage() {
+    applyHolds(getCurrentHolds());
     int pageSize =
         Math.clamp(
             Math.min(remainingSkipCount, MAX_PAGE_SIZE)
                 + Math.min(remainingRowCount, MAX_PAGE_SIZE),
             1,
-            MAX_PAGE_SIZE);
+            maxPageSize);
     List<ViewRange> ranges =
         new ArrayList<>(
             options
@@ -182,12 +217,68 @@ public final class ViewReader {
       totalRowCount = page.totalRowCount();
       offset = page.offset();
     }
-    nextRangeIndex += page.isComplete() ? rangeCount : page.rows().getLast().rangeIndex();
-    lastPosition = page.isComplete() ? null : page.rows().getLast().position();
-    return (isReduced
-            ? reduceGroups(applyLimits(splitGroups(page.rows())))
-            : omitBlockedRows(page.rows()).thenApply(this::applyLimits))
-        .thenAccept(selected -> rows = selected);
+    if (isReduced) {
+      advancePastPage(page, rangeCount);
+      return reduceGroups(applyLimits(splitGroups(page.rows()))).thenAccept(this::setRows);
+    }
+    return omitBlockedRows(page.rows())
+        .thenCompose(
+            visible -> {
+              if (options.includesDocuments()) {
+                return includeDocuments(page, rangeCount, visible);
+              }
+              advancePastPage(page, rangeCount);
+              setRows(applyLimits(visible));
+              return completedFuture(null);
+            });
+  }
+
+  private void setRows(List<ViewRow> selected) {
+    rows = selected.stream().map(row -> new Row(row, null)).toList();
+  }
+
+  /** Ends the page after the last of the {@code visible} rows whose document fits in it. */
+  private CompletableFuture<Void> includeDocuments(
+      ViewPage page, int rangeCount, List<ViewRow> visible) {
+    long skipCount = Math.min(remainingSkipCount, visible.size());
+    List<ViewRow> selected = applyLimits(visible);
+    IncludedDocuments included =
+        new IncludedDocuments(fetcher, this::readAllLeaves, options.partition(), selected);
+    return included
+        .loadRows()
+        .thenAccept(
+            loaded -> {
+              rows = loaded;
+              remainingRowCount += selected.size() - loaded.size();
+              int consumedCount = included.getConsumedCount();
+              if (consumedCount == 0 || skipCount + consumedCount == visible.size()) {
+                advancePastPage(page, rangeCount);
+                maxPageSize = Math.min(MAX_PAGE_SIZE, 2 * maxPageSize);
+              } else {
+                advancePastRow(selected.get(consumedCount - 1));
+                maxPageSize = consumedCount;
+              }
+            });
+  }
+
+  private CompletableFuture<Document> readAllLeaves(byte[] id) {
+    return documents
+        .read(database, id, false)
+        .thenApply(document -> getCurrentHolds().omitIfBlocked(document));
+  }
+
+  private void advancePastPage(ViewPage page, int rangeCount) {
+    if (page.isComplete()) {
+      nextRangeIndex += rangeCount;
+      lastPosition = null;
+    } else {
+      advancePastRow(page.rows().getLast());
+    }
+  }
+
+  private void advancePastRow(ViewRow row) {
+    nextRangeIndex += row.rangeIndex();
+    lastPosition = row.position();
   }
 
   /**

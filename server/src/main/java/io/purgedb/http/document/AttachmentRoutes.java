@@ -235,6 +235,7 @@ final class AttachmentRoutes {
               if (parent == null) {
                 throw DocumentResponses.createDeletionError(owner);
               }
+              AttachmentService.checkHolds(request.getDatabase(), owner);
               String name = getName(request);
               List<Attachment> next = new ArrayList<>(Attachment.inheritAll(parent));
               if (!next.removeIf(inherited -> inherited.name().equals(name))) {

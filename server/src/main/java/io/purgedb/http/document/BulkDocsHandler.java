@@ -14,6 +14,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Partition;
 import io.purgedb.pipeline.EditPipeline;
+import io.purgedb.script.ScriptResult;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -85,10 +86,10 @@ final class BulkDocsHandler implements Handler {
       Map<Integer, InvalidDocument> invalidDocuments,
       JsonWriter rows) {
     return EditBatch.run(
-            DocumentScope.fromRequest(request)
-                .restrictService(
-                    LoggedEdits.wrapService(
-                        request, pipeline.bindBulkCaller(request.getEditCaller()))),
+            LoggedEdits.wrapService(
+                request,
+                DocumentScope.fromRequest(request)
+                    .restrictService(pipeline.bindBulkCaller(request.getEditCaller()))),
             request.getDatabase(),
             edits)
         .thenAcceptAsync(
@@ -375,7 +376,10 @@ final class BulkDocsHandler implements Handler {
 
   /** PouchDB continues only after {@code forbidden}, so every permanent refusal gets that name. */
   private static DatabaseException toReplicationError(DatabaseException error) {
-    return error.getStatus() == 400 || error.getStatus() == 409 || error.getStatus() == 413
+    return error.getStatus() == 400
+            || error.getStatus() == 409
+            || error.getStatus() == 413
+            || ScriptResult.isScriptError(error)
         ? DatabaseException.createForbidden(error.getError() + ": " + error.getReason())
         : error;
   }

@@ -1,5 +1,7 @@
 package io.purgedb.http.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.DocumentRenderer;
@@ -68,7 +70,10 @@ final class BulkGetHandler implements Handler {
             .valueStream()
             .map(element -> parseItem(scope, element, knownRevisions, mayIncludeData))
             .toList();
-    items.forEach(item -> request.recordAccess(item.id()));
+    if (request.isLogged()) {
+      elements.forEach(
+          element -> request.recordAccess(element.path("id").stringValue("").getBytes(UTF_8)));
+    }
     DocumentRenderer renderer = DocumentRenderer.create(request);
     boolean followsDescendants = request.getParameters().getBoolean("latest", false);
     LeafWriter output = new LeafWriter(attachments, request, renderer);

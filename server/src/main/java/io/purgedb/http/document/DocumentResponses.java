@@ -24,9 +24,10 @@ final class DocumentResponses {
 
   static CompletableFuture<Response> saveEdit(
       EditPipeline pipeline, Request request, Edit edit, int status) {
-    return DocumentScope.fromRequest(request)
-        .restrictService(
-            LoggedEdits.wrapService(request, pipeline.bindCaller(request.getEditCaller())))
+    return LoggedEdits.wrapService(
+            request,
+            DocumentScope.fromRequest(request)
+                .restrictService(pipeline.bindCaller(request.getEditCaller())))
         .edit(request.getDatabase(), edit)
         .thenApply(result -> createSavedResponse(request, edit, result, status));
   }

@@ -7,6 +7,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.runtime.InFlightWindow;
+import io.purgedb.script.ScriptResult;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ final class EditBatch {
 
   record Saved(EditResult result) implements Outcome {}
 
-  /** The edit got a 4xx error and stored nothing. */
+  /** The edit got a 4xx error or its validation failed, so it stored nothing. */
   record Refused(DatabaseException error) implements Outcome {}
 
   private static final int NO_EDIT = -1;
@@ -114,7 +115,7 @@ final class EditBatch {
     DatabaseException error = failure != null ? Failures.toError(failure) : null;
     if (error == null) {
       outcomes[index] = new Saved(result);
-    } else if (error.getStatus() < 500) {
+    } else if (error.getStatus() < 500 || ScriptResult.isScriptError(error)) {
       outcomes[index] = new Refused(error);
     } else if (serverError == null) {
       serverError = error;

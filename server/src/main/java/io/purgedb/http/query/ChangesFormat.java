@@ -18,6 +18,7 @@ final class ChangesFormat {
   private final boolean isEventSource;
   private final boolean listsAllLeaves;
   private final RowDocuments renderer;
+  private final boolean mayBlockReads;
   private boolean hasHeader;
 
   /**
@@ -25,8 +26,11 @@ final class ChangesFormat {
    *
    * @param feedType the parameter {@code feed}
    * @param renderer renders each row's {@code doc}
+   * @param mayBlockReads whether the feed's pending count may include blocked documents
    */
-  ChangesFormat(String feedType, boolean listsAllLeaves, RowDocuments renderer) {
+  ChangesFormat(
+      String feedType, boolean listsAllLeaves, RowDocuments renderer, boolean mayBlockReads) {
+    this.mayBlockReads = mayBlockReads;
     this.isEventSource = feedType.equals("eventsource");
     this.isContinuous = isEventSource || feedType.equals("continuous");
     this.listsAllLeaves = listsAllLeaves;
@@ -108,6 +112,10 @@ final class ChangesFormat {
       writer.endLine().endArray().beginLine();
     }
     writer.writeName("last_seq").writeSafeString(feed.formatToken());
-    writer.writeName("pending").writeNumber(feed.getPendingCount()).endObject();
+    long pendingCount = feed.getPendingCount();
+    writer
+        .writeName("pending")
+        .writeNumber(mayBlockReads ? Math.min(pendingCount, 1) : pendingCount);
+    writer.endObject();
   }
 }

@@ -67,8 +67,13 @@ final class ChangesHandler implements Handler {
     boolean listsAllLeaves = parameters.getChoice("style", STYLES).equals("all_docs");
     RowDocuments renderer =
         new RowDocuments(request, parameters, attachments, findProjection(parameters));
-    ChangesFormat format = new ChangesFormat(feedType, listsAllLeaves, renderer);
     Partition partition = PartitionScope.findPartition(request, parameters.findString("partition"));
+    ChangesFormat format =
+        new ChangesFormat(
+            feedType,
+            listsAllLeaves,
+            renderer,
+            request.getDatabase().getHolds().mayBlockReadsIn(partition));
     boolean hasScript = ScriptFilter.isRequested(parameters);
     ChangeFeed.Options options =
         new ChangeFeed.Options(

@@ -143,9 +143,9 @@ final class SearchRoutes {
       switch (value) {
         case null -> beginSortValue(writer, "null").writeNull();
         case String text -> beginSortValue(writer, "string").writeString(text);
-        default ->
-            beginSortValue(writer, value instanceof Float ? "float" : "double")
-                .writeRawValue(value.toString().getBytes(UTF_8));
+        case SearchHits.Score(double score) ->
+            beginSortValue(writer, "float").writeRawValue(Double.toString(score).getBytes(UTF_8));
+        default -> beginSortValue(writer, "double").writeRawValue(value.toString().getBytes(UTF_8));
       }
       writer.endObject();
     }

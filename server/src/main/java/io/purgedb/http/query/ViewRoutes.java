@@ -68,13 +68,7 @@ final class ViewRoutes {
                     queries
                         .openView(database, designId, viewName, options)
                         .thenApply(
-                            reader ->
-                                new ViewRenderer(
-                                    reader,
-                                    queries.openFetcher(database, true),
-                                    documents,
-                                    options.partition(),
-                                    token.orElse(null))))
+                            reader -> new ViewRenderer(reader, documents, token.orElse(null))))
             .thenCompose(documents::createResponse);
   }
 

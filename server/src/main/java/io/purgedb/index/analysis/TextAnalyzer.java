@@ -21,7 +21,7 @@ public final class TextAnalyzer implements WordAnalyzer {
   private static final int FIRST_JAVA_RELEASE = 25;
 
   /** Counts the changes of {@link WordTokenizer} that give a text other terms. */
-  private static final long TOKENIZER_REVISION = 3;
+  private static final long TOKENIZER_REVISION = 4;
 
   /** Marks the term version of an index that needs a {@link PathMatcher}. */
   private static final long PATH_MATCHER_FLAG = 1L << 48;

@@ -35,7 +35,7 @@ public final class WordTokenizer {
   private static final int MAX_NORMALIZED_CODE_POINT_COUNT = 4 * MAX_WORD_BYTES;
 
   /** The longest unit, such as "cm", to which an exponent belongs. */
-  private static final int MAX_UNIT_BYTES = 2;
+  private static final int MAX_UNIT_LETTER_COUNT = 2;
 
   private static final int SHARP_S = 0xDF;
 
@@ -288,9 +288,13 @@ public final class WordTokenizer {
 
   /** After a longer word or a number, a superscript is a footnote mark or a power. */
   private static boolean isExponentOfUnit(int characterClass, byte[] word, int start, int end) {
-    return "²³".indexOf(characterClass & CODE_POINT_MASK) >= 0
-        && end - start <= MAX_UNIT_BYTES
-        && !Character.isDigit(word[end - 1] & 0xFF);
+    if ("²³".indexOf(characterClass & CODE_POINT_MASK) < 0) {
+      return false;
+    }
+    String unit =
+        NfcTrees.normalizeText(new String(word, start, end - start, StandardCharsets.UTF_8));
+    return unit.codePointCount(0, unit.length()) <= MAX_UNIT_LETTER_COUNT
+        && !Character.isDigit(unit.codePointBefore(unit.length()));
   }
 
   /** Sets the high bit of each 7-bit byte that is between {@code min} and {@code max}. */

@@ -21,7 +21,8 @@ public record IdRange(
     @Nullable Scope scope) {
   /** The ids between two bounds, neither of which is the id of a document. */
   public record Scope(byte[] lowerId, byte[] upperId) {
-    private byte[] clampId(byte[] id) {
+    /** Returns {@code id}, or the nearer bound if it is outside this scope. */
+    public byte[] clampId(byte[] id) {
       if (Arrays.compareUnsigned(id, lowerId) < 0) {
         return lowerId;
       }

@@ -14,6 +14,9 @@ public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
   /** A clause counts at most this many times in a document. */
   private static final int MAX_FREQUENCY = 255;
 
+  /** The number of words that {@link Statistics#omitDocuments} gives as the average length. */
+  private static final int ASSUMED_AVERAGE_LENGTH = 64;
+
   private static final float K1 = 1.2f;
   private static final float B = 0.75f;
 
@@ -33,9 +36,9 @@ public record ScoreWeights(int averageLength, float[] inverseFrequencies) {
           documentCount + other.documentCount, totalLength + other.totalLength, sums);
     }
 
-    /** Returns statistics that give every clause the same weight. */
-    public Statistics omitFrequencies() {
-      return new Statistics(documentCount, totalLength, new long[documentFrequencies.length]);
+    /** Returns statistics for the same clauses that depend on no document. */
+    public Statistics omitDocuments() {
+      return new Statistics(1, ASSUMED_AVERAGE_LENGTH, new long[documentFrequencies.length]);
     }
 
     public ScoreWeights computeWeights() {

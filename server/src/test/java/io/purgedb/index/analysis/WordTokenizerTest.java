@@ -107,6 +107,10 @@ class WordTokenizerTest {
           true, iv, stage Ⅳ
           true, co2, CO₂
           true, m2, kg/m²
+          true, µm2, 5 µm²
+          true, см2, 5 см²
+          true, éé2, e\u0301e\u0301²
+          false, мкм2, мкм²
           true, 5mg, 5㎎
           true, 5, №5
           true, aspirin, Aspirin™

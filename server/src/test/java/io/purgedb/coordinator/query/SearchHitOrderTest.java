@@ -1,0 +1,97 @@
+package io.purgedb.coordinator.query;
+
+import static io.purgedb.coordinator.query.QueryCluster.createContent;
+import static io.purgedb.coordinator.query.QueryCluster.createIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.SimulatedClient;
+import io.purgedb.http.query.QueryRoutes;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The {@code order} of a hit belongs to its revision, and explains its rank. */
+class SearchHitOrderTest {
+  private static final String PATH = "/patients/_design/search/_nouveau/text";
+
+  private final QueryCluster cluster = new QueryCluster(3, 2);
+  private final RouteTable routes = new RouteTable();
+  private final SimulatedClient client =
+      new SimulatedClient(cluster.scheduler, routes, cluster::getDatabase);
+
+  @BeforeEach
+  void defineIndex() {
+    new QueryRoutes(
+            cluster.getQueries(1), cluster.createAttachmentService(1), cluster.createPipeline(1))
+        .addTo(routes);
+    cluster.write(
+        "_design/search",
+        "{\"nouveau\":{\"text\":{\"fields\":[\"note\"],\"value_fields\":{\"n\":\"double\"}}}}");
+  }
+
+  @Test
+  void aHitHasTheSortValueOfItsRevisionDuringUpdates() {
+    List<String> ids = createIds("id", 30);
+    cluster.write(ids, createBody("asthma", 1));
+    CompletableFuture<?> updates =
+        CompletableFuture.allOf(
+            ids.stream().map(id -> startUpdates(id, 2, 60)).toArray(CompletableFuture[]::new));
+
+    while (!updates.isDone()) {
+      for (int limit : List.of(10, 50)) {
+        List<JsonNode> hits = search("\"n\"", limit);
+        assertThat(hits)
+            .hasSize(Math.min(limit, ids.size()))
+            .isSortedAccordingTo(Comparator.comparingDouble(hit -> getSortValue(hit, 0)))
+            .allMatch(
+                hit -> hit.path("rev").asString().startsWith((int) getSortValue(hit, 0) + "-"));
+      }
+    }
+    updates.join();
+  }
+
+  @Test
+  void hitsWithTheSameReportedScoreFollowTheNextKey() {
+    for (int round = 0; round < 4; round++) {
+      for (int frequency = 1; frequency <= 8; frequency++) {
+        for (int fillerCount = 20 * round; fillerCount < 20 * round + 20; fillerCount++) {
+          String note = "asthma ".repeat(frequency) + "filler ".repeat(fillerCount);
+          cluster.write(frequency + "a" + fillerCount, createBody(note, 1));
+          cluster.write(frequency + "b" + fillerCount, createBody(note, 2));
+        }
+      }
+      assertThat(search("[\"relevance\",\"n\"]", 10_000))
+          .isSortedAccordingTo(
+              Comparator.<JsonNode>comparingDouble(hit -> -getSortValue(hit, 0))
+                  .thenComparingDouble(hit -> getSortValue(hit, 1)));
+    }
+  }
+
+  /** Gives each revision its generation as {@code n}. */
+  private CompletableFuture<?> startUpdates(String id, int generation, int lastGeneration) {
+    return generation > lastGeneration
+        ? CompletableFuture.completedFuture(null)
+        : cluster
+            .startWrite(id, createContent(createBody("asthma", generation)))
+            .thenCompose(_ -> startUpdates(id, generation + 1, lastGeneration));
+  }
+
+  private List<JsonNode> search(String sort, int limit) {
+    SimulatedClient.Reply reply =
+        client.sendPost(PATH, "{\"q\":\"asthma\",\"sort\":%s,\"limit\":%d}".formatted(sort, limit));
+    assertThat(reply.status()).as("%s", reply.json()).isEqualTo(200);
+    return reply.json().path("hits").valueStream().toList();
+  }
+
+  private static double getSortValue(JsonNode hit, int index) {
+    return hit.path("order").path(index).path("value").asDouble();
+  }
+
+  private static String createBody(String note, int number) {
+    return "{\"note\":\"%s\",\"n\":%d}".formatted(note, number);
+  }
+}
