@@ -150,6 +150,9 @@ final class StandbyCommand {
 
   @Command(name = "status", description = "Show the phase and the lag of each linked database.")
   static final class Status extends AdminCommand<StandbyRoutes.StatusList> {
+    @Parameters(paramLabel = "DB", description = "Databases that must have a standby or be one.")
+    List<String> expectedNames = List.of();
+
     Status() {
       super(StandbyRoutes.StatusList.class);
     }
@@ -161,12 +164,21 @@ final class StandbyCommand {
 
     @Override
     boolean isSuccessful(StandbyRoutes.StatusList list) {
-      return list.standbys().stream()
-          .allMatch(status -> status.error() == null && status.completeThrough() != null);
+      return !list.standbys().isEmpty()
+          && listUnlinkedNames(list).isEmpty()
+          && list.standbys().stream()
+              .allMatch(status -> status.error() == null && status.completeThrough() != null);
+    }
+
+    private List<String> listUnlinkedNames(StandbyRoutes.StatusList list) {
+      List<String> linkedNames = list.standbys().stream().map(LinkStatus::database).toList();
+      return expectedNames.stream().filter(name -> !linkedNames.contains(name)).toList();
     }
 
     @Override
     void printResult(StandbyRoutes.StatusList list) {
+      listUnlinkedNames(list)
+          .forEach(name -> System.out.println(name + ": has no standby and is none."));
       if (list.standbys().isEmpty()) {
         System.out.println("No database has a standby or is one.");
       }

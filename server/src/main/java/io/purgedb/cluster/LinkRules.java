@@ -92,12 +92,9 @@ public final class LinkRules {
   static DatabaseInfo changeLink(ClusterMetadata state, MetadataCommand.ChangeLink command) {
     DatabaseInfo database = state.getDatabase(command.databaseId());
     DatabaseState current = database.getState();
-    if (database.lifecycle().stateVersion() != command.expectedVersion()
-        || !(current instanceof Linked || current instanceof DatabaseState.Serving)
-        || RestoreRules.listStagingDatabases(state).stream()
-            .anyMatch(staging -> staging.lifecycle().replacedId() == database.id())) {
-      throw DatabaseException.createUnavailable(
-          "Another operation is changing the database `%s`.".formatted(database.getPublicName()));
+    checkLinkChangeable(state, database);
+    if (database.lifecycle().stateVersion() != command.expectedVersion()) {
+      throw createConcurrentChangeError(database);
     }
     // The document versions of a former primary are not comparable with those of the new one.
     if (hasPhase(database, LinkPhase::isFormerPrimary)
@@ -114,6 +111,21 @@ public final class LinkRules {
         database.lifecycle().withState(command.state(), state.version() + 1),
         database.indexes(),
         Collections.unmodifiableMap(properties));
+  }
+
+  /** Throws status 503 while a restore, reshard or deletion changes {@code database}. */
+  public static void checkLinkChangeable(ClusterMetadata state, DatabaseInfo database) {
+    DatabaseState current = database.getState();
+    if (!(current instanceof Linked || current instanceof DatabaseState.Serving)
+        || RestoreRules.listStagingDatabases(state).stream()
+            .anyMatch(staging -> staging.lifecycle().replacedId() == database.id())) {
+      throw createConcurrentChangeError(database);
+    }
+  }
+
+  private static DatabaseException createConcurrentChangeError(DatabaseInfo database) {
+    return DatabaseException.createUnavailable(
+        "Another operation is changing the database `%s`.".formatted(database.getPublicName()));
   }
 
   private static DatabaseInfo placeStandby(

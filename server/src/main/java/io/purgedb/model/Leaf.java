@@ -226,7 +226,7 @@ public record Leaf(
     return withContent(other.content, other.contentStamp);
   }
 
-  Leaf withContent(Content newContent, long newStamp) {
+  public Leaf withContent(Content newContent, long newStamp) {
     return new Leaf(
         revision,
         epoch,

@@ -139,7 +139,11 @@ class BackupTest extends BackupTestBase {
     Map<String, String> record = Map.of("patient", "ERASED-PATIENT");
     String revision = sendRequest("PUT", "visit", record, 201).path("rev").asString();
     sendRequest("PUT", "retained", Map.of("patient", "other"), 201);
-    sendRequest("PUT", "_local/replication", Map.of("session_id", "s1", "history", List.of()), 201);
+    sendRequest(
+        "PUT",
+        "_local/replication",
+        Map.of("session_id", "s1", "last_seq", 1, "history", List.of(Map.of("session_id", "s1"))),
+        201);
     node.runCommand(0, "backup", name, backup);
     sendRequest("DELETE", "visit?rev=" + revision, null, 200);
     String receiptPath = submitOrder(record);

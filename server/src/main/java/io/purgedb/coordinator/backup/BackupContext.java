@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentCoordinator;
@@ -12,13 +13,17 @@ import io.purgedb.migration.suppression.LegacySuppression;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The collaborators that the jobs and services of this package share on one node. */
 public record BackupContext(
@@ -38,24 +43,36 @@ public record BackupContext(
       DatabaseInfo database, List<Document> documents) {
     Map<String, String> errors = new TreeMap<>();
     CompletableFuture<?> last = completedFuture(null);
-    for (Document document : documents) {
-      if (Document.isDesignId(document.id())) {
-        String designId = new String(document.id(), UTF_8);
-        last =
-            last.thenCompose(_ -> indexes.synchronize(database, designId))
-                .exceptionally(
-                    failure -> {
-                      if (!DatabaseException.hasStatus(failure, 400)) {
-                        DatabaseException.requireStatus(failure, 413);
-                      }
-                      errors.put(
-                          designId,
-                          ((DatabaseException) DatabaseException.unwrap(failure)).getReason());
-                      return database;
-                    });
-      }
+    for (String designId : listDesignIds(database, documents)) {
+      last =
+          last.thenCompose(_ -> indexes.synchronize(database, designId))
+              .exceptionally(
+                  failure -> {
+                    if (!DatabaseException.hasStatus(failure, 400)) {
+                      DatabaseException.requireStatus(failure, 413);
+                    }
+                    errors.put(
+                        designId,
+                        ((DatabaseException) DatabaseException.unwrap(failure)).getReason());
+                    return database;
+                  });
     }
     return last.thenApply(_ -> errors);
+  }
+
+  /** A wholly purged state has no id, so its key is compared with those of the indexes. */
+  private List<String> listDesignIds(DatabaseInfo database, List<Document> states) {
+    Set<DocumentKey> keys = states.stream().map(Document::key).collect(Collectors.toSet());
+    return Stream.concat(
+            states.stream()
+                .map(Document::id)
+                .filter(Document::isDesignId)
+                .map(id -> new String(id, UTF_8)),
+            metadata.getCurrent().getCurrentState(database).indexes().stream()
+                .map(IndexDefinition::designDocumentId)
+                .filter(id -> keys.contains(database.computeKey(id.getBytes(UTF_8)))))
+        .distinct()
+        .toList();
   }
 
   /** A file may hold the receipt of an order without the record by which a search finds it. */

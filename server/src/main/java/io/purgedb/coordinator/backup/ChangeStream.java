@@ -90,10 +90,8 @@ public record ChangeStream(BackupContext context, DatabaseInfo database, Target 
               }
               List<Document> states =
                   page.stream()
-                      .filter(
-                          state ->
-                              !RuleRecords.isRule(state)
-                                  && !RestoreService.isReplicationCheckpoint(state))
+                      .filter(state -> !RuleRecords.isRule(state))
+                      .map(ReplicationCheckpoints::deleteCheckpoint)
                       .toList();
               return states.isEmpty() ? completedFuture(null) : target.storeStates(states);
             });

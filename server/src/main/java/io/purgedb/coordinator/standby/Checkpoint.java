@@ -12,7 +12,7 @@ import java.util.List;
  * How far a standby has followed its primary in one term.
  *
  * @param passCount the number of complete passes
- * @param finishedShardCount the number of shards that the next pass has finished
+ * @param finishedShardCount how often the attempts of the next pass have finished a shard
  * @param completeThroughMillis the start of the last complete pass, by the primary's clock
  * @param positions for each shard of the primary
  * @param sentOrders the orders whose receipts were sent, and whose purges the next pass completes
@@ -25,6 +25,9 @@ record Checkpoint(
     List<SavedOrder> sentOrders) {
   /** The second pass completes the orders that the first has found. */
   private static final int FIRST_COPY_PASS_COUNT = 2;
+
+  /** What a complete pass adds to {@link #computeVersion}. */
+  private static final int VERSIONS_PER_PASS = 1 << 11;
 
   static Checkpoint createComplete(long nowMillis, List<ShardPosition> heads) {
     return new Checkpoint(FIRST_COPY_PASS_COUNT, 0, nowMillis, heads, List.of());
@@ -51,7 +54,14 @@ record Checkpoint(
         passCount, finishedShardCount + 1, completeThroughMillis, next, sentOrders);
   }
 
+  /** The result has a higher version, however many attempts the pass took. */
   Checkpoint finishPass(long startMillis) {
-    return new Checkpoint(passCount + 1, 0, startMillis, positions, sentOrders);
+    int carriedCount = Math.max(0, finishedShardCount + 1 - VERSIONS_PER_PASS);
+    return new Checkpoint(passCount + 1, carriedCount, startMillis, positions, sentOrders);
+  }
+
+  /** Orders the checkpoints of one term. Standbys of every release compute the same value. */
+  long computeVersion() {
+    return passCount * VERSIONS_PER_PASS + finishedShardCount + 1;
   }
 }

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.backup.BackupContext;
-import io.purgedb.coordinator.backup.RestoreService;
+import io.purgedb.coordinator.backup.ReplicationCheckpoints;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.backup.StateReader;
 import io.purgedb.model.Document;
@@ -63,7 +63,7 @@ final class Handover {
                 sendStates(
                     state ->
                         !RegistryRecords.isErasureRecord(state)
-                            && !RestoreService.isReplicationCheckpoint(state)))
+                            && !ReplicationCheckpoints.isCheckpoint(state)))
         .thenCompose(_ -> unresolvedIds.isEmpty() ? finishHandover() : completedFuture(null))
         .thenApply(_ -> List.copyOf(unresolvedIds));
   }

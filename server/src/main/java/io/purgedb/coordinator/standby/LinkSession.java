@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.backup.BackupContext;
@@ -16,6 +17,7 @@ import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -52,14 +54,23 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
   }
 
   /**
-   * Fails with status 503 if the state has changed. Returns the database in the state {@code next}.
+   * Fails with status 503 if the state has changed. Returns the database in the state {@code next},
+   * which is a new one if it replaces a former primary.
    */
   CompletableFuture<DatabaseInfo> changeState(
       DatabaseState next, @Nullable MetadataCommand setting) {
     return context
         .metadata()
         .submit(new MetadataCommand.ChangeLink(database, next, setting))
-        .thenApply(cluster -> cluster.getDatabase(database.id()));
+        .thenApply(
+            cluster ->
+                cluster
+                    .findDatabase(database.id())
+                    .or(
+                        () ->
+                            Optional.ofNullable(
+                                LinkRules.findStandby(cluster, database.getPublicName())))
+                    .orElseThrow(DatabaseException::createDatabaseNotFound));
   }
 
   StandbyRecords openRecords(long term) {

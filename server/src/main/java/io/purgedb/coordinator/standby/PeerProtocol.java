@@ -10,6 +10,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.LinkedOrders;
 import io.purgedb.coordinator.erasure.SavedOrder;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
@@ -50,6 +51,9 @@ final class PeerProtocol {
 
   /** The error with which a database answers its former primary after a forced promotion. */
   static final String PROMOTED_ERROR = "standby_promoted";
+
+  /** The reason with which a cluster answers a message of a link that it does not have. */
+  static final String UNKNOWN_LINK_REASON = "The peer cluster has removed its side of the link.";
 
   static final Codec<Header> HEADER = AdminJson.createCodec(Header.class);
 
@@ -145,6 +149,12 @@ final class PeerProtocol {
   private static final int MIN_BYTES_PER_SECOND = 32 << 10;
 
   private PeerProtocol() {}
+
+  /** Release 0.5.0 identifies this failure only by its reason. */
+  static boolean isLinkUnknown(Throwable failure) {
+    return DatabaseException.unwrap(failure) instanceof DatabaseException error
+        && error.getReason().endsWith(UNKNOWN_LINK_REASON);
+  }
 
   static <Q, R> CompletableFuture<R> callPeer(
       PeerCluster peer, DatabaseState.Linked link, PeerMethod<Q, R> method, Q request) {

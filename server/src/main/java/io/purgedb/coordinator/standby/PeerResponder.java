@@ -17,6 +17,7 @@ import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.shard.ShardQuery;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -58,17 +59,7 @@ public final class PeerResponder {
     this.context = context;
     this.jobs = jobs;
     metadata = context.metadata();
-    addMethod(
-        PeerProtocol.CREATE,
-        (header, creation) ->
-            metadata
-                .submit(
-                    new MetadataCommand.CreateStandby(
-                        header.linkId(),
-                        creation.name(),
-                        creation.shardCount(),
-                        creation.hashKey()))
-                .thenApply(_ -> true));
+    addMethod(PeerProtocol.CREATE, this::createStandby);
     addMethod(PeerProtocol.DROP, (header, _) -> dropStandby(header));
     addStreamMethods();
     addQuery(PeerProtocol.PREPARE_ACTIVATION, ACTIVATION, this::prepareActivation);
@@ -152,6 +143,43 @@ public final class PeerResponder {
   private static StandbyRecords openStreamRecords(LinkSession session) {
     Linked link = session.getLink();
     return session.openRecords(link.phase().acceptsStream() ? link.term() : link.term() - 1);
+  }
+
+  private CompletableFuture<Boolean> createStandby(
+      PeerProtocol.Header header, PeerProtocol.Creation creation) {
+    return metadata
+        .readLatest()
+        .thenCompose(cluster -> dropUnusedStandby(cluster, header, creation).thenApply(_ -> true))
+        .thenCompose(
+            _ ->
+                metadata.submit(
+                    new MetadataCommand.CreateStandby(
+                        header.linkId(),
+                        creation.name(),
+                        creation.shardCount(),
+                        creation.hashKey())))
+        .thenApply(_ -> true);
+  }
+
+  /** A primary that failed after an earlier creation has left a standby under another link id. */
+  private CompletableFuture<?> dropUnusedStandby(
+      ClusterMetadata cluster, PeerProtocol.Header header, PeerProtocol.Creation creation) {
+    DatabaseInfo standby = LinkRules.findStandby(cluster, creation.name());
+    if (standby == null
+        || !(standby.getState() instanceof Linked link)
+        || link.linkId().equals(header.linkId())
+        || link.term() != 0
+        || link.phase() != LinkPhase.STANDBY
+        || !Arrays.equals(standby.hashKey(), creation.hashKey())) {
+      return completedFuture(null);
+    }
+    return openStreamRecords(jobs.openSession(standby))
+        .readCheckpoint()
+        .thenCompose(
+            checkpoint ->
+                checkpoint.passCount() == 0 && checkpoint.finishedShardCount() == 0
+                    ? RestoreRules.dropDatabase(metadata, standby)
+                    : completedFuture(cluster));
   }
 
   private CompletableFuture<Boolean> dropStandby(PeerProtocol.Header header) {
@@ -266,10 +294,7 @@ public final class PeerResponder {
       ClusterMetadata cluster, PeerProtocol.Header header, Guard guard) {
     DatabaseInfo database =
         findDatabase(cluster, header)
-            .orElseThrow(
-                () ->
-                    DatabaseException.createConflict(
-                        "The peer cluster has removed its side of the link."));
+            .orElseThrow(() -> DatabaseException.createConflict(PeerProtocol.UNKNOWN_LINK_REASON));
     Linked link = (Linked) database.getState();
     if (guard.acceptsTerm(link, header.term())) {
       return database;

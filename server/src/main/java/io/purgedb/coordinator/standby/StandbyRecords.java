@@ -24,9 +24,6 @@ import java.util.concurrent.CompletableFuture;
 record StandbyRecords(StateWriter writer, DatabaseInfo database, String linkId, long term) {
   private static final String PREFIX = "job/standby/";
 
-  /** The lower bits of a checkpoint's version count its finished shards. */
-  private static final int SHARD_COUNT_BITS = 11;
-
   CompletableFuture<Checkpoint> readCheckpoint() {
     return readRecord(formatCheckpointName(), Checkpoint.class)
         .thenApply(stored -> stored.orElseGet(() -> Checkpoint.createInitial(database)));
@@ -34,9 +31,8 @@ record StandbyRecords(StateWriter writer, DatabaseInfo database, String linkId, 
 
   /** Has no effect if a later checkpoint is stored. */
   CompletableFuture<?> storeCheckpoint(Checkpoint checkpoint) {
-    long version =
-        (checkpoint.passCount() << SHARD_COUNT_BITS) + checkpoint.finishedShardCount() + 1;
-    return storeRecords(List.of(createRecord(formatCheckpointName(), version, checkpoint)));
+    return storeRecords(
+        List.of(createRecord(formatCheckpointName(), checkpoint.computeVersion(), checkpoint)));
   }
 
   /** Records that the standby has every cover and rule of {@code orders}. */

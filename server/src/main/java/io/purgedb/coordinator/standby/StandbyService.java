@@ -68,9 +68,19 @@ public final class StandbyService {
   }
 
   private CompletableFuture<DatabaseInfo> addStandby(DatabaseInfo database) {
-    if (database.getState() instanceof Linked) {
-      return completedFuture(getSession(database, LinkPhase::hasStandby, "").database());
+    if (!(database.getState() instanceof Linked)) {
+      return createLink(database);
     }
+    return getSession(database, LinkPhase::hasStandby, "")
+        .callPeer(PeerProtocol.READ_CHECKPOINT, true)
+        .thenApply(_ -> database)
+        .exceptionallyCompose(
+            failure ->
+                PeerProtocol.isLinkUnknown(failure) ? createLink(database) : failedFuture(failure));
+  }
+
+  private CompletableFuture<DatabaseInfo> createLink(DatabaseInfo database) {
+    LinkRules.checkLinkChangeable(metadata.getCurrent(), database);
     String linkId =
         Long.toHexString(database.computeTimeline(metadata.getCurrent().clusterId()))
             + "-"

@@ -81,6 +81,9 @@ final class StandbyFixture {
   /** The link loses each message that has one of these texts. */
   final Set<String> droppedTexts = new TreeSet<>();
 
+  /** The link delivers each message that has one of these texts, and loses its response. */
+  final Set<String> unansweredTexts = new TreeSet<>();
+
   StandbyFixture(long seed) {
 
     scheduler = new Scheduler(seed);
@@ -114,6 +117,19 @@ final class StandbyFixture {
               .ifPresent(times::add);
           return times.size() > 2;
         });
+  }
+
+  /** Ends every fault of the link, and waits for a complete standby. */
+  void healLink() {
+    lossRate = 0;
+    droppedTexts.clear();
+    unansweredTexts.clear();
+    waitForStandby();
+  }
+
+  /** Returns the text that only the messages of the peer method {@code methodId} have. */
+  static String formatMethodText(int methodId) {
+    return "\"method_id\":" + methodId + ",";
   }
 
   void waitUntil(BooleanSupplier condition) {
@@ -387,8 +403,8 @@ final class StandbyFixture {
           () ->
               response.completeExceptionally(
                   DatabaseException.createUnavailable("The link timed out.")));
-      if (droppedTexts.stream()
-          .anyMatch(text -> new String(message, StandardCharsets.ISO_8859_1).contains(text))) {
+      String text = new String(message, StandardCharsets.ISO_8859_1);
+      if (droppedTexts.stream().anyMatch(text::contains)) {
         return response;
       }
       Supplier<CompletableFuture<byte[]>> delivery =
@@ -406,7 +422,9 @@ final class StandbyFixture {
               })
           .whenComplete(
               (bytes, failure) ->
-                  crossLink()
+                  (unansweredTexts.stream().anyMatch(text::contains)
+                          ? new CompletableFuture<Void>()
+                          : crossLink())
                       .thenApply(
                           _ ->
                               failure == null
