@@ -34,10 +34,15 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Ru
     scanner.scanStates(
         StateScan.Scope.ERASURE_RECORDS,
         (_, records) -> {
-          List<Document> receipts = records.stream().filter(RegistryRecords::isReceipt).toList();
-          receipts.forEach(
-              receipt -> orderIds.add(RuleId.parseId(RegistryRecords.getOrderId(receipt))));
-          writePage(scanner, writer, progress, isBackup ? records : receipts);
+          records.stream()
+              .filter(RegistryRecords::isReceipt)
+              .forEach(
+                  receipt -> orderIds.add(RuleId.parseId(RegistryRecords.getOrderId(receipt))));
+          writePage(
+              scanner,
+              writer,
+              progress,
+              isBackup ? records : records.stream().filter(RegistryRecords::isPermanent).toList());
         });
     // An order that began later does not stand in the file, because its release needs a receipt.
     return new BackupPreamble(header, orderIds, writeRules(scanner, writer, orderIds, isBackup));
@@ -78,9 +83,9 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Ru
                   .filter(rule -> orderIds.contains(rule.id()))
                   .map(rule -> isBackup ? rule : removePlainSelector(rule))
                   .toList();
-          writer.writeFrame(
-              FrameType.RULES, encodeBody(RuleBatch.CODEC, new RuleBatch(shardIndex, rules)));
-          writtenRules.addAll(batch.listSelectorRules());
+          RuleBatch written = new RuleBatch(shardIndex, rules);
+          writer.writeFrame(FrameType.RULES, encodeBody(RuleBatch.CODEC, written));
+          writtenRules.addAll(written.listSelectorRules());
         });
     return writtenRules;
   }

@@ -46,6 +46,7 @@ public final class BackupService {
             writer,
             new RegistryTransfer(reader, writer, userPurges));
     jobs = new DatabaseJobs(context, runner);
+    runner.addSource(RuleGapSearch.KIND, new RuleGapSearch(context));
     restores = new RestoreService(context, jobs);
   }
 

@@ -184,8 +184,16 @@ public final class RestoreService {
   }
 
   public CompletableFuture<?> finishRegistryUpload(DatabaseInfo staging) {
-    checkPhase(staging, phase -> phase != RestorePhase.MERGING_REGISTRY);
-    return advancePhase(staging, RestorePhase.RECEIVING_REGISTRY, RestorePhase.RECEIVING_DOCUMENTS);
+    Staging state = checkPhase(staging, phase -> phase != RestorePhase.MERGING_REGISTRY);
+    return state.phase() != RestorePhase.RECEIVING_REGISTRY
+        ? completedFuture(null)
+        : RuleGapSearch.fillGaps(context, staging)
+            .thenCompose(
+                _ ->
+                    advancePhase(
+                        staging,
+                        RestorePhase.RECEIVING_REGISTRY,
+                        RestorePhase.RECEIVING_DOCUMENTS));
   }
 
   /**

@@ -29,14 +29,16 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
   /**
    * Returns the transferable rules among {@code records}.
    *
-   * @param seenRules the rules with a selector that earlier batches hold, which are omitted
+   * @param seenRules the rules with a selector that earlier batches hold. They are omitted, except
+   *     for the rules of one partition, which each of their shards must supply
    */
   public static RuleBatch selectRules(int shardIndex, List<Document> records, Set<Rule> seenRules) {
     return new RuleBatch(
         shardIndex,
         records.stream()
             .map(RuleCodec::decodeRecord)
-            .filter(rule -> isTransferable(rule) && !seenRules.contains(rule))
+            .filter(
+                rule -> isTransferable(rule) && (rule.hasPartition() || !seenRules.contains(rule)))
             .toList());
   }
 

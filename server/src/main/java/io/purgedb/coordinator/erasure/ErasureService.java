@@ -251,6 +251,11 @@ public final class ErasureService {
         .thenRunAsync(() -> scheduler.resumeJob(database, orderId), loop);
   }
 
+  /** Fails with status 503 while the repair runs. Call it again until it succeeds. */
+  public CompletableFuture<Void> repairRule(DatabaseInfo database, RuleGap gap) {
+    return new RuleGapRepair(scheduler, openRecords(database), gap).repairRule();
+  }
+
   /** Fails with status 404 unless {@code partition} is null or that of the order. */
   public CompletableFuture<Void> checkPartition(
       DatabaseInfo database, String orderId, @Nullable Partition partition) {

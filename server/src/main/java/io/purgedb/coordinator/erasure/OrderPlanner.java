@@ -160,7 +160,9 @@ record OrderPlanner(
     IntStream shards =
         partition == null
             ? IntStream.range(0, records.database().getShardCount())
-            : IntStream.of(partition.shardIndex(), records.getRequestShard(orderId));
+            : IntStream.concat(
+                partition.listShards().stream().mapToInt(Integer::intValue),
+                IntStream.of(records.getRequestShard(orderId)));
     return shards.sorted().distinct().boxed().toList();
   }
 

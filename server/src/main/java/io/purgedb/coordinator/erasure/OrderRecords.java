@@ -345,7 +345,9 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** A row has the body of its winner only. */
   private CompletableFuture<OrderRecord> resolveRow(Document row) {
     String orderId = HiddenIds.getName(row.id()).substring(RegistryRecords.RECEIPT_PREFIX.length());
-    return row.leaves().size() == 1 ? completedFuture(parseRecord(row)) : readRecord(orderId);
+    return row.leaves().size() == 1
+        ? completedFuture(parseRecord(row).withShardCount(database.getShardCount()))
+        : readRecord(orderId);
   }
 
   private CompletableFuture<List<Document>> readRows(

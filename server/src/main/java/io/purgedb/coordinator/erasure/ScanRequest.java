@@ -23,7 +23,7 @@ record ScanRequest(
     @Nullable HashedPartition partition,
     long holdVersion) {
   boolean includesShard(int shardIndex) {
-    return partition == null || partition.shardIndex() == shardIndex;
+    return partition == null || partition.listShards().contains(shardIndex);
   }
 
   Rule createRule(RulePhase phase) {

@@ -18,9 +18,9 @@ import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
-import io.purgedb.model.EditResult;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Partition;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.DocumentLoader;
@@ -29,18 +29,23 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The devices of each partition, and when each last checked for purges. A device is the unlisted
  * local document {@code device/shard/partition:name}, which names no purge and retains none.
- * Thread-safe.
+ * Partition and name identify a device: its id keeps the shard index of its registration through
+ * every reshard, so each lookup tries the indexes of all former shard counts. Thread-safe.
  */
 public final class DeviceRegistry {
   /**
@@ -77,12 +82,15 @@ public final class DeviceRegistry {
   /** The API's view of a {@link Device}. A position would reveal the orders of other partitions. */
   record DeviceRow(String name, Instant startedAt, @Nullable Instant confirmedAt) {}
 
+  private record StoredDevice(int idShard, Device device) {}
+
   private static final int MAX_PARTITION_DEVICE_COUNT = 10_000;
   private static final String ID_PREFIX = "device/";
   private static final int MAX_NAME_LENGTH = 128;
 
   /**
-   * Each range is a query of all shards, so beyond this count one scan of all devices is faster.
+   * Each range is a query of all shards, so beyond this many shards one scan of all devices is
+   * faster.
    */
   private static final int MAX_RANGE_COUNT = 4;
 
@@ -100,48 +108,56 @@ public final class DeviceRegistry {
    */
   public CompletableFuture<Long> countUnconfirmed(
       DatabaseInfo database, Receipt receipt, Predicate<Partition> isAffected) {
+    Set<Integer> shards = Set.copyOf(receipt.shards());
     List<String> prefixes =
-        receipt.shards().stream().map(shard -> ID_PREFIX + shard + "/").toList();
+        shards.size() > MAX_RANGE_COUNT
+            ? List.of(ID_PREFIX)
+            : shards.stream()
+                .flatMap(shard -> listIdShards(database, shard).stream())
+                .distinct()
+                .map(shard -> ID_PREFIX + shard + "/")
+                .toList();
     String instance = queries.computeInstanceStartTime(database);
-    AtomicLong count = new AtomicLong();
-    Consumer<Document> counter =
-        document -> {
-          OrderPosition confirmed = parseDevice(document).confirmedPosition;
-          String id = URLDecoder.decode(HiddenIds.getName(document.id()), UTF_8);
-          int partitionStart = id.indexOf('/', ID_PREFIX.length()) + 1;
-          if ((confirmed == null || !confirmed.includesOrder(receipt.position(), instance))
-              && prefixes.contains(id.substring(0, partitionStart))
-              && isAffected.test(new Partition(id.substring(partitionStart, id.indexOf(':'))))) {
-            count.incrementAndGet();
-          }
-        };
-    return Futures.awaitAll(
-            (prefixes.size() > MAX_RANGE_COUNT ? List.of(ID_PREFIX) : prefixes)
-                .stream()
-                    .map(
-                        prefix ->
-                            visitDocuments(openRange(database, prefix, Long.MAX_VALUE), counter))
-                    .toList())
-        .thenApply(_ -> count.get());
+    return readDevices(
+            database,
+            prefixes,
+            partition ->
+                shards.contains(getShard(database, partition)) && isAffected.test(partition))
+        .thenApply(
+            devices ->
+                devices.stream()
+                    .map(Device::confirmedPosition)
+                    .filter(
+                        confirmed ->
+                            confirmed == null
+                                || !confirmed.includesOrder(receipt.position(), instance))
+                    .count());
   }
 
   /** Registers the device if it is new, and returns the start of its check. */
   CompletableFuture<Instant> startCheck(DatabaseInfo database, Partition partition, String name) {
-    byte[] id = createId(database, partition, name);
+    List<byte[]> ids = listIds(database, partition, name);
     Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     return new OrderCounter(database, queries)
         .readPosition()
         .thenCompose(
             position ->
-                documents
-                    .read(database, id, false)
+                findDocument(database, ids)
                     .thenCompose(
                         document ->
                             DocumentLoader.hasLiveWinner(document)
-                                ? completedFuture(parseDevice(document).withNewCheck(now, position))
+                                ? saveDevice(
+                                    database,
+                                    document.id(),
+                                    parseDevice(document).withNewCheck(now, position))
                                 : checkCapacity(database, partition)
-                                    .thenApply(_ -> new Device(name, now, position, null, null))))
-        .thenCompose(device -> saveDevice(database, id, device).thenApply(_ -> device.startedAt));
+                                    .thenCompose(
+                                        _ ->
+                                            saveDevice(
+                                                database,
+                                                ids.getFirst(),
+                                                new Device(name, now, position, null, null)))))
+        .thenApply(Device::startedAt);
   }
 
   /**
@@ -150,9 +166,7 @@ public final class DeviceRegistry {
    */
   CompletableFuture<?> confirmCheck(
       DatabaseInfo database, Partition partition, String name, Instant startedAt) {
-    byte[] id = createId(database, partition, name);
-    return documents
-        .read(database, id, false)
+    return findDocument(database, listIds(database, partition, name))
         .thenCompose(
             document -> {
               if (!DocumentLoader.hasLiveWinner(document)) {
@@ -166,30 +180,79 @@ public final class DeviceRegistry {
                     "`started_at` is after the start of the device's latest check.");
               }
               return startedAt.equals(device.startedAt)
-                  ? saveDevice(database, id, device.withConfirmedCheck())
+                  ? saveDevice(database, document.id(), device.withConfirmedCheck())
                   : completedFuture(null);
             });
   }
 
+  /** Fails with status 404 for an unknown device. */
   CompletableFuture<?> removeDevice(DatabaseInfo database, Partition partition, String name) {
-    return documents.edit(
-        database, new Edit.Update(createId(database, partition, name), null, Content.TOMBSTONE));
+    return Futures.collectAll(
+            listIds(database, partition, name).stream()
+                .map(id -> documents.read(database, id, false))
+                .toList())
+        .thenCompose(
+            stored -> {
+              List<Document> registered =
+                  stored.stream().filter(DocumentLoader::hasLiveWinner).toList();
+              if (registered.isEmpty()) {
+                throw DatabaseException.createNotFound("missing");
+              }
+              return Futures.runInSequence(
+                  registered.reversed(),
+                  document ->
+                      documents.edit(
+                          database, new Edit.Update(document.id(), null, Content.TOMBSTONE)));
+            });
   }
 
   CompletableFuture<List<DeviceRow>> listDevices(DatabaseInfo database, Partition partition) {
-    List<Device> devices = new ArrayList<>();
-    return visitDocuments(
-            openRange(database, formatPrefix(database, partition), Long.MAX_VALUE),
-            document -> devices.add(parseDevice(document)))
+    return readDevices(database, listPrefixes(database, partition), _ -> true)
         .thenApply(
-            _ ->
+            devices ->
                 devices.stream()
                     .map(device -> new DeviceRow(device.name, device.startedAt, device.confirmedAt))
                     .toList());
   }
 
+  /** Returns the first of {@code ids} that is a registered device, or else the last one. */
+  private CompletableFuture<Document> findDocument(DatabaseInfo database, List<byte[]> ids) {
+    return documents
+        .read(database, ids.getFirst(), false)
+        .thenCompose(
+            document ->
+                DocumentLoader.hasLiveWinner(document) || ids.size() == 1
+                    ? completedFuture(document)
+                    : findDocument(database, ids.subList(1, ids.size())));
+  }
+
+  /** Returns each device once, from the document that {@link #findDocument} selects. */
+  private CompletableFuture<List<Device>> readDevices(
+      DatabaseInfo database, List<String> prefixes, Predicate<Partition> isIncluded) {
+    Map<String, StoredDevice> devicesByName = new ConcurrentSkipListMap<>();
+    Consumer<Document> collector =
+        document -> {
+          String[] idParts =
+              HiddenIds.getName(document.id()).substring(ID_PREFIX.length()).split("/", 2);
+          String partitionName = idParts[1].substring(0, idParts[1].indexOf(':'));
+          if (isIncluded.test(new Partition(URLDecoder.decode(partitionName, UTF_8)))) {
+            devicesByName.merge(
+                idParts[1],
+                new StoredDevice(Integer.parseInt(idParts[0]), parseDevice(document)),
+                BinaryOperator.maxBy(Comparator.comparingInt(StoredDevice::idShard)));
+          }
+        };
+    return Futures.awaitAll(
+            prefixes.stream()
+                .map(
+                    prefix ->
+                        visitDocuments(openRange(database, prefix, Long.MAX_VALUE), collector))
+                .toList())
+        .thenApply(_ -> devicesByName.values().stream().map(StoredDevice::device).toList());
+  }
+
   private CompletableFuture<Void> checkCapacity(DatabaseInfo database, Partition partition) {
-    return openRange(database, formatPrefix(database, partition), 0)
+    return openRange(database, listPrefixes(database, partition).getFirst(), 0)
         .readDocumentCount()
         .thenAccept(
             count -> {
@@ -200,12 +263,15 @@ public final class DeviceRegistry {
             });
   }
 
-  private CompletableFuture<EditResult> saveDevice(
-      DatabaseInfo database, byte[] id, Device device) {
-    return documents.edit(
-        database,
-        new Edit.Update(
-            id, null, new Content(false, AdminJson.MAPPER.writeValueAsBytes(device), new byte[0])));
+  private CompletableFuture<Device> saveDevice(DatabaseInfo database, byte[] id, Device device) {
+    return documents
+        .edit(
+            database,
+            new Edit.Update(
+                id,
+                null,
+                new Content(false, AdminJson.MAPPER.writeValueAsBytes(device), new byte[0])))
+        .thenApply(_ -> device);
   }
 
   /** {@code prefix} ends with an ASCII separator. */
@@ -236,24 +302,40 @@ public final class DeviceRegistry {
     return AdminJson.MAPPER.readValue(document.leaves().getFirst().content().body(), Device.class);
   }
 
-  private static byte[] createId(DatabaseInfo database, Partition partition, String name) {
-    byte[] id =
-        HiddenIds.createUnlistedId(
-            formatPrefix(database, partition) + URLEncoder.encode(name, UTF_8));
-    if (name.length() > MAX_NAME_LENGTH || id.length > DocumentIds.MAX_SIZE_BYTES) {
+  /** Returns the ids that the device can have. A new device gets the first. */
+  private static List<byte[]> listIds(DatabaseInfo database, Partition partition, String name) {
+    List<byte[]> ids =
+        listPrefixes(database, partition).stream()
+            .map(prefix -> HiddenIds.createUnlistedId(prefix + URLEncoder.encode(name, UTF_8)))
+            .toList();
+    if (name.length() > MAX_NAME_LENGTH || ids.getFirst().length > DocumentIds.MAX_SIZE_BYTES) {
       throw DatabaseException.createBadRequest(
           "The device name exceeds "
               + MAX_NAME_LENGTH
               + " characters, or with its partition the size of an id.");
     }
-    return id;
+    return ids;
   }
 
-  private static String formatPrefix(DatabaseInfo database, Partition partition) {
-    return ID_PREFIX
-        + ShardQuery.getShardOf(database, partition).nextSetBit(0)
-        + "/"
-        + URLEncoder.encode(partition.name(), UTF_8)
-        + ":";
+  private static List<String> listPrefixes(DatabaseInfo database, Partition partition) {
+    return listIdShards(database, getShard(database, partition)).stream()
+        .map(shard -> ID_PREFIX + shard + "/" + URLEncoder.encode(partition.name(), UTF_8) + ":")
+        .toList();
+  }
+
+  /** Returns {@code shard} and its index under each possible former shard count, descending. */
+  private static List<Integer> listIdShards(DatabaseInfo database, int shard) {
+    int shardCount = database.getShardCount();
+    return IntStream.iterate(
+            shardCount,
+            count -> count == shardCount || ShardSplit.canSplit(count, shardCount),
+            count -> count / 2)
+        .mapToObj(count -> shard / (shardCount / count))
+        .distinct()
+        .toList();
+  }
+
+  private static int getShard(DatabaseInfo database, Partition partition) {
+    return ShardQuery.getShardOf(database, partition).nextSetBit(0);
   }
 }

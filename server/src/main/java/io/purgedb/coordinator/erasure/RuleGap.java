@@ -1,0 +1,23 @@
+package io.purgedb.coordinator.erasure;
+
+import io.purgedb.model.Document;
+import io.purgedb.rule.Rule;
+import java.util.List;
+
+/**
+ * The shards that should have the selector of a partition's rule, and lack it. Release 0.5.0 kept
+ * such a rule in only some children of a split shard.
+ *
+ * @param rule the merge of the rule's states in all shards
+ */
+public record RuleGap(Rule rule, List<Integer> shardIndexes) {
+  /**
+   * Returns the shards that store the rule of the order of {@code receipt}, if a split has made
+   * them more than the one shard of its partition. Otherwise the list is empty.
+   */
+  public static List<Integer> listSplitShards(Document receipt, int shardCount) {
+    HashedPartition partition =
+        OrderRecords.parseRecord(receipt).withShardCount(shardCount).submission().partition();
+    return partition == null || partition.shardSpan() == null ? List.of() : partition.listShards();
+  }
+}

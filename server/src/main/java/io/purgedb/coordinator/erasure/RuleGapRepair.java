@@ -1,0 +1,124 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardId;
+import io.purgedb.rule.DeferredTargets;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
+import io.purgedb.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Closes a {@link RuleGap} of a serving database, whose shards may have admitted matches since. A
+ * new order purges those, so that legal holds apply and a receipt reports them. Idempotent.
+ */
+record RuleGapRepair(OrderScheduler scheduler, OrderRecords records, RuleGap gap) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RuleGapRepair.class);
+
+  /** Fails with status 503 while the order or its repetition is running. */
+  CompletableFuture<Void> repairRule() {
+    Rule rule = gap.rule();
+    return records
+        .readRecord(rule.id().toString())
+        .thenComposeAsync(
+            order -> {
+              requireDecided(order);
+              if (!(rule.selector() instanceof RuleSelector.Hashed)) {
+                return storeRule(
+                    rule.mergeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.Erased())));
+              }
+              if (rule.phase() == RulePhase.ENFORCED) {
+                return repeatOrder(order);
+              }
+              // A match may be a write that followed the release, so the selector must not drop it.
+              LOGGER.warn(
+                  "Shards {} of database {} lack the selector of the released erasure order {}. Submit it again if a restore has returned its documents",
+                  gap.shardIndexes(),
+                  records.database().name(),
+                  rule.id());
+              return storeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.None()));
+            },
+            scheduler.resources.loop());
+  }
+
+  /** The repetition stands until the original rule does, so no match is admitted between them. */
+  private CompletableFuture<Void> repeatOrder(OrderRecord order) {
+    return records
+        .createOrder(
+            OrderRepetition.createRequest(
+                records,
+                gap.rule(),
+                order.submission().partition(),
+                records.computeDatabaseInstance().hashCode(),
+                "repair of " + order.getId()))
+        .thenComposeAsync(
+            repetition -> {
+              requireDecided(repetition);
+              return repetition.outcome().error() != null
+                  ? completedFuture(null)
+                  : readDeferredTargets(repetition)
+                      .thenCompose(this::storeRuleWithTargets)
+                      .thenCompose(_ -> releaseOrder(repetition));
+            },
+            scheduler.resources.loop());
+  }
+
+  private void requireDecided(OrderRecord order) {
+    if (order.isRunning()) {
+      scheduler.resumeJob(records.database(), order.getId());
+      throw DatabaseException.createUnavailable(
+          "The erasure order " + order.getId() + " is running.");
+    }
+  }
+
+  private CompletableFuture<DeferredTargets> readDeferredTargets(OrderRecord order) {
+    return Futures.concatenateAll(
+            listShards().stream()
+                .map(
+                    shard ->
+                        scheduler.resources.rules().readRules(shard, List.of(order.getRuleId())))
+                .toList())
+        .thenApply(
+            rules ->
+                DeferredTargets.fromKeys(
+                    Stream.concat(Stream.of(gap.rule()), rules.stream())
+                        .flatMap(rule -> rule.deferredTargets().keys().stream())));
+  }
+
+  private CompletableFuture<Void> storeRuleWithTargets(DeferredTargets targets) {
+    return storeRule(gap.rule().withDeferredTargets(targets));
+  }
+
+  private CompletableFuture<Void> storeRule(Rule rule) {
+    return Futures.awaitAll(
+        listShards().stream()
+            .map(shard -> scheduler.resources.rules().applyRules(shard, List.of(), List.of(rule)))
+            .toList());
+  }
+
+  private CompletableFuture<Void> releaseOrder(OrderRecord order) {
+    return completedFuture(order.getId())
+        .thenComposeAsync(
+            orderId ->
+                records
+                    .requestRelease(
+                        orderId,
+                        new OrderRecord.Release(
+                            "purgedb", OrderRecord.formatTime(scheduler.resources.loop())))
+                    .thenCompose(_ -> scheduler.runRelease(records, orderId)),
+            scheduler.resources.loop());
+  }
+
+  private List<ShardId> listShards() {
+    return gap.shardIndexes().stream()
+        .map(index -> new ShardId(records.database().id(), index))
+        .toList();
+  }
+}
