@@ -1,6 +1,8 @@
 # The template of /etc/purgedb/node.yaml. Only node_id differs between the nodes.
 node_id: 0
 data_directory: /var/lib/purgedb
+# On a volume that is never restored together with data_directory.
+witness_directory: /var/lib/purgedb-witness
 pid_file: /run/purgedb/pid
 http:
   host: 0.0.0.0

@@ -17,7 +17,8 @@ Copies that recover together wait for the witnesses outside their placement. A r
 | Six witnesses for the cluster, with a file of slots that a new witness copies | Rejected. It needs a handover and a file format, and sends all updates to six nodes |
 | Five witnesses for each store, which keep the counter as a store attribute | Chosen. The store remembers them, so a new member displaces none, and it sends the counter to a successor itself |
 | A majority of the answers suffices for a recovery | Rejected: two witnesses with new disks would outvote the one that knows. Only answers with a counter count, unless all have answered |
-| A local file only if `witness_directory` is set | Rejected. On three nodes, the metadata directory used to detect a rollback of the worker directories alone, so it is the default |
+| A local file only if `witness_directory` is set | Rejected. On three nodes, the metadata directory used to detect a rollback of the worker directories alone, so it was the default of 0.5.0 |
+| The file lies beside the data directory, and is named after the cluster | Chosen in 0.6.0; see [K5](bugs/K5-witness-rolls-back-with-data.md) |
 
 **Failed attempt.** At first, a store raised its counter whenever no witness had a higher one. In the random simulation, empty mount points did so before the real directories had reached a witness, and these then counted as lost.
 A store that has not recovered since its start now also needs a serving copy, and no lost one.
@@ -46,7 +47,7 @@ That leaves two cases, which the guarantees state as limits:
 
 - The copies return together with their witness directories, and with half of their other witnesses while the rest do not respond, or with all of them. On three nodes, that is any snapshot of all whole machines.
 - A write or `_purge` was saved about a second before its nodes stopped, or while they reached no majority of their witnesses, and its copies return to just before it.
-  An `erased` receipt has no such window from four nodes on, or with a `witness_directory`.
+  An `erased` receipt has no such window.
 
 ## Tests
 

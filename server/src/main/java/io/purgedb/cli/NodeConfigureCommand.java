@@ -72,15 +72,16 @@ final class NodeConfigureCommand implements Callable<Integer> {
   private NodeConfig deriveConfig(NodeConfig template) {
     Member member = template.findLocalMember();
     String newHost = Objects.requireNonNullElse(host, member.host());
-    int portOffset = newHost.equals(member.host()) ? nodeId - member.id() : 0;
+    boolean isSameHost = newHost.equals(member.host());
+    int portOffset = isSameHost ? nodeId - member.id() : 0;
     Cluster cluster = template.cluster();
     List<Member> members = new ArrayList<>(cluster.nodes());
     members.add(new Member(nodeId, newHost, member.port() + portOffset, zone));
     return new NodeConfig(
         nodeId,
-        "data",
-        "",
-        "pid",
+        isSameHost ? "data" : template.dataDirectory(),
+        isSameHost ? "" : template.witnessDirectory(),
+        isSameHost ? "pid" : template.pidFile(),
         deriveListen(template.http(), member.host(), newHost, portOffset),
         template.admin(),
         new Cluster(

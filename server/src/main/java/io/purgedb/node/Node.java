@@ -11,7 +11,7 @@ import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.node.NodeConfig.Listen;
-import io.purgedb.replication.copy.WitnessFile;
+import io.purgedb.replication.copy.WitnessDirectory;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.EpollEventLoop;
@@ -123,6 +123,11 @@ public final class Node implements AutoCloseable {
             workerCount);
     startedParts.push(directory);
     LinuxFileSystem fileSystem = new LinuxFileSystem(directory.getPath(), lockMarkerDirectory());
+    WitnessDirectory witnessDirectory =
+        new WitnessDirectory(
+            fileSystem,
+            createWitnessDirectory(fileSystem, baseDirectory),
+            directory.getMetadataDirectory());
     writePidFile(baseDirectory.resolve(config.pidFile()));
 
     EpollEventLoop metadataLoop = startLoop("metadata");
@@ -144,10 +149,6 @@ public final class Node implements AutoCloseable {
         startMetadataService(metadataLoop, transport, fileSystem, directory);
     // A removed or lost node must learn that before its copies take part in any quorum.
     waitForResult(metadata.awaitFirstPolls());
-    Path witnessDirectory =
-        config.witnessDirectory().isEmpty()
-            ? directory.getMetadataDirectory()
-            : baseDirectory.resolve(config.witnessDirectory());
     List<Worker> workers =
         startWorkers(workerLoops, transport, metadata, fileSystem, directory, witnessDirectory);
 
@@ -181,6 +182,18 @@ public final class Node implements AutoCloseable {
         config.http().host(),
         config.http().port(),
         workerCount);
+  }
+
+  private Path createWitnessDirectory(FileSystem fileSystem, Path baseDirectory) {
+    Path path = config.resolveWitnessDirectory(baseDirectory);
+    try {
+      fileSystem.createDirectories(path);
+    } catch (IOException failure) {
+      throw new ConfigException(
+          "witness_directory %s cannot be created (%s). Create it for this user, or set another one"
+              .formatted(path, failure));
+    }
+    return path;
   }
 
   private Path lockMarkerDirectory() throws IOException {
@@ -242,7 +255,7 @@ public final class Node implements AutoCloseable {
       MetadataService metadata,
       FileSystem fileSystem,
       DataDirectory directory,
-      Path witnessDirectory)
+      WitnessDirectory witnessDirectory)
       throws IOException {
     List<CompletableFuture<Worker>> futures = new ArrayList<>();
     for (EpollEventLoop loop : loops) {
@@ -257,7 +270,7 @@ public final class Node implements AutoCloseable {
                       transport.getWorkerNetwork(workerIndex),
                       metadata,
                       directory.getWorkerDirectory(workerIndex),
-                      new WitnessFile(fileSystem, witnessDirectory, config.nodeId(), workerIndex),
+                      witnessDirectory,
                       workerIndex,
                       loops.size(),
                       config

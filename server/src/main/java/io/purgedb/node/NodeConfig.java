@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * value.
  *
  * @param dataDirectory absolute, or relative to the directory of {@code node.yaml}
- * @param witnessDirectory like {@code dataDirectory}, or empty for its {@code metadata}
- *     subdirectory
+ * @param witnessDirectory like {@code dataDirectory}, or empty for the default of {@link
+ *     #resolveWitnessDirectory}
  * @param pidFile absolute, or relative to the directory of {@code node.yaml}
  */
 public record NodeConfig(
@@ -65,6 +65,13 @@ public record NodeConfig(
         security,
         peer,
         tuning);
+  }
+
+  /** The default lies beside the data directory, so that it does not roll back with that. */
+  Path resolveWitnessDirectory(Path baseDirectory) {
+    return witnessDirectory.isEmpty()
+        ? Path.of(baseDirectory.resolve(dataDirectory).toAbsolutePath().normalize() + "-witness")
+        : baseDirectory.resolve(witnessDirectory);
   }
 
   List<Admin> listAdmins() {

@@ -24,7 +24,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyUpdate;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ShardCopy;
-import io.purgedb.replication.copy.WitnessFile;
+import io.purgedb.replication.copy.WitnessDirectory;
 import io.purgedb.rule.FieldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
@@ -119,7 +119,7 @@ public final class Worker {
       Network network,
       MetadataService metadataService,
       Path directory,
-      @Nullable WitnessFile witnessFile,
+      @Nullable WitnessDirectory witnessDirectory,
       int workerIndex,
       int workerCount,
       Config config)
@@ -154,7 +154,7 @@ public final class Worker {
             metadataService,
             new StoreIdentity(
                 rpc.getLocalNodeId(), workerIndex, ReplacedDirectory.computeInstanceId(store)));
-    replication.start(witnessFile, this::updateCopies);
+    replication.start(witnessDirectory, this::updateCopies);
     loop.runAs(
         WorkClass.MAINTENANCE,
         () -> loop.scheduleRepeatedly(config.index().pollIntervalNanos(), this::addFieldIndexes));

@@ -25,7 +25,7 @@ import io.purgedb.replication.copy.RetryPolicy;
 import io.purgedb.replication.copy.RollbackWitnesses;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.StampNegotiation;
-import io.purgedb.replication.copy.WitnessFile;
+import io.purgedb.replication.copy.WitnessDirectory;
 import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.EditAdmission;
 import io.purgedb.replication.quorum.EditGate;
@@ -169,10 +169,10 @@ public final class Replication implements ChangeCursors {
   }
 
   /** Starts to follow the metadata. {@code listener} runs after the copies match a new state. */
-  public void start(@Nullable WitnessFile witnessFile, Consumer<CopyUpdate> listener) {
+  public void start(@Nullable WitnessDirectory witnessDirectory, Consumer<CopyUpdate> listener) {
     copiesListener = listener;
-    if (witnessFile != null) {
-      witnesses.addFile(witnessFile);
+    if (witnessDirectory != null) {
+      witnesses.setDirectory(witnessDirectory);
     }
     applyMetadata(metadataService.getCurrent());
     metadataService.addListener(

@@ -23,7 +23,7 @@ class RollbackTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
-  /** Three nodes have a {@code witness_directory}, and four have one node without a copy. */
+  /** Three nodes have the default witness files, and four have only a node without a copy. */
   @ParameterizedTest
   @ValueSource(ints = {3, 4})
   void shardRefusesServiceAfterARollbackToBeforeAnErasure(int nodeCount) {
@@ -36,9 +36,8 @@ class RollbackTest {
           holders,
           layout -> {
             layout.node().getFiles().saveBackup();
-            if (nodeCount == holders.size()) {
-              layout.writeConfiguration(
-                  layout.readConfiguration().put("witness_directory", "witness"));
+            if (nodeCount > holders.size()) {
+              moveWitnessIntoData(layout);
             }
           });
       cluster.restoreNodes();
@@ -74,7 +73,12 @@ class RollbackTest {
     try (TestCluster cluster = TestCluster.startCluster(directory, 3)) {
       List<TestNode> nodes = cluster.getNodes();
       TestNode forkNode = cluster.getNode(2);
-      rebootNodes(nodes, layout -> layout.node().getFiles().saveBackup());
+      rebootNodes(
+          nodes,
+          layout -> {
+            layout.node().getFiles().saveBackup();
+            moveWitnessIntoData(layout);
+          });
       TestDatabase latest = TestDatabase.createDatabase(cluster);
       latest.createDocuments(forkNode, "kept", 10);
       latest.assertContent(nodes);
@@ -129,6 +133,11 @@ class RollbackTest {
         "the state erased",
         () -> node.sendRequest("GET", database.getPath("_erasures/" + orderId), null),
         reply -> reply.body().path("state").asString("").equals("erased"));
+  }
+
+  /** Lets the witness files roll back too, as in a snapshot of the whole machine. */
+  private static void moveWitnessIntoData(NodeLayout layout) {
+    layout.writeConfiguration(layout.readConfiguration().put("witness_directory", "data/witness"));
   }
 
   private static void mountBackup(NodeLayout layout) {

@@ -6,6 +6,8 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,6 +91,7 @@ public final class RollbackWitnesses {
 
   private final Map<ShardId, Integer> incarnationsAtStart = new HashMap<>();
   private final long counterAtStart;
+  private @Nullable WitnessDirectory directory;
   private long counter;
   private long syncedCounter;
   private long highestReportedCounter;
@@ -123,7 +126,22 @@ public final class RollbackWitnesses {
   }
 
   /** Call it before the first {@link #applyMetadata}. */
-  public void addFile(WitnessFile file) {
+  public void setDirectory(WitnessDirectory newDirectory) {
+    directory = newDirectory;
+  }
+
+  /** Blocks, which delays no request, because no copy serves before the first metadata. */
+  private void addFile(WitnessDirectory parent) {
+    WitnessFile file;
+    try {
+      file =
+          parent.openFile(
+              metadata.getCurrent().clusterId(),
+              rpc.getLocalNodeId(),
+              copies.identity.workerIndex());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     Witness witness =
         new Witness(rpc.getLocalNodeId(), value -> loop.offload(() -> file.raiseCounter(value)));
     witnessesByNodeId.put(witness.nodeId, witness);
@@ -133,6 +151,9 @@ public final class RollbackWitnesses {
   /** Call it after the copies match new metadata, and before they continue their recovery. */
   public void applyMetadata() {
     if (!hasAppliedMetadata) {
+      if (directory != null) {
+        addFile(directory);
+      }
       hasAppliedMetadata = true;
       copies.getCopies().stream()
           .filter(copy -> !copy.isRecovering())

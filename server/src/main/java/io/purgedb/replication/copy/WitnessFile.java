@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * the previous counter and a full disk refuses none. A slot starts with the format version (4
  * bytes), the counter (8) and their CRC-32C (4).
  */
-public final class WitnessFile {
+final class WitnessFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessFile.class);
   private static final int FORMAT_VERSION = 1;
   private static final int SLOT_COUNT = 2;
@@ -34,11 +34,10 @@ public final class WitnessFile {
   private boolean isFailing;
 
   /** Reads the file, or creates it and {@code directory}. */
-  public WitnessFile(FileSystem fileSystem, Path directory, int nodeId, int workerIndex)
-      throws IOException {
+  WitnessFile(FileSystem fileSystem, Path directory, String fileName) throws IOException {
     this.fileSystem = fileSystem;
     this.directory = directory;
-    path = directory.resolve("witness-node" + nodeId + "-worker" + workerIndex);
+    path = directory.resolve(fileName);
     fileSystem.createDirectories(directory);
     try (FileHandle file = fileSystem.open(path)) {
       allocateSlots(file);

@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WitnessFileTest {
   private final SimulatedFileSystem disk = new SimulatedFileSystem(new SplittableRandom(1));
+  private final WitnessDirectory directory =
+      new WitnessDirectory(disk, Path.of("/witness"), Path.of("/data/metadata"));
 
   @Test
   void damagedSlotLeavesThePreviousCounter() throws IOException {
@@ -39,7 +43,28 @@ final class WitnessFileTest {
     assertThat(openFile().getCounter()).isEqualTo(2);
   }
 
+  @Test
+  void counterOfAnotherClusterAccusesNoWorker() throws IOException {
+    openFile().raiseCounter(5);
+
+    assertThat(directory.openFile("second", 0, 0).raiseCounter(1)).isEqualTo(1);
+    assertThat(openFile().getCounter()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/witness", "/data/metadata"})
+  void takesOverTheCounterOfRelease050Once(String legacyPath) throws IOException {
+    new WitnessFile(disk, Path.of(legacyPath), "witness-node0-worker0").raiseCounter(5);
+    disk.setCapacityBytes(disk.getUsedBytes());
+    assertThat(openFile().raiseCounter(6)).isEqualTo(6);
+    disk.cancelFaults();
+
+    assertThat(openFile().getCounter()).isEqualTo(6);
+    assertThat(openFile().getCounter()).isEqualTo(6);
+    assertThat(directory.openFile("second", 0, 0).getCounter()).isZero();
+  }
+
   private WitnessFile openFile() throws IOException {
-    return new WitnessFile(disk, Path.of("/witness"), 0, 0);
+    return directory.openFile("first", 0, 0);
   }
 }

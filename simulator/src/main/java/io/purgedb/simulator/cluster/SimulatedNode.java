@@ -14,7 +14,7 @@ import io.purgedb.node.ConfigException;
 import io.purgedb.node.Worker;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.copy.CopyStatus;
-import io.purgedb.replication.copy.WitnessFile;
+import io.purgedb.replication.copy.WitnessDirectory;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.ShardStore;
@@ -345,7 +345,7 @@ public final class SimulatedNode {
                 Path.of("/data/worker" + index),
                 witnessDisk == null
                     ? null
-                    : new WitnessFile(witnessDisk, Path.of("/witness"), id, index),
+                    : new WitnessDirectory(witnessDisk, Path.of("/witness"), Path.of("/metadata")),
                 index,
                 config.getWorkerCount(id),
                 config.worker()));
