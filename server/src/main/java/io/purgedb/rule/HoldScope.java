@@ -41,6 +41,11 @@ public record HoldScope(String idHashes, long partitionHash, @Nullable SplitSele
         selector == null ? null : SplitSelector.splitSelector(selector, hashKey));
   }
 
+  /** Returns whether the metadata holds conditions as text, until the hold is released. */
+  public boolean hasPlainSelector() {
+    return selector != null && selector.plainJson() != null;
+  }
+
   public long[] decodeIdHashes() {
     LongBuffer buffer = ByteBuffer.wrap(Base64.getDecoder().decode(idHashes)).asLongBuffer();
     long[] hashes = new long[buffer.remaining()];

@@ -1,5 +1,6 @@
 package io.purgedb.rule;
 
+import io.purgedb.model.Covers;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
 
@@ -15,6 +16,11 @@ public record RuleTarget(RuleId ruleId, DocumentKey key, int epoch, int generati
   /** Returns this target as one of the {@link DeferredTargets}, which have no cover. */
   public RuleTarget toDeferredTarget() {
     return new RuleTarget(ruleId, key, DEFERRED_EPOCH, 0);
+  }
+
+  /** Returns the covers of a target that is not deferred. */
+  public Covers createCovers() {
+    return Covers.createClosed(epoch, generation, ruleId);
   }
 
   public boolean isDeferred() {

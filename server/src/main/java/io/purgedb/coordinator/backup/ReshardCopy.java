@@ -5,11 +5,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.coordinator.erasure.ReshardedOrders;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardSplit;
+import io.purgedb.model.Timelines;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.rule.Rule;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -23,12 +27,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
  * Streams a serving database into a staging one with more shards. Its positions are in memory, so a
  * new owner of the job starts again.
  */
-final class ReshardCopy implements ChangeStream.Target {
+final class ReshardCopy implements ChangeStream.Target, ReshardedOrders.CopyWriter {
   /** The last pass, during which edits are refused, takes about as long as the one before it. */
   private static final long MAX_PASS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -78,6 +83,10 @@ final class ReshardCopy implements ChangeStream.Target {
                     .freezeMembers(staging.id())
                     .thenCompose(_ -> context.reader().saveChangesOfAllCopies(source)))
         .thenCompose(_ -> runPass())
+        .thenCompose(
+            _ ->
+                StepRetries.callWithRetries(
+                    context.loop(), () -> context.erasures().convertOrders(source, staging, this)))
         .thenCompose(
             _ -> {
               int revsLimit = context.metadata().getCurrent().getCurrentState(source).revsLimit();
@@ -160,6 +169,22 @@ final class ReshardCopy implements ChangeStream.Target {
                         .writer()
                         .storeShardRules(staging, converted, RestoreProtocol.Mode.STREAM))
             .toList());
+  }
+
+  @Override
+  public CompletableFuture<?> storeRules(int shardIndex, List<Rule> rules) {
+    return storeRules(
+        new RuleBatch(shardIndex, rules.stream().map(RuleBatch::erasePlainSelector).toList()));
+  }
+
+  @Override
+  public CompletableFuture<?> storeChange(DocumentKey key, UnaryOperator<Document> change) {
+    long timeline = source.computeTimeline(context.metadata().getCurrent().clusterId());
+    return context
+        .writer()
+        .readState(source, key)
+        .thenCompose(
+            state -> storeStates(List.of(Timelines.exportState(change.apply(state), timeline))));
   }
 
   @Override

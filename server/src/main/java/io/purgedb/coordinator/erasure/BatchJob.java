@@ -148,12 +148,12 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
         .thenCompose(
             changes ->
                 changes
-                    .applyDecisions(resources.rules())
+                    .applyDecisions(resources.rules()::applyRules)
                     .thenCompose(
                         _ ->
                             purgeDeferredTargets(
                                 changes.listDeferringRequests(), retentionsByOrderId))
-                    .thenCompose(_ -> changes.applyReleases(resources.rules())))
+                    .thenCompose(_ -> changes.applyReleases(resources.rules()::applyRules)))
         .thenCompose(_ -> resources.awaitUserLeases(records.database()))
         .thenCompose(_ -> records.raisePosition())
         .thenCompose(

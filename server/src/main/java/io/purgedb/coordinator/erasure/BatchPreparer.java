@@ -80,7 +80,7 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
         : new Entry(request, empty.withError(OrderFailures.DATABASE_DELETED, true), false);
   }
 
-  private static boolean isEnforced(Rule rule) {
+  static boolean isEnforced(Rule rule) {
     return rule.phase() == RulePhase.ENFORCED || rule.phase() == RulePhase.RELEASED;
   }
 

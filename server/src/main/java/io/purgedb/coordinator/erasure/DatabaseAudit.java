@@ -32,6 +32,7 @@ final class DatabaseAudit {
   private static final class AuditedOrder {
     final OrderRecord.Submission submission;
     final SavedOrder saved;
+    final boolean needsMetadataAudit;
     final BitSet shards = new BitSet();
 
     /** Whether {@code result} needs only every copy to be available, and no erasure. */
@@ -47,6 +48,7 @@ final class DatabaseAudit {
     AuditedOrder(OrderRecord order, boolean awaitsOnlyCopies) {
       submission = order.submission();
       saved = new SavedOrder(order);
+      needsMetadataAudit = order.needsMetadataAudit();
       this.awaitsOnlyCopies = awaitsOnlyCopies;
       submission.shards().forEach(shards::set);
     }
@@ -149,7 +151,7 @@ final class DatabaseAudit {
             sessionId,
             groups.stream().map(GroupState::group).toList(),
             shards.stream().boxed().toList(),
-            ordersById.values().stream().anyMatch(order -> order.submission.namesDesignDocument()));
+            ordersById.values().stream().anyMatch(order -> order.needsMetadataAudit));
     long delayNanos = (loop.getNanos() - groups.getFirst().oldestNanos) / DELAY_DIVISOR;
     completedFuture(round)
         .thenCompose(_ -> audit.collectObligations(round, records.queries()))
@@ -225,8 +227,7 @@ final class DatabaseAudit {
       for (AuditedOrder order : groups.get(index).orders) {
         if (order.shards.intersects(order.awaitsOnlyCopies ? unavailableShards : pendingShards)) {
           order.groupObligations = owed;
-        } else if (order.submission.namesDesignDocument()
-            && !findings.metadataObligations().isEmpty()) {
+        } else if (order.needsMetadataAudit && !findings.metadataObligations().isEmpty()) {
           order.groupObligations = findings.metadataObligations();
         } else if (awaitsStandby(findings.database(), order)) {
           order.groupObligations =
@@ -264,7 +265,7 @@ final class DatabaseAudit {
       if (!order.shards.intersects(changedShards) && !awaitsStandby(database, order)) {
         order.result.complete(
             Stream.concat(
-                    audit.listUnerasedDisks(order.submission.namesDesignDocument()).stream(),
+                    audit.listUnerasedDisks(order.needsMetadataAudit).stream(),
                     standby.listUnerasedDisks(database, order.saved).stream())
                 .toList());
       }
@@ -288,18 +289,17 @@ final class DatabaseAudit {
       int hash = owed.toString().hashCode();
       if (!owed.isEmpty() && hash != order.storedObligationsHash) {
         writes.add(
-            storeObligations(order.submission, owed)
+            storeObligations(order, owed)
                 .thenRunAsync(() -> order.storedObligationsHash = hash, loop));
       }
     }
     return Futures.awaitAll(writes);
   }
 
-  private CompletableFuture<?> storeObligations(
-      OrderRecord.Submission submission, List<Obligation> owed) {
-    List<UnerasedDisk> disks = audit.listUnerasedDisks(submission.namesDesignDocument());
+  private CompletableFuture<?> storeObligations(AuditedOrder audited, List<Obligation> owed) {
+    List<UnerasedDisk> disks = audit.listUnerasedDisks(audited.needsMetadataAudit);
     return records.updateRecord(
-        submission.id(),
+        audited.submission.id(),
         order ->
             order.phase() instanceof OrderRecord.Saved saved
                 ? order.withPhase(saved.withFindings(owed, disks))

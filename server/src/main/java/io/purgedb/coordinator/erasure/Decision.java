@@ -4,6 +4,7 @@ import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.rule.RuleTarget;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -66,6 +67,27 @@ record Decision(
 
   Decision withTargets(String newTargets, @Nullable DocumentKey newHash) {
     return new Decision(orderId, outcome, targetProduct, newTargets, newHash);
+  }
+
+  /**
+   * Returns the decision for a database after {@code split}, whose shards have its covers and
+   * rules. One deferred target remains, so that Apply processes those that the rules list.
+   */
+  Decision toAppliedDecision(ShardSplit split) {
+    return withTargets(
+        encodeTargets(
+            decodeTargets().stream()
+                .filter(RuleTarget::isDeferred)
+                .limit(1)
+                .map(
+                    target ->
+                        new RuleTarget(
+                            target.ruleId(),
+                            split.listNewKeys(target.key()).getFirst(),
+                            target.epoch(),
+                            target.generation()))
+                .toList()),
+        null);
   }
 
   List<RuleTarget> decodeTargets() {

@@ -256,6 +256,13 @@ public final class ErasureService {
     return new RuleGapRepair(scheduler, openRecords(database), gap).repairRule();
   }
 
+  /** See {@link ReshardedOrders}. */
+  public CompletableFuture<Void> convertOrders(
+      DatabaseInfo source, DatabaseInfo copy, ReshardedOrders.CopyWriter writer) {
+    return new ReshardedOrders(scheduler.resources, openRecords(source), openRecords(copy), writer)
+        .convertOrders(null);
+  }
+
   /** Fails with status 404 unless {@code partition} is null or that of the order. */
   public CompletableFuture<Void> checkPartition(
       DatabaseInfo database, String orderId, @Nullable Partition partition) {

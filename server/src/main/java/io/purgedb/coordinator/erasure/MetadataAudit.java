@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks every node whether its files hold former metadata, which has the ids and indexed fields of
- * purged design documents. Thread-safe.
+ * purged design documents, and the plain selectors of released holds. Thread-safe.
  */
 record MetadataAudit(WorkerParts worker, QueryService queries) {
   /** Returns {@link MetadataService#hasErasedFormerStates}, and ignores the request's value. */
@@ -24,7 +24,9 @@ record MetadataAudit(WorkerParts worker, QueryService queries) {
       AdminJson.createMethod(112, Boolean.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
-  /** Returns what the nodes owe to orders on {@code shards} that name a design document. */
+  /**
+   * Returns what the nodes owe to orders on {@code shards} whose ids the metadata may have held.
+   */
   CompletableFuture<List<Obligation>> collectObligations(
       DatabaseInfo database, List<Integer> shards) {
     Obligation removal =

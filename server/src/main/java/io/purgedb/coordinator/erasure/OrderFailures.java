@@ -18,7 +18,7 @@ final class OrderFailures {
 
   /** A registry export has no requests, and a backup reads the decisions before the rules. */
   static final String INCOMPLETE_FILE =
-      "The database was resharded, promoted, or restored from a file before it had all purges of the order. Submit the order again.";
+      "The database was promoted, or restored from a file before it had all purges of the order. Submit the order again.";
 
   static final String MATCHES_RESTORED =
       "The database was restored before this `leaves_only` order was erased, so it may have matches again. Submit the order again.";

@@ -27,7 +27,7 @@ final class OrderJob
     AWAIT_COPIES,
     ERASE_SELECTOR,
     AUDIT_FILES,
-    /** Waits for the end of the {@link RetentionJob}. */
+    /** Waits until the {@link RetentionJob} has purged further targets. */
     AWAIT_HOLDS,
     CLOSE_ORDER
   }
@@ -125,7 +125,7 @@ final class OrderJob
     if (order.phase() instanceof OrderRecord.Erased) {
       return Effect.CLOSE_ORDER;
     }
-    if (order.retainsTargets() && order.getRetention().heldAt() != null) {
+    if (order.isHeld()) {
       return Effect.AWAIT_HOLDS;
     }
     return order.submission().kind() != Receipt.Kind.IDS && !order.outcome().hasNoRule()
@@ -172,10 +172,7 @@ final class OrderJob
       case AWAIT_HOLDS -> {
         // A hold may last for years, and is no backlog.
         scheduler.cancelReservation(orderId);
-        yield scheduler
-            .runRetention(records, orderId)
-            .thenCompose(_ -> records.readRecord(orderId))
-            .thenApply(Reloaded::new);
+        yield scheduler.awaitReleasedTargets(records, orderId).thenApply(Reloaded::new);
       }
       case CLOSE_ORDER ->
           resources
@@ -226,15 +223,7 @@ final class OrderJob
             .findRequest(orderId)
             .thenCompose(
                 request ->
-                    // A reshard has changed the keys of the targets.
-                    request
-                            .filter(
-                                each ->
-                                    each.order()
-                                        .submission()
-                                        .shards()
-                                        .equals(order.submission().shards()))
-                            .isPresent()
+                    request.filter(each -> each.isValidIn(records.database())).isPresent()
                         ? runRequest(order, request.get(), Map.of())
                         : records.readRecord(orderId).thenCompose(this::failIfRunning));
   }
@@ -265,9 +254,17 @@ final class OrderJob
             ? order.outcome().purgedCount() - request.order().outcome().purgedCount()
             : 0;
     int startIndex = Math.clamp(purgedCount, 0, request.targets().size());
-    // A former owner may have deferred a target below startIndex.
+    TargetPurger purger = TargetPurger.createForRequest(resources, records, request);
     return limiter
-        .submitStep(() -> purgeTargets(request, feedIdsByKey, startIndex, startIndex > 0))
+        .submitStep(
+            () ->
+                purgeTargets(purger, request, feedIdsByKey, startIndex, false)
+                    .thenCompose(
+                        // The progress of release 0.5.0 includes deferred targets.
+                        hasDeferred ->
+                            hasDeferred || startIndex > 0
+                                ? purger.purgeDeferredTargets()
+                                : completedFuture(OrderRecord.Retention.NONE)))
         .thenCompose(
             retention ->
                 request.selector() == null
@@ -296,31 +293,34 @@ final class OrderJob
             resources.loop());
   }
 
-  private CompletableFuture<OrderRecord.Retention> purgeTargets(
+  /**
+   * Returns whether any target is deferred. The stored progress ends before the first page with
+   * one, so that it counts only purged targets.
+   */
+  private CompletableFuture<Boolean> purgeTargets(
+      TargetPurger purger,
       OrderRequest request,
       Map<DocumentKey, String> feedIdsByKey,
       int startIndex,
-      boolean mayHaveDeferred) {
-    OrderRecord order = request.order();
+      boolean hasEarlierDeferred) {
+    OrderRecord order = purger.order();
     int endIndex = Math.min(request.targets().size(), startIndex + PROGRESS_INTERVAL_COUNT);
-    TargetPurger purger = TargetPurger.createForRequest(resources, records, request);
     CompletableFuture<Boolean> page =
         purger
-            .purgeOrDeferTargets(request.targets().subList(startIndex, endIndex), feedIdsByKey)
-            .thenApply(hasDeferred -> hasDeferred || mayHaveDeferred);
+            .purgeOrDeferTargets(
+                request.listTargets(records.database(), startIndex, endIndex), feedIdsByKey)
+            .thenApply(hasDeferred -> hasDeferred || hasEarlierDeferred);
     if (endIndex == request.targets().size()) {
-      return page.thenCompose(
-          hasDeferred ->
-              hasDeferred
-                  ? purger.purgeDeferredTargets()
-                  : completedFuture(OrderRecord.Retention.NONE));
+      return page;
     }
     OrderRecord.Outcome progress =
         order.outcome().withPurgedCount(order.outcome().purgedCount() + endIndex);
     return page.thenCompose(
         hasDeferred ->
-            records
-                .mergeRecord(order.withOutcome(progress))
-                .thenCompose(_ -> purgeTargets(request, feedIdsByKey, endIndex, hasDeferred)));
+            (hasDeferred
+                    ? completedFuture(order)
+                    : records.mergeRecord(order.withOutcome(progress)))
+                .thenCompose(
+                    _ -> purgeTargets(purger, request, feedIdsByKey, endIndex, hasDeferred)));
   }
 }

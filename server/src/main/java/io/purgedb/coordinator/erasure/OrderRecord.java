@@ -122,16 +122,38 @@ record OrderRecord(
   /**
    * The targets that the legal holds {@code holdNames} still keep from being purged.
    *
-   * @param heldAt when all other targets were erased; null before that
+   * @param heldAt when an audit found all but these targets erased; null before that
+   * @param hasOnlyHashedHolds true if no hold that retained a target had a selector as text, which
+   *     can name an id in the metadata; null otherwise, and below feature level 6
    */
-  record Retention(long retainedCount, List<String> holdNames, @Nullable String heldAt) {
+  record Retention(
+      long retainedCount,
+      List<String> holdNames,
+      @Nullable String heldAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasOnlyHashedHolds) {
     static final Retention NONE = new Retention(0, List.of(), null);
 
-    /** Returns the one with fewer targets, or else this one, with the time of either. */
+    Retention(long retainedCount, List<String> holdNames, @Nullable String heldAt) {
+      this(retainedCount, holdNames, heldAt, null);
+    }
+
+    /**
+     * Returns the one with fewer targets, or else this one. An audit covers only the purges that
+     * preceded it, so its time belongs to one count.
+     */
     Retention mergeRetention(Retention other) {
       Retention later = other.retainedCount < retainedCount ? other : this;
       return new Retention(
-          later.retainedCount, later.holdNames, heldAt != null ? heldAt : other.heldAt);
+          later.retainedCount,
+          later.holdNames,
+          later.heldAt == null && other.retainedCount == retainedCount
+              ? other.heldAt
+              : later.heldAt,
+          other.hasOnlyHashedHolds == null ? null : hasOnlyHashedHolds);
+    }
+
+    Retention withHeldAt(String time) {
+      return new Retention(retainedCount, holdNames, time, hasOnlyHashedHolds);
     }
   }
 
@@ -156,6 +178,10 @@ record OrderRecord(
       implements Phase {
     Saved withFindings(List<Obligation> newOwed, @Nullable List<UnerasedDisk> newDisks) {
       return new Saved(savedAt, position, databaseInstance, newOwed, newDisks);
+    }
+
+    Saved withDatabaseInstance(String instance) {
+      return new Saved(savedAt, position, instance, owed, unerasedDisks);
     }
   }
 
@@ -238,6 +264,17 @@ record OrderRecord(
     return getRetention().retainedCount > 0;
   }
 
+  /** Returns whether all targets but the retained ones are erased. */
+  boolean isHeld() {
+    return retainsTargets() && getRetention().heldAt != null;
+  }
+
+  /** Returns whether former metadata may hold the id of a target. */
+  boolean needsMetadataAudit() {
+    return submission.namesDesignDocument
+        || (retention != null && retention.hasOnlyHashedHolds == null);
+  }
+
   OrderRecord withRetention(Retention newRetention) {
     return new OrderRecord(submission, outcome, phase, release, newRetention);
   }
@@ -245,7 +282,7 @@ record OrderRecord(
   /** Records that all targets but the retained ones were erased at {@code time}. */
   OrderRecord withHeldAt(String time, List<UnerasedDisk> unerasedDisks) {
     return withPhase(((Saved) phase).withFindings(List.of(), unerasedDisks))
-        .withRetention(new Retention(getRetention().retainedCount, getRetention().holdNames, time));
+        .withRetention(getRetention().withHeldAt(time));
   }
 
   /** Records an attempt to purge the retained targets, and the {@code position} of its purges. */

@@ -17,6 +17,8 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Mutation;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.EventLoop;
@@ -83,6 +85,10 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   static byte[] createRequestId(String orderId) {
     return createOpenId(orderId, REQUEST_SUFFIX);
+  }
+
+  static byte[] createDecisionId(String orderId) {
+    return createOpenId(orderId, DECISION_SUFFIX);
   }
 
   /** Returns a value that differs for a restored database and for a retained registry. */
@@ -209,6 +215,25 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                     .max(Comparator.comparingLong(each -> each.outcome().targetCount())))
         .thenCompose(
             decision -> decision.map(this::loadTargets).orElse(completedFuture(Optional.empty())));
+  }
+
+  /** Returns {@code state} with a child of each leaf, whose body is {@code body}. */
+  static Document replaceBodies(Document state, Object body) {
+    Content content = createContent(body);
+    Document next = state;
+    for (Leaf leaf : state.leaves()) {
+      Revision parent = leaf.revision();
+      Revision child = new Revision(parent.generation() + 1, parent.hashHigh(), parent.hashLow());
+      next =
+          new Mutation.AddLeaf(
+                  state.id(), List.of(child, parent), leaf.epoch(), content, Integer.MAX_VALUE)
+              .applyTo(next);
+    }
+    return next;
+  }
+
+  private static Content createContent(Object body) {
+    return new Content(false, AdminJson.MAPPER.writeValueAsBytes(body), new byte[0]);
   }
 
   /** Purges the request and the decision of a saved order, which stays unfinished. */
@@ -404,7 +429,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   private CompletableFuture<?> createDocument(byte[] id, Object body) {
-    Content content = new Content(false, AdminJson.MAPPER.writeValueAsBytes(body), new byte[0]);
+    Content content = createContent(body);
     DocumentKey hash = DocumentKey.compute(database.hashKey(), content.body());
     List<Revision> path = List.of(new Revision(1, hash.high(), hash.low()));
     return documents

@@ -1,6 +1,8 @@
 package io.purgedb.coordinator.erasure;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.model.ShardSplit;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +31,47 @@ record OrderRequest(
     @Nullable Long holdVersion) {
   long getHoldVersion() {
     return Objects.requireNonNullElse(holdVersion, 0L);
+  }
+
+  /**
+   * Returns whether the order can run in {@code database}, which may have more shards. A selector
+   * order then needs the {@link ReshardedOrders conversion} of its decision.
+   */
+  boolean isValidIn(DatabaseInfo database) {
+    ShardSplit split = createSplit(database);
+    return split.isIdentity()
+        || (selector == null && ShardSplit.canSplit(split.shardCount(), split.newShardCount()));
+  }
+
+  /** Returns a range of the targets, each under every key that it can have in {@code database}. */
+  List<Target> listTargets(DatabaseInfo database, int startIndex, int endIndex) {
+    ShardSplit split = createSplit(database);
+    return targets.subList(startIndex, endIndex).stream()
+        .flatMap(
+            target ->
+                split.listNewKeys(target.key()).stream()
+                    .map(key -> new Target(key, target.largeSizeBytes(), target.epoch())))
+        .toList();
+  }
+
+  /** Returns the conversion from the keys of this request to those of {@code database}. */
+  ShardSplit createSplit(DatabaseInfo database) {
+    return new ShardSplit(
+        database.hashKey(),
+        Objects.requireNonNullElse(order.submission().shardCount(), database.getShardCount()),
+        database.getShardCount());
+  }
+
+  /** Returns the request with the shards and keys of {@code database}. */
+  OrderRequest convertRequest(DatabaseInfo database) {
+    return new OrderRequest(
+        order.withShardCount(database.getShardCount()),
+        listTargets(database, 0, targets.size()),
+        selector,
+        maxMatchCount,
+        targetProduct,
+        databaseInstance,
+        holdVersion);
   }
 
   /** The order must have a selector. */

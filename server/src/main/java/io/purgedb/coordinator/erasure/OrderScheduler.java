@@ -8,6 +8,7 @@ import io.purgedb.coordinator.job.JobId;
 import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.coordinator.job.JobSource;
 import io.purgedb.model.DatabaseException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,7 @@ final class OrderScheduler implements JobSource {
   private final Map<Receipt.Kind, Set<String>> runningIdsByKind = new TreeMap<>();
 
   private final Set<String> savedIds = new TreeSet<>();
+  private final Map<JobId, CompletableFuture<Void>> updatesByRetentionId = new HashMap<>();
   private final Map<Long, DatabaseAudit> auditsByDatabase = new TreeMap<>();
 
   OrderScheduler(
@@ -92,9 +94,38 @@ final class OrderScheduler implements JobSource {
 
   /** Completes once the saved order {@code orderId} retains no target. Thread-safe. */
   CompletableFuture<Void> runRetention(OrderRecords records, String orderId) {
-    RetentionJob job = new RetentionJob(resources, records, orderId);
-    String name = orderId + OrderRecords.RETENTION_SUFFIX;
-    return jobs.runJob(new JobId(JOB_KIND, records.database().id(), name), job, job);
+    JobId id = createRetentionId(records, orderId);
+    RetentionJob job = new RetentionJob(resources, records, orderId, () -> signalUpdate(id));
+    return jobs.runJob(id, job, job);
+  }
+
+  /** Returns the record of {@code orderId} once it is not held, because a hold was released. */
+  CompletableFuture<OrderRecord> awaitReleasedTargets(OrderRecords records, String orderId) {
+    JobId id = createRetentionId(records, orderId);
+    // Registered before the read, so that no update passes between them.
+    CompletableFuture<Void> update =
+        updatesByRetentionId.computeIfAbsent(id, _ -> new CompletableFuture<>());
+    return records
+        .readRecord(orderId)
+        .thenCompose(
+            order ->
+                order.isHeld()
+                    ? CompletableFuture.anyOf(update, runRetention(records, orderId))
+                        .thenComposeAsync(
+                            _ -> awaitReleasedTargets(records, orderId), resources.loop())
+                    : completedFuture(order))
+        .whenCompleteAsync((_, _) -> updatesByRetentionId.remove(id, update), resources.loop());
+  }
+
+  private void signalUpdate(JobId retentionId) {
+    CompletableFuture<Void> update = updatesByRetentionId.remove(retentionId);
+    if (update != null) {
+      update.complete(null);
+    }
+  }
+
+  private static JobId createRetentionId(OrderRecords records, String orderId) {
+    return new JobId(JOB_KIND, records.database().id(), orderId + OrderRecords.RETENTION_SUFFIX);
   }
 
   @Override

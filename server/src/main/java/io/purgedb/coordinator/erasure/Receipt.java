@@ -68,12 +68,12 @@ public record Receipt(
     SELECTOR
   }
 
-  /** An order never returns to an earlier state. */
+  /** Only {@link #HELD} returns to an earlier state: to {@link #SAVED}, when a hold is released. */
   public enum State {
     RUNNING,
     /** Every purge is durable on two copies. */
     SAVED,
-    /** As {@link #ERASED}, except for the targets that legal holds have retained. */
+    /** As {@link #ERASED}, except for the targets that legal holds still retain. */
     HELD,
     /**
      * No file holds a body, term or id of a target, or the order's selector. For a selector, no
@@ -96,8 +96,9 @@ public record Receipt(
     OrderRecord.Outcome outcome = order.outcome();
     OrderRecord.Release release = order.release();
     boolean hasSelector = submission.kind() == Kind.SELECTOR;
+    // Some shards may lack the selector of a failed order.
     StandingScope scope =
-        hasSelector && !submission.isLeavesOnly()
+        hasSelector && !submission.isLeavesOnly() && outcome.error() == null
             ? StandingScope.TARGETS_AND_MATCHES
             : StandingScope.TARGETS;
     OrderRecord.Saved saved =
@@ -110,7 +111,7 @@ public record Receipt(
         };
     String erasedAt = order.phase() instanceof OrderRecord.Erased phase ? phase.erasedAt() : null;
     OrderRecord.Retention retention = order.getRetention();
-    State unerasedState = retention.heldAt() == null ? State.SAVED : State.HELD;
+    State unerasedState = order.isHeld() ? State.HELD : State.SAVED;
     State state = saved == null ? State.RUNNING : erasedAt == null ? unerasedState : State.ERASED;
     return new Receipt(
         submission.id(),
@@ -124,7 +125,7 @@ public record Receipt(
         submission.createdAt(),
         saved == null ? null : saved.savedAt(),
         saved == null ? null : saved.position(),
-        retention.heldAt(),
+        order.isHeld() ? retention.heldAt() : null,
         erasedAt,
         release == null ? null : release.releasedAt(),
         release == null ? null : release.user(),

@@ -20,10 +20,16 @@ public record ReceiptFilter(
   }
 
   boolean acceptsReceipt(Receipt receipt) {
-    return states.contains(receipt.state())
+    return (states.contains(receipt.state())
+            || (states.contains(Receipt.State.HELD) && isFailedAndWaiting(receipt)))
         && (reference == null
             || NfcTrees.normalizeText(reference)
                 .equals(NfcTrees.normalizeText(receipt.reference())));
+  }
+
+  /** The release of a hold purges the retained targets of a failed order too. */
+  private static boolean isFailedAndWaiting(Receipt receipt) {
+    return receipt.state() == Receipt.State.FAILED && receipt.retainedCount() > 0;
   }
 
   boolean acceptsOnlyOpenOrders() {

@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * Purges the retained targets of a saved order as their legal holds end. It is no part of the
  * {@link OrderJob}, whose audit waits for every copy. Its state is the order's record, which its
  * effects update, and it needs no fencing token.
+ *
+ * @param updateListener runs on the loop after each attempt of the job to purge the targets
  */
-record RetentionJob(OrderResources resources, OrderRecords records, String orderId)
+record RetentionJob(
+    OrderResources resources, OrderRecords records, String orderId, Runnable updateListener)
     implements Job<OrderRecord, RetentionJob.Effect, RetentionJob.Event>, JobStore<OrderRecord> {
   sealed interface Effect {}
 
@@ -40,6 +43,10 @@ record RetentionJob(OrderResources resources, OrderRecords records, String order
 
   private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  RetentionJob(OrderResources resources, OrderRecords records, String orderId) {
+    this(resources, records, orderId, () -> {});
+  }
+
   @Override
   public Step<OrderRecord, Effect> step(OrderRecord order, @Nullable Event event) {
     return switch (event) {
@@ -60,7 +67,8 @@ record RetentionJob(OrderResources resources, OrderRecords records, String order
   @Override
   public CompletableFuture<Event> runEffect(Effect effect, long fencingToken) {
     return switch (effect) {
-      case PurgeTargets(OrderRecord order) -> purgeTargets(order);
+      case PurgeTargets(OrderRecord order) ->
+          purgeTargets(order).whenCompleteAsync((_, _) -> updateListener.run(), resources.loop());
       case AwaitRelease release -> {
         CompletableFuture<Event> event = new CompletableFuture<>();
         pollHolds(release, event);

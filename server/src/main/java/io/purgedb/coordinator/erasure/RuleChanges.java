@@ -1,7 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.DeferredTargets;
@@ -19,6 +18,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The covers and phases that apply the decisions of one batch. */
 final class RuleChanges {
+  /** See {@link io.purgedb.coordinator.rule.RuleStore#applyRules}. */
+  @FunctionalInterface
+  interface Applier {
+    CompletableFuture<Void> applyRules(ShardId shard, List<RuleTarget> targets, List<Rule> rules);
+  }
+
   private final DatabaseInfo database;
   private final Map<ShardId, List<RuleTarget>> targetsByShard = new HashMap<>();
   private final Map<Integer, List<Rule>> decidedRulesByShard = new TreeMap<>();
@@ -78,7 +83,7 @@ final class RuleChanges {
         .forEach(index -> rulesByShard.computeIfAbsent(index, _ -> new ArrayList<>()).add(rule));
   }
 
-  CompletableFuture<Void> applyDecisions(RuleStore store) {
+  CompletableFuture<Void> applyDecisions(Applier store) {
     return applyRules(store, targetsByShard, decidedRulesByShard);
   }
 
@@ -88,12 +93,12 @@ final class RuleChanges {
   }
 
   /** Releases the orders that are not standing. Every shard must have saved the decisions. */
-  CompletableFuture<Void> applyReleases(RuleStore store) {
+  CompletableFuture<Void> applyReleases(Applier store) {
     return applyRules(store, Map.of(), releasedRulesByShard);
   }
 
   private CompletableFuture<Void> applyRules(
-      RuleStore store,
+      Applier store,
       Map<ShardId, List<RuleTarget>> targets,
       Map<Integer, List<Rule>> rulesByShard) {
     List<CompletableFuture<Void>> calls = new ArrayList<>();

@@ -2,13 +2,16 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.DeferredTargets;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
@@ -35,7 +38,8 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
         && records.queries().getMetadata().getCurrent().version() < request.getHoldVersion()) {
       throw DatabaseException.createUnavailable("The node lacks a change of the legal holds.");
     }
-    return new TargetPurger(resources, records, request.order());
+    return new TargetPurger(
+        resources, records, request.order().withShardCount(records.database().getShardCount()));
   }
 
   /**
@@ -53,16 +57,20 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
     return Futures.concatenateAll(
             order.submission().listRuleShards().stream().map(this::readDeferredTargets).toList())
         .thenCompose(targets -> purgeTargets(targets, Map.of()))
-        .thenApply(
-            held ->
-                new OrderRecord.Retention(
-                    held.size(),
-                    held.stream()
-                        .flatMap(target -> target.holdNames.stream())
-                        .distinct()
-                        .sorted()
-                        .toList(),
-                    null));
+        .thenApply(this::createRetention);
+  }
+
+  private OrderRecord.Retention createRetention(List<HeldTarget> held) {
+    List<String> names =
+        held.stream().flatMap(target -> target.holdNames.stream()).distinct().sorted().toList();
+    ClusterMetadata state = records.queries().getMetadata().getCurrent();
+    HoldSet holds = state.getCurrentState(records.database()).getHolds();
+    boolean hasOnlyHashedHolds =
+        state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+            && names.stream()
+                .map(holds::findHold)
+                .allMatch(hold -> hold != null && !hold.scope().hasPlainSelector());
+    return new OrderRecord.Retention(held.size(), names, null, hasOnlyHashedHolds ? true : null);
   }
 
   private CompletableFuture<List<Target>> readDeferredTargets(int shardIndex) {

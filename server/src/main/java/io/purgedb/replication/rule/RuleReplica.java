@@ -2,7 +2,6 @@ package io.purgedb.replication.rule;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
@@ -84,10 +83,9 @@ public final class RuleReplica {
   }
 
   private CompletableFuture<Void> mergeCover(ShardCopy copy, RuleTarget target) {
-    Covers covers = Covers.createClosed(target.epoch(), target.generation(), target.ruleId());
     // The result is the replaced state, which must not stay in memory until the last merge ends.
     return writer
-        .merge(copy, Document.createAbsent(target.key()).applyCovers(covers), NO_ID)
+        .merge(copy, Document.createAbsent(target.key()).applyCovers(target.createCovers()), NO_ID)
         .thenRun(() -> {});
   }
 
