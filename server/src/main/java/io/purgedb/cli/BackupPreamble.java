@@ -64,7 +64,8 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Ru
         : rule;
   }
 
-  private static Document retainOrderIds(Document state, Set<RuleId> orderIds) {
+  /** An order without a receipt could never be released, so it must not refuse writes. */
+  static Document retainOrderIds(Document state, Set<RuleId> orderIds) {
     Covers covers = state.covers().retainOrderIds(orderIds);
     return new Document(
         state.key(), state.id(), state.leaves(), covers, state.version(), state.stemVersion());

@@ -9,9 +9,9 @@ import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** Reads the states of a serving database, several shards at a time. */
 final class DatabaseScanner {
@@ -66,17 +66,6 @@ final class DatabaseScanner {
     }
   }
 
-  /** Makes receipts say that the repository {@code location} has the purges before this scan. */
-  void reportRepository(String location) throws IOException, InterruptedException {
-    String query =
-        "?time="
-            + header.time().getEpochSecond()
-            + "&location="
-            + ApiClient.encodeComponent(location);
-    Retries.callWithRetries(
-        () -> client.sendBytes("PUT", path + "/repository" + query, new byte[0]));
-  }
-
   /** Passes every state that was saved before the call, or a newer one, at least once. */
   void scanStates(StateScan.Scope scope, PageConsumer consumer)
       throws IOException, InterruptedException {
@@ -123,8 +112,11 @@ final class DatabaseScanner {
     private StateScan.Cursor cursor;
     private int failureCount;
 
-    /** The documents with chunks that the consumer has accepted since the last complete page. */
-    private final Set<DocumentKey> acceptedKeys = new HashSet<>();
+    /**
+     * The states with chunks that the consumer has accepted since the last complete page. A
+     * repeated page may have a later head, so it must pass a newer state of the same key.
+     */
+    private final Map<DocumentKey, Document> acceptedStates = new HashMap<>();
 
     ShardScan(int shard, StateScan.Scope scope, ShardPosition since, PageConsumer consumer) {
       this.shard = shard;
@@ -153,17 +145,17 @@ final class DatabaseScanner {
                   StateScan.Request.CODEC, new StateScan.Request(scope, cursor, since)));
       failureCount = 0;
       StateScan.Page page = BackupProtocol.decodeBody(StateScan.Page.CODEC, response);
-      int previousCount = acceptedKeys.size();
+      int previousCount = acceptedStates.size();
       try {
         consumeDocuments(page.documents());
       } catch (ApiException error) {
-        if (error.getStatus() != 503 || acceptedKeys.size() == previousCount) {
+        if (error.getStatus() != 503 || acceptedStates.size() == previousCount) {
           throw error;
         }
         // An attempt that made progress restarts the retry timeout.
         return cursor;
       }
-      acceptedKeys.clear();
+      acceptedStates.clear();
       return page.cursor();
     }
 
@@ -173,9 +165,9 @@ final class DatabaseScanner {
       for (Document document : documents) {
         if (scope == StateScan.Scope.RULES || Chunks.collectIds(document).isEmpty()) {
           withoutChunks.add(document);
-        } else if (!acceptedKeys.contains(document.key())) {
+        } else if (!document.equals(acceptedStates.get(document.key()))) {
           consumer.acceptPage(shard, List.of(document));
-          acceptedKeys.add(document.key());
+          acceptedStates.put(document.key(), document);
         }
       }
       if (!withoutChunks.isEmpty()) {

@@ -1,27 +1,22 @@
 package io.purgedb.cli;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.http.backup.BackupProtocol;
-import io.purgedb.model.Document;
+import io.purgedb.http.erasure.RepositoryRoutes;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.repository.Manifest;
 import io.purgedb.repository.ObjectStore;
+import io.purgedb.repository.PurgeReport;
 import io.purgedb.repository.Repository;
-import io.purgedb.repository.ShardUpdate;
-import io.purgedb.repository.TableSplitter;
-import io.purgedb.rule.Rule;
-import io.purgedb.rule.RuleSelector;
-import io.purgedb.rule.RuleSet;
-import io.purgedb.shard.ShardPosition;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,9 +25,6 @@ import picocli.CommandLine.Parameters;
 /** Adds the changes of a database to a repository, and destroys the keys of what was purged. */
 @Command(name = "backup", description = "Add a backup, and apply the purges to all earlier ones.")
 final class RepositoryBackupCommand implements Callable<Integer> {
-  private static final int MAX_CONCURRENT_SHARD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 8, 24);
-
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin RepositoryOptions options = new RepositoryOptions();
 
@@ -55,11 +47,36 @@ final class RepositoryBackupCommand implements Callable<Integer> {
       description = "Confirm that a key directory of the previous backup no longer exists.")
   boolean confirmsDestroyedKeys;
 
-  private final Progress progress = new Progress("Changes written");
+  @Option(
+      names = "--confirm-cluster",
+      paramLabel = "ID",
+      description = "Confirm that this cluster has replaced that of the previous backup.")
+  @Nullable String confirmedClusterId;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "FILE",
+      description = "Keep the unresolved versions of the listed documents. One id on each line.")
+  @Nullable Path keepPath;
+
+  @Option(
+      names = "--drop-unresolved",
+      description = "Destroy the unresolved and unreadable versions that --keep does not list.")
+  boolean dropsUnresolved;
+
+  @Option(
+      names = "--discard-foreign-purges",
+      description = "Forget the repository's purges of revisions that the database serves.")
+  boolean discardsForeignPurges;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig.checkRange("--keep-last", keptCount, 1, Integer.MAX_VALUE);
+    PurgeReport report =
+        new PurgeReport(
+            keepPath == null ? Set.of() : RestoreReport.readIds(keepPath),
+            dropsUnresolved,
+            discardsForeignPurges);
     try (ApiClient client = connection.createClient();
         ObjectStore store = options.openStore();
         Repository repository = Repository.open(store, options.keyDirectories)) {
@@ -69,149 +86,110 @@ final class RepositoryBackupCommand implements Callable<Integer> {
       }
       NodeVersion.checkVersion(client);
       DatabaseScanner scanner = new DatabaseScanner(client, database);
-      List<Manifest.Backup> backups = repository.getManifest().backups();
-      if (!backups.isEmpty()
-          && !Arrays.equals(
-              RepositoryCommand.decodeHeader(backups.getLast()).hashKey(),
-              scanner.getHeader().hashKey())) {
-        throw new ConfigException(
-            "the repository holds another database, whose hash key differs from that of "
-                + database);
+      RepositoryRegistration registration =
+          new RepositoryRegistration(
+              client, database, options.formatAbsoluteLocation(), repository.getId());
+      RepositoryRoutes.Listing source = registration.readListing();
+      String sourceId =
+          Retries.callWithRetries(() -> client.getJson("/")).required("uuid").asString()
+              + "/"
+              + scanner.getHeader().databaseId();
+      Manifest previous = repository.getManifest();
+      if (previous.backups().isEmpty()) {
+        registration.saveEntry(scanner.getHeader().time());
+      } else {
+        checkDatabase(previous, scanner.getHeader());
+        checkCluster(previous, source, sourceId, registration);
+        registration.saveEntry(RepositoryRegistration.getPurgedThrough(previous));
       }
-      int tableCount = repository.getManifest().shards().size();
-      int shardCount = scanner.getHeader().shardCount();
-      if (!backups.isEmpty()
-          && tableCount != shardCount
-          && !ShardSplit.canSplit(tableCount, shardCount)) {
-        throw new ConfigException(
-            "the repository has q=%d, so the purges of %s with q=%d cannot reach it; run reshard --q %d first"
-                .formatted(tableCount, database, shardCount, tableCount));
-      }
-      String serverId =
-          Retries.callWithRetries(() -> client.getJson("/")).required("uuid").asString();
-      writeBackup(repository, scanner, serverId + "/" + scanner.getHeader().databaseId());
+      Manifest next =
+          new RepositoryBackup(
+                  repository,
+                  scanner,
+                  new RepositoryBackup.Options(keptCount, isFull, dropsUnresolved, report))
+              .writeBackup(source, sourceId);
+      printResult(previous, next, report);
       scanner.reportCompletion(false);
-      scanner.reportRepository(options.formatAbsoluteLocation());
-      return 0;
+      registration.saveEntry(RepositoryRegistration.getPurgedThrough(next));
+      return report.hasUnresolvedVersions() ? PurgeDbCommand.FAILURE_EXIT_CODE : 0;
     }
   }
 
-  private void writeBackup(Repository repository, DatabaseScanner scanner, String sourceId)
-      throws IOException, InterruptedException {
-    Manifest previous = repository.getManifest();
-    int number = previous.version() + 1;
-    isFull |= !sourceId.equals(previous.sourceId());
-    List<Manifest.Backup> backups =
-        new ArrayList<>(
-            previous.backups().stream()
-                .skip(Math.max(0, previous.backups().size() - (keptCount - 1L)))
-                .toList());
-    int oldestNumber = backups.isEmpty() ? number : backups.getFirst().number();
-    List<Manifest.StoredObject> tables =
-        convertTables(repository, scanner.getHeader(), oldestNumber);
-    ByteArrayOutputStream preambleBytes = new ByteArrayOutputStream();
-    BackupFile.Writer writer = new BackupFile.Writer(preambleBytes);
-    BackupPreamble preamble =
-        BackupPreamble.writeFrames(scanner, writer, true, new Progress("Erasure records written"));
-    writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
-    // A plain selector belongs to an order that is limited to the leaves of its time.
-    List<Rule> rules =
-        preamble.selectorRules().stream()
-            .filter(rule -> !(rule.selector() instanceof RuleSelector.Plain))
-            .toList();
-    byte[] hashKey = scanner.getHeader().hashKey();
-    long ruleDigest = new RuleSet(hashKey, rules).getRuleDigest();
-    List<CompletableFuture<ShardUpdate.Result>> tasks = new ArrayList<>();
-    try (TaskPool pool = new TaskPool(MAX_CONCURRENT_SHARD_COUNT)) {
-      for (int index = 0; index < scanner.getHeader().shardCount(); index++) {
-        int shardIndex = index;
-        tasks.add(
-            pool.submitTask(
-                () -> {
-                  try (ShardUpdate update =
-                      new ShardUpdate(
-                          repository, tables.isEmpty() ? null : tables.get(shardIndex), isFull)) {
-                    ShardPosition position =
-                        scanner.scanChanges(
-                            shardIndex,
-                            isFull
-                                ? ShardPosition.INITIAL
-                                : previous.shards().get(shardIndex).toPosition(),
-                            (_, states) ->
-                                addStates(update, scanner, preamble.selectStates(states)));
-                    return update.writeTable(
-                        position,
-                        ruleDigest == previous.ruleDigest() ? null : new RuleSet(hashKey, rules),
-                        oldestNumber);
-                  }
-                }));
-      }
-      pool.awaitTasks();
+  private void checkDatabase(Manifest previous, BackupProtocol.Header header) {
+    if (!Arrays.equals(
+        RepositoryCommand.decodeHeader(previous.backups().getLast()).hashKey(), header.hashKey())) {
+      throw new ConfigException(
+          "the repository holds another database, whose hash key differs from that of " + database);
     }
-    List<ShardUpdate.Result> results = tasks.stream().map(CompletableFuture::join).toList();
-    backups.add(
-        new Manifest.Backup(
-            number,
-            BackupProtocol.encodeBody(BackupProtocol.HEADER, preamble.header()),
-            results.stream().mapToLong(ShardUpdate.Result::documentCount).sum(),
-            progress.getCount()));
-    repository.commitManifest(
-        new Manifest(
-            number,
-            repository.getKeyDirectoryCount(),
-            sourceId,
-            ruleDigest,
-            repository.writeObject(preambleBytes.toByteArray()),
-            backups,
-            results.stream().map(ShardUpdate.Result::shard).toList()));
-    System.out.printf(
-        "Wrote backup %d of %s with %d changes, and destroyed the keys of %d purged versions. No backup holds a revision that was purged before %s.%n",
-        number,
-        database,
-        progress.getCount(),
-        results.stream().mapToLong(ShardUpdate.Result::purgedCount).sum(),
-        preamble.header().time());
-    try {
-      repository.deleteUnusedObjects(
-          results.stream()
-              .flatMap(result -> result.packNames().stream())
-              .collect(Collectors.toSet()));
-    } catch (IOException failure) {
-      // Write-once storage refuses this, and no key for these objects remains.
+    int tableCount = previous.shards().size();
+    int shardCount = header.shardCount();
+    if (tableCount != shardCount && !ShardSplit.canSplit(tableCount, shardCount)) {
+      throw new ConfigException(
+          "the repository has q=%d, so the purges of %s with q=%d cannot reach it; run reshard --q %d first"
+              .formatted(tableCount, database, shardCount, tableCount));
+    }
+  }
+
+  /** A restored copy has the hash key too, but its purges and omissions are not the database's. */
+  private void checkCluster(
+      Manifest previous,
+      RepositoryRoutes.Listing source,
+      String sourceId,
+      RepositoryRegistration registration) {
+    Manifest.Status status = previous.status();
+    boolean isSameSource =
+        status == null
+            ? sourceId.equals(previous.sourceId()) || registration.hasEntryWithoutId(source)
+            : status.clusterId().equals(source.clusterId())
+                || (status.linkId() != null && status.linkId().equals(source.linkId()));
+    if (!isSameSource && !source.clusterId().equals(confirmedClusterId)) {
+      throw new ConfigException(
+          "the previous backup is from another cluster than %s; if this cluster has replaced that one, and is no test or partial copy, add --confirm-cluster %s"
+              .formatted(connection.url, source.clusterId()));
+    }
+  }
+
+  private void printResult(Manifest previous, Manifest next, PurgeReport report) {
+    if (previous.status() == null && next.backups().size() > 1) {
       System.err.println(
-          "purgedb: unused objects remain: " + FailureMessages.describeFailure(failure));
+          "Release 0.5.0 wrote the previous backup, so this one is full. The earlier ones may lack updates that were saved while one of them ran"
+              + (database.equals(DatabaseInfo.USER_DATABASE_NAME)
+                  ? ", and may restore a user whose winning leaf was purged."
+                  : "."));
     }
+    printIds(
+        report.listAmbiguousIds(),
+        "A purge may apply to earlier versions of these documents. List those to retain in --keep FILE, and add --drop-unresolved to destroy the others:");
+    printIds(
+        report.listForeignIds(),
+        "The database serves these documents, but a restore omits revisions of them, because the repository has a purge from another cluster or from before a restore. Purge them, or add --discard-foreign-purges:");
+    if (!report.listDamageMessages().isEmpty()) {
+      System.err.printf(
+          "%s. The backups %s have versions that could not be tested. %s%n",
+          String.join("; ", report.listDamageMessages()),
+          next.backups().stream()
+              .map(Manifest.Backup::number)
+              .filter(number -> report.countDamagedVersions(number) > 0)
+              .toList(),
+          dropsUnresolved
+              ? "Their keys are destroyed."
+              : "Replace the packs from a copy, or add --drop-unresolved to destroy those versions.");
+    }
+    Manifest.Backup backup = next.backups().getLast();
+    System.out.printf(
+        "Wrote backup %d of %s to %s with %d changes, and destroyed the keys of %d purged versions. No backup holds a revision that was purged before %s.%n",
+        backup.number(),
+        database,
+        options.formatAbsoluteLocation(),
+        backup.changedCount(),
+        report.getPurgedCount(),
+        RepositoryRegistration.getPurgedThrough(next));
   }
 
-  /**
-   * Returns the previous backup's table for each shard of {@code header}, or none without a backup.
-   */
-  private static List<Manifest.StoredObject> convertTables(
-      Repository repository, BackupProtocol.Header header, int oldestNumber)
-      throws IOException, InterruptedException {
-    List<Manifest.Shard> shards = repository.getManifest().shards();
-    ShardSplit split = new ShardSplit(header.hashKey(), shards.size(), header.shardCount());
-    if (split.isIdentity()) {
-      return shards.stream().map(Manifest.Shard::table).toList();
+  private static void printIds(List<String> ids, String heading) {
+    if (!ids.isEmpty()) {
+      System.err.println(heading);
+      ids.forEach(id -> System.err.println(RestoreReport.formatId(id)));
     }
-    List<CompletableFuture<List<Manifest.StoredObject>>> tasks = new ArrayList<>();
-    try (TaskPool pool = new TaskPool(MAX_CONCURRENT_SHARD_COUNT)) {
-      for (int index = 0; index < shards.size(); index++) {
-        int shardIndex = index;
-        tasks.add(
-            pool.submitTask(
-                () -> TableSplitter.splitTable(repository, shardIndex, split, oldestNumber)));
-      }
-      pool.awaitTasks();
-    }
-    return tasks.stream().flatMap(task -> task.join().stream()).toList();
-  }
-
-  private void addStates(ShardUpdate update, DatabaseScanner scanner, List<Document> states)
-      throws IOException, InterruptedException {
-    for (Document state : states) {
-      update.addState(state, scanner::readChunk);
-    }
-    progress.addCount(states.size());
   }
 }

@@ -4,8 +4,8 @@ import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.repository.Manifest;
 import io.purgedb.repository.ObjectStore;
 import io.purgedb.repository.Repository;
-import io.purgedb.repository.ShardReader;
 import java.io.IOException;
+import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -20,9 +20,10 @@ final class RepositoryCommand {
     try (ObjectStore store = options.openStore()) {
       Repository.create(store, options.keyDirectories);
     }
+    System.out.println("Created the repository " + options.formatAbsoluteLocation() + ".");
     System.out.println(
         """
-        Created the repository. Each backup replaces its key, and without the current key every backup is lost.
+        Each backup replaces its key, and without the current key every backup is lost.
         Use two key directories on different devices, and exclude them from other backups and snapshots.""");
   }
 
@@ -33,12 +34,13 @@ final class RepositoryCommand {
       for (Manifest.Backup backup : repository.getManifest().backups()) {
         BackupProtocol.Header header = decodeHeader(backup);
         System.out.printf(
-            "Backup %d of %s at %s: %d documents, %d changes%n",
+            "Backup %d of %s at %s: %d documents, %d changes%s%n",
             backup.number(),
             header.name(),
             header.time(),
             backup.documentCount(),
-            backup.changedCount());
+            backup.changedCount(),
+            backup.getLostCount() == 0 ? "" : ", " + backup.getLostCount() + " lost versions");
       }
     }
   }
@@ -49,22 +51,38 @@ final class RepositoryCommand {
     try (ObjectStore store = options.openStore();
         Repository repository = Repository.open(store, options.keyDirectories);
         TaskPool pool = new TaskPool()) {
-      for (int index = 0; index < repository.getManifest().shards().size(); index++) {
-        int shardIndex = index;
-        pool.submitTask(
-            () -> {
-              ShardReader.readStates(
-                  repository,
-                  shardIndex,
-                  null,
-                  (_, _) -> {
-                    progress.addCount(1);
-                    return true;
-                  });
-              return true;
-            });
+      for (Path directory : repository.listDirectoriesWithoutKey()) {
+        System.err.println(
+            "purgedb: the current key is missing or wrong in "
+                + directory
+                + " until the next backup");
       }
-      pool.awaitTasks();
+      Manifest manifest = repository.getManifest();
+      if (!manifest.backups().isEmpty()) {
+        manifest.backups().forEach(RepositoryCommand::decodeHeader);
+        RepositoryFrames frames = new RepositoryFrames(repository);
+        frames.readRegistry(BackupFile.Frame::decodeStates);
+        for (int index = 0; index < manifest.shards().size(); index++) {
+          int shardIndex = index;
+          pool.submitTask(
+              () -> {
+                frames.readDocuments(
+                    shardIndex,
+                    null,
+                    _ -> true,
+                    frame -> progress.addCount(frame.decodeStates().size()));
+                return true;
+              });
+        }
+        pool.awaitTasks();
+      }
+      for (Manifest.Backup backup : manifest.backups()) {
+        if (backup.getLostCount() > 0) {
+          throw new IOException(
+              "backup %d has lost %d unreadable document versions"
+                  .formatted(backup.number(), backup.getLostCount()));
+        }
+      }
       System.out.printf(
           "%d backups with %d document versions are intact.%n",
           repository.getManifest().backups().size(), progress.getCount());

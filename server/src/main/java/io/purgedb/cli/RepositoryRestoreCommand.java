@@ -1,28 +1,22 @@
 package io.purgedb.cli;
 
-import static io.purgedb.http.backup.BackupProtocol.encodeBody;
-
-import io.purgedb.cli.BackupFile.Frame;
-import io.purgedb.cli.BackupFile.FrameType;
 import io.purgedb.cli.BackupUploader.Part;
-import io.purgedb.cli.FrameSource.FrameConsumer;
+import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Routing;
 import io.purgedb.node.ConfigException;
 import io.purgedb.repository.Manifest;
 import io.purgedb.repository.ObjectStore;
 import io.purgedb.repository.Repository;
-import io.purgedb.repository.ShardReader;
-import io.purgedb.shard.StateScan;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -36,9 +30,6 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = "Restore a backup without the documents that were purged since.")
 final class RepositoryRestoreCommand implements Callable<Integer> {
-  private static final int MAX_BATCH_BYTES = 512 << 10;
-  private static final int MAX_BATCH_COUNT = 256;
-
   @Mixin RepositoryOptions options = new RepositoryOptions();
   @Mixin RestoreUpload upload = new RestoreUpload();
 
@@ -68,24 +59,63 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
       BackupProtocol.Header latestHeader = RepositoryCommand.decodeHeader(backups.getLast());
       Predicate<byte[]> isSelectedId = createIdFilter(header);
       upload.checkConfirmedTime("the repository", latestHeader);
+      if (backup.getLostCount() > 0 && !upload.dropsUnresolved) {
+        throw new ConfigException(
+            "backup %d has lost %d unreadable document versions; add --drop-unresolved to restore it without them"
+                .formatted(backup.number(), backup.getLostCount()));
+      }
+      RepositoryFrames source = new RepositoryFrames(repository);
       upload.restoreDatabase(
-          header.withRestrictionsOf(latestHeader),
-          List.of(
-              new Part(latestHeader.shardCount(), consumer -> readRegistry(repository, consumer))),
+          registerRepository(repository, header.withRestrictionsOf(latestHeader)),
+          List.of(new Part(latestHeader.shardCount(), source::readRegistry)),
           // The tables have the latest shard count, and the packs keep the keys of their backup.
           IntStream.range(0, latestHeader.shardCount())
               .<FrameSource>mapToObj(
                   shardIndex ->
-                      consumer -> {
-                        FrameBuilder frames = new FrameBuilder(consumer, isSelectedId);
-                        ShardReader.readStates(repository, shardIndex, backup.number(), frames);
-                        frames.flushStates();
-                      })
+                      consumer ->
+                          source.readDocuments(shardIndex, backup.number(), isSelectedId, consumer))
               .map(frames -> new Part(header.shardCount(), frames))
               .toList(),
           partitionName == null ? backup.documentCount() : 0);
       return 0;
     }
+  }
+
+  /** Makes the restored database list the repository from the start, and returns its header. */
+  private BackupProtocol.Header registerRepository(
+      Repository repository, BackupProtocol.Header header)
+      throws IOException, InterruptedException {
+    String location = options.formatAbsoluteLocation();
+    Instant purgedThrough = RepositoryRegistration.getPurgedThrough(repository.getManifest());
+    if (upload.replacesDatabase) {
+      // A replacement keeps the list of the serving database.
+      String name = Objects.requireNonNullElse(upload.name, header.name());
+      try (ApiClient client = upload.connection.createClient()) {
+        NodeVersion.checkVersion(client);
+        if (Arrays.equals(
+            new DatabaseScanner(client, name).getHeader().hashKey(), header.hashKey())) {
+          new RepositoryRegistration(client, name, location, repository.getId())
+              .saveEntry(purgedThrough);
+        }
+      } catch (ApiException error) {
+        // The restore explains why it cannot replace a database that does not exist.
+        if (error.getStatus() != 404) {
+          throw error;
+        }
+      }
+    }
+    Map<String, String> properties = new TreeMap<>(header.properties());
+    properties.put(
+        RepositoryProperties.formatName(location, repository.getId()),
+        Long.toString(purgedThrough.getEpochSecond()));
+    return new BackupProtocol.Header(
+        header.databaseId(),
+        header.name(),
+        header.time(),
+        header.hashKey(),
+        header.shardCount(),
+        header.revsLimit(),
+        properties);
   }
 
   private Predicate<byte[]> createIdFilter(BackupProtocol.Header header) {
@@ -102,77 +132,5 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
     }
     Partition partition = new Partition(partitionName);
     return id -> Document.isDesignId(id) || partition.containsId(id);
-  }
-
-  private static void readRegistry(Repository repository, FrameConsumer consumer)
-      throws IOException, InterruptedException {
-    Manifest manifest = repository.getManifest();
-    Manifest.StoredObject preamble = Objects.requireNonNull(manifest.preamble());
-    try (BackupFile.Reader reader =
-        new BackupFile.Reader(
-            Path.of(preamble.name()), new ByteArrayInputStream(repository.readObject(preamble)))) {
-      reader.readHeader();
-      reader.readFrames(consumer);
-    }
-    FrameBuilder frames = new FrameBuilder(consumer, _ -> true);
-    for (int shardIndex = 0; shardIndex < manifest.shards().size(); shardIndex++) {
-      for (Document entry : repository.readTable(shardIndex).registry()) {
-        frames.endState(entry, false);
-      }
-      frames.flushStates();
-    }
-  }
-
-  /** Converts states to the frames of a backup file. */
-  private static final class FrameBuilder implements ShardReader.Visitor {
-    private final FrameConsumer consumer;
-    private final Predicate<byte[]> isSelectedId;
-    private final List<Document> states = new ArrayList<>();
-    private long sizeBytes;
-
-    FrameBuilder(FrameConsumer consumer, Predicate<byte[]> isSelectedId) {
-      this.consumer = consumer;
-      this.isSelectedId = isSelectedId;
-    }
-
-    @Override
-    public boolean beginState(Document state, boolean hasChunks)
-        throws IOException, InterruptedException {
-      boolean isSelected = isSelectedId.test(state.id());
-      if (isSelected && hasChunks) {
-        consumer.acceptFrame(
-            new Frame(FrameType.OWNER_START, encodeBody(BackupProtocol.DOCUMENT, state)));
-      }
-      return isSelected;
-    }
-
-    @Override
-    public void visitChunk(Document owner, byte[] bytes) throws IOException, InterruptedException {
-      consumer.acceptFrame(
-          new Frame(
-              FrameType.CHUNK,
-              encodeBody(BackupProtocol.CHUNK, new BackupProtocol.Chunk(owner.key(), bytes))));
-    }
-
-    @Override
-    public void endState(Document state, boolean hasChunks)
-        throws IOException, InterruptedException {
-      if (hasChunks) {
-        consumer.acceptFrame(
-            new Frame(FrameType.OWNER_END, encodeBody(BackupProtocol.DOCUMENT, state)));
-        return;
-      }
-      states.add(state);
-      sizeBytes += DocumentSizes.estimateEncodedBytes(state);
-      if (sizeBytes >= MAX_BATCH_BYTES || states.size() >= MAX_BATCH_COUNT) {
-        flushStates();
-      }
-    }
-
-    void flushStates() throws IOException, InterruptedException {
-      consumer.acceptFrame(new Frame(FrameType.STATES, encodeBody(StateScan.DOCUMENTS, states)));
-      states.clear();
-      sizeBytes = 0;
-    }
   }
 }

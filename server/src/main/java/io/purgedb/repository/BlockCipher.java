@@ -73,15 +73,15 @@ final class BlockCipher implements AutoCloseable {
    */
   byte[] decryptBlock(byte[] key, byte[] block, String objectName) throws IOException {
     if (block.length < NONCE_BYTES + TAG_BYTES) {
-      throw new IOException(objectName + " in the repository is truncated");
+      throw new DamagedObjectException(objectName + " in the repository is truncated");
     }
     try {
       initializeCipher(Cipher.DECRYPT_MODE, key, block);
       byte[] frame = cipher.doFinal(block, NONCE_BYTES, block.length - NONCE_BYTES);
       return decompressor.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
-    } catch (GeneralSecurityException failure) {
-      throw new IOException(
-          objectName + " in the repository is damaged, or its key is wrong", failure);
+    } catch (GeneralSecurityException _) {
+      throw new DamagedObjectException(
+          objectName + " in the repository is damaged, or its key is wrong");
     }
   }
 

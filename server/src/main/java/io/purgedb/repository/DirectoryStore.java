@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -30,6 +31,8 @@ final class DirectoryStore implements ObjectStore {
   public byte[] readRange(String name, int offset, int maxLength) throws IOException {
     try (InputStream input = Files.newInputStream(directory.resolve(name))) {
       return input.skip(offset) == offset ? input.readNBytes(maxLength) : new byte[0];
+    } catch (NoSuchFileException _) {
+      throw DamagedObjectException.createMissing(name);
     }
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,11 +28,13 @@ final class KeyDirectories implements Closeable {
   private final FileSystem fileSystem = new LinuxFileSystem();
   private final List<Path> directories;
   private final String repositoryId;
+  private final Pattern keyName;
   private final List<FileChannel> lockChannels = new ArrayList<>();
 
   KeyDirectories(List<Path> directories, String repositoryId) throws IOException {
     this.directories = new ArrayList<>();
     this.repositoryId = repositoryId;
+    keyName = Pattern.compile(Pattern.quote(repositoryId) + "-([0-9]{1,9})\\.key.*");
     try {
       for (Path directory : directories) {
         lockDirectory(directory.toRealPath());
@@ -40,6 +43,10 @@ final class KeyDirectories implements Closeable {
       close();
       throw failure;
     }
+  }
+
+  String getRepositoryId() {
+    return repositoryId;
   }
 
   int getDirectoryCount() {
@@ -52,7 +59,7 @@ final class KeyDirectories implements Closeable {
     for (Path directory : directories) {
       Path file = getKeyFile(directory, version);
       if (Files.exists(file)) {
-        keys.add(Arrays.copyOf(Files.readAllBytes(file), BlockCipher.KEY_BYTES));
+        keys.add(readKey(file));
       }
     }
     return keys;
@@ -71,18 +78,40 @@ final class KeyDirectories implements Closeable {
     }
   }
 
-  /** Overwrites and deletes the keys of the versions below {@code version}. */
-  void destroyKeysBefore(int version) throws IOException {
-    Pattern keyName = Pattern.compile(Pattern.quote(repositoryId) + "-([0-9]{1,9})\\.key.*");
+  /** Returns the highest version of which a directory has a key, or -1. */
+  int findHighestVersion() throws IOException {
+    int highest = -1;
     for (Path directory : directories) {
       for (Path file : fileSystem.list(directory)) {
-        Matcher matcher = keyName.matcher(String.valueOf(file.getFileName()));
-        if (matcher.matches() && Integer.parseInt(matcher.group(1)) < version) {
+        highest = Math.max(highest, parseVersion(file));
+      }
+    }
+    return highest;
+  }
+
+  /** Overwrites and deletes the keys of all versions but {@code keptVersions}. */
+  void destroyKeysExcept(Set<Integer> keptVersions) throws IOException {
+    for (Path directory : directories) {
+      for (Path file : fileSystem.list(directory)) {
+        int version = parseVersion(file);
+        if (version >= 0 && !keptVersions.contains(version)) {
           FileEraser.eraseFile(fileSystem, file);
         }
       }
       fileSystem.syncDirectory(directory);
     }
+  }
+
+  /** Returns the directories that lack {@code key} as that of {@code version}. */
+  List<Path> listDirectoriesWithoutKey(int version, byte[] key) throws IOException {
+    List<Path> lacking = new ArrayList<>();
+    for (Path directory : directories) {
+      Path file = getKeyFile(directory, version);
+      if (!Files.exists(file) || !Arrays.equals(readKey(file), key)) {
+        lacking.add(directory);
+      }
+    }
+    return lacking;
   }
 
   String formatKeyName(int version) {
@@ -94,6 +123,16 @@ final class KeyDirectories implements Closeable {
     for (FileChannel channel : lockChannels) {
       channel.close();
     }
+  }
+
+  private static byte[] readKey(Path file) throws IOException {
+    return Arrays.copyOf(Files.readAllBytes(file), BlockCipher.KEY_BYTES);
+  }
+
+  /** Returns -1 unless {@code file} is a key of this repository. */
+  private int parseVersion(Path file) {
+    Matcher matcher = keyName.matcher(String.valueOf(file.getFileName()));
+    return matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
   }
 
   private Path getKeyFile(Path directory, int version) {

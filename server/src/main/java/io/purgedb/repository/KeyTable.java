@@ -8,6 +8,8 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The content of one shard in all backups. The binary form is the components in order, as {@link
@@ -40,6 +42,15 @@ public record KeyTable(List<Version> versions, List<Document> registry) {
     Version withEnd(int number) {
       return new Version(documentKey, firstBackup, number, key, extents);
     }
+  }
+
+  public Set<String> collectPackNames() {
+    return versions.stream()
+        .flatMap(version -> version.extents().stream())
+        .map(Extent::packId)
+        .distinct()
+        .map(Packs::formatName)
+        .collect(Collectors.toSet());
   }
 
   static KeyTable decodeTable(byte[] bytes) {

@@ -17,7 +17,10 @@ public interface ObjectStore extends Closeable {
   /** Stores the object durably. After a failure it is whole or absent. */
   void writeObject(String name, byte[] bytes) throws IOException;
 
-  /** Reads {@code maxLength} bytes from {@code offset}, or those up to the end of the object. */
+  /**
+   * Reads {@code maxLength} bytes from {@code offset}, or those up to the end of the object. Throws
+   * a {@link DamagedObjectException} if it does not exist.
+   */
   byte[] readRange(String name, int offset, int maxLength) throws IOException;
 
   default byte[] readObject(String name) throws IOException {

@@ -3,14 +3,18 @@ package io.purgedb.repository;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.repository.KeyTable.Extent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Reads and writes packs, which are concatenated blocks. Not thread-safe. */
 final class Packs implements AutoCloseable {
@@ -34,12 +38,30 @@ final class Packs implements AutoCloseable {
     return "pack-" + HexFormat.of().toHexDigits(packId);
   }
 
-  byte[] createKey() {
-    return cipher.createKey();
+  /** Returns the ids of the chunks of {@code state}, in the order of their extents. */
+  static long[] listChunkIds(Document state) {
+    long[] ids = Chunks.collectIds(state).toLongArray();
+    Arrays.sort(ids);
+    return ids;
   }
 
-  /** The block can be read after {@link #flushPack}. */
-  Extent writeBlock(byte[] key, byte[] content) throws IOException {
+  /** Encrypts {@code state} under a new key. It can be read after {@link #flushPack}. */
+  KeyTable.Version writeVersion(
+      DocumentKey documentKey,
+      Document state,
+      int firstBackup,
+      int endBackup,
+      ShardUpdate.ChunkSource chunks)
+      throws IOException, InterruptedException {
+    byte[] key = cipher.createKey();
+    List<Extent> extents = new ArrayList<>(List.of(writeState(key, state)));
+    for (long chunkId : listChunkIds(state)) {
+      extents.add(writeBlock(key, chunks.readChunk(state, chunkId)));
+    }
+    return new KeyTable.Version(documentKey, firstBackup, endBackup, key, List.copyOf(extents));
+  }
+
+  private Extent writeBlock(byte[] key, byte[] content) throws IOException {
     byte[] block = cipher.encryptBlock(key, content);
     Extent extent = new Extent(pendingPackId, pendingBytes.size(), block.length);
     pendingBytes.writeBytes(block);
@@ -49,7 +71,7 @@ final class Packs implements AutoCloseable {
     return extent;
   }
 
-  Extent writeState(byte[] key, Document state) throws IOException {
+  private Extent writeState(byte[] key, Document state) throws IOException {
     ByteBuf buffer = Unpooled.buffer();
     DocumentCodec.writeKeyedDocument(buffer, state);
     return writeBlock(key, ByteBufUtil.getBytes(buffer));

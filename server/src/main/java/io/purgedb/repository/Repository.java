@@ -6,11 +6,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -18,23 +19,30 @@ import tools.jackson.databind.json.JsonMapper;
  * The latest version of a repository. Its objects are {@code config} (the format and a random id,
  * in plain text), {@code manifest-<version>}, {@code table-<id>} and {@code pack-<id>}.
  * Thread-safe.
+ *
+ * <p>The highest manifest that a key decrypts is the committed one. A backup reserves its version
+ * by a key, and aborts unfinished backups by destroying theirs, so a late upload has no effect.
  */
 public final class Repository implements Closeable {
   private static final String CONFIG_NAME = "config";
   private static final String CONFIG_PREFIX = "PurgeDB repository, format 5, id ";
   private static final String MANIFEST_PREFIX = "manifest-";
   private static final Pattern OBJECT_NAME =
-      Pattern.compile("(manifest|table|pack)-[0-9a-f-]+(\\.partial)?");
+      Pattern.compile("(table|pack)-[0-9a-f-]+(\\.partial)?");
+  private static final Pattern MANIFEST_NAME =
+      Pattern.compile(MANIFEST_PREFIX + "([0-9]{1,9})(\\.partial)?");
 
   final ObjectStore store;
 
   private final KeyDirectories keys;
-  private volatile Manifest manifest;
+  private volatile Root root;
 
-  private Repository(ObjectStore store, KeyDirectories keys, Manifest manifest) {
+  private record Root(Manifest manifest, byte[] key) {}
+
+  private Repository(ObjectStore store, KeyDirectories keys, Root root) {
     this.store = store;
     this.keys = keys;
-    this.manifest = manifest;
+    this.root = root;
   }
 
   /** Creates a repository without backups in the empty {@code store}. */
@@ -47,9 +55,12 @@ public final class Repository implements Closeable {
       new LinuxFileSystem().createDirectories(directory.toAbsolutePath());
     }
     String id = UUID.randomUUID().toString();
-    Manifest empty = new Manifest(0, keyDirectories.size(), "", 0, null, List.of(), List.of());
+    Manifest empty =
+        new Manifest(0, keyDirectories.size(), "", 0, null, List.of(), List.of(), null);
     try (Repository repository =
-        new Repository(store, new KeyDirectories(keyDirectories, id), empty)) {
+        new Repository(
+            store, new KeyDirectories(keyDirectories, id), new Root(empty, new byte[0]))) {
+      repository.createKey(0);
       repository.commitManifest(empty);
     }
     store.writeObject(CONFIG_NAME, (CONFIG_PREFIX + id + "\n").getBytes(StandardCharsets.UTF_8));
@@ -68,7 +79,7 @@ public final class Repository implements Closeable {
     KeyDirectories keys =
         new KeyDirectories(keyDirectories, config.substring(CONFIG_PREFIX.length()));
     try {
-      return new Repository(store, keys, readManifest(store, keys, findLatestVersion(names)));
+      return new Repository(store, keys, readRoot(store, keys, listVersions(names)));
     } catch (IOException failure) {
       keys.close();
       throw failure;
@@ -76,7 +87,11 @@ public final class Repository implements Closeable {
   }
 
   public Manifest getManifest() {
-    return manifest;
+    return root.manifest;
+  }
+
+  public String getId() {
+    return keys.getRepositoryId();
   }
 
   public byte[] readObject(StoredObject object) throws IOException {
@@ -84,7 +99,7 @@ public final class Repository implements Closeable {
   }
 
   public KeyTable readTable(int shardIndex) throws IOException {
-    return readTable(manifest.shards().get(shardIndex).table());
+    return readTable(getManifest().shards().get(shardIndex).table());
   }
 
   KeyTable readTable(StoredObject table) throws IOException {
@@ -100,34 +115,59 @@ public final class Repository implements Closeable {
     }
   }
 
-  /** Makes {@code next} the latest version, and destroys the keys of all earlier ones. */
-  public void commitManifest(Manifest next) throws IOException {
-    String name = MANIFEST_PREFIX + next.version();
-    if (next.version() > 0 && store.listNames().contains(name)) {
-      throw new IOException("another command has changed the repository; run the backup again");
-    }
-    try (BlockCipher cipher = new BlockCipher()) {
-      // The manifest of an interrupted run may still arrive, so its key is used again.
-      byte[] key = keys.readKeys(next.version()).stream().findFirst().orElseGet(cipher::createKey);
-      keys.writeKey(next.version(), key);
-      writeAndVerify(
-          cipher, new StoredObject(name, key), JsonMapper.shared().writeValueAsBytes(next));
-    }
-    manifest = next;
-    keys.destroyKeysBefore(next.version());
+  /** Aborts every unfinished backup, and returns a version that none has used. */
+  public int beginVersion() throws IOException {
+    int version =
+        Math.max(keys.findHighestVersion(), listVersions(store.listNames()).getFirst()) + 1;
+    createKey(version);
+    keys.destroyKeysExcept(Set.of(getManifest().version(), version));
+    return version;
   }
 
-  /** Deletes the objects that neither the manifest nor {@code usedPackNames} name. */
+  /**
+   * Makes {@code next}, whose version is that of {@link #beginVersion}, the latest one, and
+   * destroys all other keys.
+   */
+  public void commitManifest(Manifest next) throws IOException {
+    if (next.version() > 0 && listVersions(store.listNames()).getFirst() >= next.version()) {
+      throw new IOException("another command has changed the repository; run the backup again");
+    }
+    byte[] key = keys.readKeys(next.version()).getFirst();
+    try (BlockCipher cipher = new BlockCipher()) {
+      writeAndVerify(
+          cipher,
+          new StoredObject(MANIFEST_PREFIX + next.version(), key),
+          JsonMapper.shared().writeValueAsBytes(next));
+    }
+    root = new Root(next, key);
+    keys.destroyKeysExcept(Set.of(next.version()));
+  }
+
+  /**
+   * Deletes the objects that neither the manifest nor {@code usedPackNames} name. Call it only
+   * after {@link #beginVersion}, and not after a failed commit.
+   */
   public void deleteUnusedObjects(Set<String> usedPackNames) throws IOException {
+    Manifest manifest = getManifest();
     Set<String> usedNames = new HashSet<>(usedPackNames);
-    usedNames.add(MANIFEST_PREFIX + manifest.version());
-    usedNames.add(Objects.requireNonNull(manifest.preamble()).name());
+    if (manifest.preamble() != null) {
+      usedNames.add(manifest.preamble().name());
+    }
     manifest.shards().forEach(shard -> usedNames.add(shard.table().name()));
     for (String name : store.listNames()) {
-      if (OBJECT_NAME.matcher(name).matches() && !usedNames.contains(name)) {
+      Matcher manifestName = MANIFEST_NAME.matcher(name);
+      if (manifestName.matches()
+          ? Integer.parseInt(manifestName.group(1)) < manifest.version()
+          : OBJECT_NAME.matcher(name).matches() && !usedNames.contains(name)) {
         store.deleteObject(name);
       }
     }
+  }
+
+  public Set<String> selectMissingObjects(Set<String> names) throws IOException {
+    Set<String> missingNames = new HashSet<>(names);
+    store.listNames().forEach(missingNames::remove);
+    return missingNames;
   }
 
   public int getKeyDirectoryCount() {
@@ -136,7 +176,13 @@ public final class Repository implements Closeable {
 
   /** Returns the number of copies of the current key that the next backup would not destroy. */
   public int countUnreachableKeys() throws IOException {
-    return Math.max(0, manifest.keyDirectoryCount() - keys.readKeys(manifest.version()).size());
+    return Math.max(
+        0, getManifest().keyDirectoryCount() - keys.readKeys(getManifest().version()).size());
+  }
+
+  /** Returns the key directories whose copy of the current key is missing or wrong. */
+  public List<Path> listDirectoriesWithoutKey() throws IOException {
+    return keys.listDirectoriesWithoutKey(getManifest().version(), root.key);
   }
 
   @Override
@@ -150,28 +196,47 @@ public final class Repository implements Closeable {
     decryptObject(store, object);
   }
 
-  private static int findLatestVersion(List<String> names) throws IOException {
-    return names.stream()
-        .filter(name -> name.matches(MANIFEST_PREFIX + "[0-9]{1,9}"))
-        .mapToInt(name -> Integer.parseInt(name.substring(MANIFEST_PREFIX.length())))
-        .max()
-        .orElseThrow(() -> new IOException("the repository has no manifest"));
+  private void createKey(int version) throws IOException {
+    try (BlockCipher cipher = new BlockCipher()) {
+      keys.writeKey(version, cipher.createKey());
+    }
   }
 
-  private static Manifest readManifest(ObjectStore store, KeyDirectories keys, int version)
+  /** Returns the versions of the manifests among {@code names}, descending. */
+  private static List<Integer> listVersions(List<String> names) throws IOException {
+    List<Integer> versions =
+        names.stream()
+            .map(MANIFEST_NAME::matcher)
+            .filter(matcher -> matcher.matches() && matcher.group(2) == null)
+            .map(matcher -> Integer.valueOf(matcher.group(1)))
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    if (versions.isEmpty()) {
+      throw new IOException("the repository has no manifest");
+    }
+    return versions;
+  }
+
+  /**
+   * Skips aborted and damaged manifests. That undoes no backup that reported success, because such
+   * a backup has destroyed all earlier keys.
+   */
+  private static Root readRoot(ObjectStore store, KeyDirectories keys, List<Integer> versions)
       throws IOException {
     IOException failure =
         new IOException(
             "no key directory has %s; if this is a copy of the repository, a later backup has destroyed that key"
-                .formatted(keys.formatKeyName(version)));
-    for (byte[] key : keys.readKeys(version)) {
-      try {
-        return JsonMapper.shared()
-            .readValue(
-                decryptObject(store, new StoredObject(MANIFEST_PREFIX + version, key)),
-                Manifest.class);
-      } catch (IOException wrongKey) {
-        failure = wrongKey;
+                .formatted(keys.formatKeyName(versions.getFirst())));
+    int highestKeyVersion = keys.findHighestVersion();
+    // Without a key as high, a backup that did not know these key directories may have committed.
+    for (int version : highestKeyVersion < versions.getFirst() ? List.<Integer>of() : versions) {
+      for (byte[] key : keys.readKeys(version)) {
+        try {
+          byte[] json = decryptObject(store, new StoredObject(MANIFEST_PREFIX + version, key));
+          return new Root(JsonMapper.shared().readValue(json, Manifest.class), key);
+        } catch (DamagedObjectException wrongKey) {
+          failure = wrongKey;
+        }
       }
     }
     throw failure;

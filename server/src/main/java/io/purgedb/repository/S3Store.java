@@ -2,20 +2,26 @@ package io.purgedb.repository;
 
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** Keeps the objects below a prefix of an S3-compatible bucket. */
@@ -23,11 +29,28 @@ final class S3Store implements ObjectStore {
   private static final Pattern URL =
       Pattern.compile("(https?://[\\w.:-]+)/([\\w.-]+)(?:/+(.*?))?/*");
 
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final Duration MIN_UPLOAD_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration MAX_UPLOAD_TIMEOUT = Duration.ofMinutes(16);
+
   private final S3Client client;
   private final String bucket;
   private final String prefix;
 
+  /** A socket has no write timeout. This one doubles when it expires, to fit a slow link. */
+  private volatile Duration uploadTimeout;
+
   S3Store(String url) throws IOException {
+    this(
+        url,
+        AwsCredentialsProviderChain.of(
+            EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create()),
+        MIN_UPLOAD_TIMEOUT);
+  }
+
+  S3Store(String url, AwsCredentialsProvider credentials, Duration uploadTimeout)
+      throws IOException {
+    this.uploadTimeout = uploadTimeout;
     Matcher matcher = URL.matcher(url);
     if (!matcher.matches()) {
       throw new IOException("a bucket must be named as s3:https://HOST/BUCKET/PREFIX");
@@ -40,36 +63,55 @@ final class S3Store implements ObjectStore {
             .endpointOverride(URI.create(matcher.group(1)))
             .forcePathStyle(true)
             .region(Region.of(System.getenv().getOrDefault("AWS_REGION", "us-east-1")))
-            .credentialsProvider(
-                AwsCredentialsProviderChain.of(
-                    EnvironmentVariableCredentialsProvider.create(),
-                    ProfileCredentialsProvider.create()))
+            .credentialsProvider(credentials)
             // Many compatible servers refuse trailing checksums. Each upload has a Content-MD5.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            // Unlike the JDK's client, this one can abort a write that is blocked in TLS.
+            .httpClientBuilder(Apache5HttpClient.builder())
             .build();
   }
 
   @Override
   public void writeObject(String name, byte[] bytes) throws IOException {
     String checksum = Md5Utils.md5AsBase64(bytes);
-    callServer(
-        "write " + name,
-        () ->
-            client.putObject(
-                request -> request.bucket(bucket).key(prefix + name).contentMD5(checksum),
-                RequestBody.fromBytes(bytes)));
+    callServer("write " + name, () -> uploadObject(name, bytes, checksum));
+  }
+
+  private PutObjectResponse uploadObject(String name, byte[] bytes, String checksum) {
+    Duration timeout = uploadTimeout;
+    try {
+      return client.putObject(
+          request ->
+              request
+                  .bucket(bucket)
+                  .key(prefix + name)
+                  .contentMD5(checksum)
+                  .overrideConfiguration(options -> options.apiCallTimeout(timeout)),
+          RequestBody.fromBytes(bytes));
+    } catch (ApiCallTimeoutException timedOut) {
+      if (timeout.compareTo(MAX_UPLOAD_TIMEOUT) >= 0) {
+        throw timedOut;
+      }
+      uploadTimeout = timeout.multipliedBy(2);
+      return uploadObject(name, bytes, checksum);
+    }
   }
 
   @Override
   public byte[] readRange(String name, int offset, int maxLength) throws IOException {
     String range = "bytes=" + offset + "-" + (offset + (maxLength - 1L));
-    return callServer(
-            "read " + name,
-            () ->
-                client.getObjectAsBytes(
-                    request -> request.bucket(bucket).key(prefix + name).range(range)))
-        .asByteArrayUnsafe();
+    try {
+      return client
+          .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name).range(range))
+          .asByteArrayUnsafe();
+    } catch (NoSuchKeyException _) {
+      throw DamagedObjectException.createMissing(name);
+    } catch (SdkException failure) {
+      if (failure instanceof S3Exception error && error.statusCode() == RANGE_NOT_SATISFIABLE) {
+        return new byte[0];
+      }
+      throw convertFailure("read " + name, failure);
+    }
   }
 
   @Override
@@ -103,9 +145,12 @@ final class S3Store implements ObjectStore {
     try {
       return call.get();
     } catch (SdkException failure) {
-      throw new IOException(
-          "cannot %s in the bucket %s: %s".formatted(action, bucket, failure.getMessage()),
-          failure);
+      throw convertFailure(action, failure);
     }
+  }
+
+  private IOException convertFailure(String action, SdkException failure) {
+    return new IOException(
+        "cannot %s in the bucket %s: %s".formatted(action, bucket, failure.getMessage()), failure);
   }
 }

@@ -1,26 +1,23 @@
 package io.purgedb.repository;
 
-import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
-import io.purgedb.repository.KeyTable.Extent;
 import io.purgedb.repository.KeyTable.Version;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the next {@link KeyTable} of one shard from the states that changed. Not thread-safe. */
@@ -32,28 +29,37 @@ public final class ShardUpdate implements AutoCloseable {
   }
 
   /**
-   * {@code purgedCount} is the number of versions whose keys the new table lacks because of purges.
+   * What the shards of one backup share.
+   *
+   * @param isFull whether the new backup has only the states that are added
+   * @param testsAllVersions whether the covers of earlier backups are applied again
+   * @param oldestBackupNumber the versions that only earlier backups have are omitted
+   * @param finishPurge maps a state and what a purge leaves of it to the state to store
    */
-  public record Result(
-      Manifest.Shard shard, Set<String> packNames, long documentCount, long purgedCount) {}
+  public record Plan(
+      boolean isFull,
+      boolean testsAllVersions,
+      int oldestBackupNumber,
+      BinaryOperator<Document> finishPurge,
+      PurgeReport report) {}
+
+  public record Result(Manifest.Shard shard, Set<String> packNames, long documentCount) {}
 
   private final Repository repository;
   private final Manifest.@Nullable StoredObject previousTable;
   private final int backupNumber;
-  private final boolean isFull;
+  private final Plan plan;
   private final Packs packs;
   private final List<Version> addedVersions = new ArrayList<>();
   private final Set<DocumentKey> changedKeys = new HashSet<>();
   private final Map<DocumentKey, Document> changedEntries = new LinkedHashMap<>();
-  private long purgedCount;
 
-  /** If {@code isFull}, the new backup has only the states that are added. */
   public ShardUpdate(
-      Repository repository, Manifest.@Nullable StoredObject previousTable, boolean isFull) {
+      Repository repository, Manifest.@Nullable StoredObject previousTable, Plan plan) {
     this.repository = repository;
     this.previousTable = previousTable;
-    this.isFull = isFull;
-    backupNumber = repository.getManifest().version() + 1;
+    this.plan = plan;
+    backupNumber = repository.getManifest().computeNextBackupNumber();
     packs = new Packs(repository.store);
   }
 
@@ -61,13 +67,13 @@ public final class ShardUpdate implements AutoCloseable {
   public void addState(Document state, ChunkSource chunks)
       throws IOException, InterruptedException {
     if (!state.leaves().isEmpty() && !HiddenIds.isHidden(state.id())) {
-      addedVersions.add(writeVersion(state.key(), state, backupNumber, Version.NO_END, chunks));
+      addedVersions.add(
+          packs.writeVersion(state.key(), state, backupNumber, Version.NO_END, chunks));
     }
-    if (!isFull) {
+    if (!plan.isFull) {
       changedKeys.add(state.key());
     }
-    for (Document entry :
-        StateScan.projectStates(List.of(state), StateScan.Scope.REGISTRY_AND_HIDDEN)) {
+    for (Document entry : projectEntries(state)) {
       changedEntries.merge(entry.key(), entry, Document::merge);
     }
   }
@@ -76,9 +82,9 @@ public final class ShardUpdate implements AutoCloseable {
    * Stores the table, without the purged versions and those that only expired backups have.
    *
    * @param position the position through which all changes were added
-   * @param rules the erasure rules, or null if they are those of the previous backup
+   * @param rules the erasure rules, or null if every version was tested against them
    */
-  public Result writeTable(ShardPosition position, @Nullable RuleSet rules, int oldestBackupNumber)
+  public Result writeTable(ShardPosition position, @Nullable RuleSet rules)
       throws IOException, InterruptedException {
     packs.flushPack();
     KeyTable previous =
@@ -86,42 +92,45 @@ public final class ShardUpdate implements AutoCloseable {
             ? new KeyTable(List.of(), List.of())
             : repository.readTable(previousTable);
     Map<DocumentKey, Document> registry = new LinkedHashMap<>();
-    Map<DocumentKey, Document> newPurges = mergeRegistry(previous.registry(), registry);
-    List<Version> candidates = new ArrayList<>();
-    for (Version version : previous.versions()) {
-      boolean isReplaced =
-          version.isCurrent() && (isFull || changedKeys.contains(version.documentKey()));
-      candidates.add(isReplaced ? version.withEnd(backupNumber) : version);
+    Set<DocumentKey> purgedKeys = mergeRegistry(previous.registry(), registry);
+    List<Version> candidates = listCandidates(previous);
+    Map<DocumentKey, Integer> currentCounts = new HashMap<>();
+    candidates.stream()
+        .filter(Version::isCurrent)
+        .forEach(version -> currentCounts.merge(version.documentKey(), 1, Integer::sum));
+    Map<DocumentKey, Document> purges = new HashMap<>(registry);
+    for (Version version : candidates) {
+      if (version.isCurrent() && (plan.testsAllVersions || version.firstBackup() == backupNumber)) {
+        checkServedVersion(version, registry, purges);
+      }
     }
-    candidates.removeIf(version -> version.endBackup() <= oldestBackupNumber);
-    candidates.addAll(addedVersions);
+    VersionPurger purger = new VersionPurger(packs, plan.report, plan.finishPurge);
     List<Version> versions = new ArrayList<>();
     for (Version version : candidates) {
-      // A version that was current until now may have been retained as unresolved.
-      Map<DocumentKey, Document> entries =
-          version.endBackup() == backupNumber ? registry : newPurges;
-      // The cluster has applied the rules to the current versions.
-      Version remainder =
-          removePurgedLeaves(
-              version, entries.get(version.documentKey()), version.isCurrent() ? null : rules);
+      DocumentKey key = version.documentKey();
+      Version remainder = version;
+      if (!version.isCurrent()) {
+        // A version that was current until now may have been retained as unresolved.
+        boolean needsEntry =
+            plan.testsAllVersions
+                || purgedKeys.contains(key)
+                || version.endBackup() == backupNumber;
+        remainder = purger.purgeVersion(version, needsEntry ? purges.get(key) : null, rules);
+      } else if (currentCounts.getOrDefault(key, 0) > 1) {
+        // The cluster has applied its covers and rules to only the newest state of the key.
+        remainder = purger.purgeVersion(version, changedEntries.get(key), rules);
+      }
       if (remainder != null) {
         versions.add(remainder);
       }
     }
     packs.flushPack();
-    Manifest.StoredObject table =
-        repository.writeObject(
-            new KeyTable(versions, List.copyOf(registry.values())).encodeTable());
+    KeyTable table = new KeyTable(versions, List.copyOf(registry.values()));
     return new Result(
-        new Manifest.Shard(table, position.issuer(), position.sequences()),
-        versions.stream()
-            .flatMap(version -> version.extents().stream())
-            .map(Extent::packId)
-            .distinct()
-            .map(Packs::formatName)
-            .collect(Collectors.toSet()),
-        versions.stream().filter(Version::isCurrent).count(),
-        purgedCount);
+        new Manifest.Shard(
+            repository.writeObject(table.encodeTable()), position.issuer(), position.sequences()),
+        table.collectPackNames(),
+        currentCounts.size());
   }
 
   @Override
@@ -129,15 +138,32 @@ public final class ShardUpdate implements AutoCloseable {
     packs.close();
   }
 
-  /** Fills {@code registry}, and returns those of its entries that have new covers. */
-  private Map<DocumentKey, Document> mergeRegistry(
+  private static List<Document> projectEntries(Document state) {
+    return StateScan.projectStates(List.of(state), StateScan.Scope.REGISTRY_AND_HIDDEN);
+  }
+
+  /** Returns the versions of the remaining backups, the new one included. */
+  private List<Version> listCandidates(KeyTable previous) {
+    List<Version> candidates = new ArrayList<>();
+    for (Version version : previous.versions()) {
+      boolean isReplaced =
+          version.isCurrent() && (plan.isFull || changedKeys.contains(version.documentKey()));
+      candidates.add(isReplaced ? version.withEnd(backupNumber) : version);
+    }
+    candidates.removeIf(version -> version.endBackup() <= plan.oldestBackupNumber);
+    candidates.addAll(addedVersions);
+    return candidates;
+  }
+
+  /** Fills {@code registry}, and returns the keys of those of its entries that have new covers. */
+  private Set<DocumentKey> mergeRegistry(
       List<Document> previousEntries, Map<DocumentKey, Document> registry) {
     for (Document entry : previousEntries) {
-      if (!isFull || entry.leaves().isEmpty() || RegistryRecords.isPermanent(entry)) {
+      if (!plan.isFull || entry.leaves().isEmpty() || RegistryRecords.isPermanent(entry)) {
         registry.put(entry.key(), entry);
       }
     }
-    Map<DocumentKey, Document> newPurges = new HashMap<>();
+    Set<DocumentKey> purgedKeys = new HashSet<>();
     for (Document entry : changedEntries.values()) {
       Document previous = registry.get(entry.key());
       Document merged =
@@ -146,65 +172,42 @@ public final class ShardUpdate implements AutoCloseable {
               : entry;
       registry.put(entry.key(), merged);
       if (previous == null || !merged.covers().equals(previous.covers())) {
-        newPurges.put(entry.key(), merged);
+        purgedKeys.add(entry.key());
       }
     }
-    return newPurges;
+    return purgedKeys;
   }
 
-  /** Returns what remains of {@code version}, under a new key if it lost a leaf. */
-  private @Nullable Version removePurgedLeaves(
-      Version version, @Nullable Document entry, @Nullable RuleSet rules)
-      throws IOException, InterruptedException {
-    if (entry == null && rules == null) {
-      return version;
+  /**
+   * Reports a current version that a restore would silently omit, because {@code registry} has a
+   * purge that the source lacks. Then {@code purges} gets only the source's covers of that key.
+   */
+  private void checkServedVersion(
+      Version version, Map<DocumentKey, Document> registry, Map<DocumentKey, Document> purges)
+      throws IOException {
+    DocumentKey key = version.documentKey();
+    Document entry = registry.get(key);
+    Document changedEntry = changedEntries.get(key);
+    if (entry == null || (changedEntry != null && entry.covers().equals(changedEntry.covers()))) {
+      return;
     }
-    Document state = packs.readState(version);
-    if (rules != null
-        && state.leaves().stream()
-            .anyMatch(leaf -> !rules.findViolatedRules(state.id(), leaf).isEmpty())) {
-      purgedCount++;
-      return null;
+    try {
+      Document state = packs.readState(version);
+      Document sourceEntry =
+          changedEntry != null ? changedEntry : RestoreMerge.createRegistryEntry(state);
+      if (countUnpurgedLeaves(state, entry) < countUnpurgedLeaves(state, sourceEntry)) {
+        Document ownPurges = sourceEntry.covers().isEmpty() ? null : sourceEntry;
+        purges.compute(key, (_, _) -> ownPurges);
+        if (plan.report.resolveForeignPurge(state)) {
+          registry.compute(key, (_, _) -> ownPurges);
+        }
+      }
+    } catch (DamagedObjectException damage) {
+      plan.report.resolveDamage(version, damage);
     }
-    if (entry == null) {
-      return version;
-    }
-    RestoreMerge merge = RestoreMerge.mergeStates(entry, state);
-    // The database serves a current version, so a restore must be able to report it as unresolved.
-    if (merge.state().leaves().size() == state.leaves().size()
-        || (version.isCurrent() && merge.outcome() != RestoreMerge.Outcome.CLEAN)) {
-      return version;
-    }
-    purgedCount++;
-    if (merge.state().leaves().isEmpty()) {
-      return null;
-    }
-    long[] chunkIds = listChunkIds(state);
-    return writeVersion(
-        version.documentKey(),
-        merge.state(),
-        version.firstBackup(),
-        version.endBackup(),
-        (_, id) ->
-            packs.readBlock(
-                version.key(), version.extents().get(1 + Arrays.binarySearch(chunkIds, id))));
   }
 
-  private Version writeVersion(
-      DocumentKey documentKey, Document state, int firstBackup, int endBackup, ChunkSource chunks)
-      throws IOException, InterruptedException {
-    byte[] key = packs.createKey();
-    List<Extent> extents = new ArrayList<>(List.of(packs.writeState(key, state)));
-    for (long chunkId : listChunkIds(state)) {
-      extents.add(packs.writeBlock(key, chunks.readChunk(state, chunkId)));
-    }
-    return new Version(documentKey, firstBackup, endBackup, key, List.copyOf(extents));
-  }
-
-  /** Returns the ids in the order of their extents. */
-  private static long[] listChunkIds(Document state) {
-    long[] ids = Chunks.collectIds(state).toLongArray();
-    Arrays.sort(ids);
-    return ids;
+  private static int countUnpurgedLeaves(Document state, Document entry) {
+    return VersionPurger.listUnpurgedLeaves(state, RestoreMerge.mergeStates(entry, state)).size();
   }
 }

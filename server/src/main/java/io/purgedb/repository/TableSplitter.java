@@ -15,10 +15,10 @@ public final class TableSplitter {
 
   /**
    * Stores the tables of the children of one shard, and returns them in order. It decrypts every
-   * version in a backup from {@code oldestBackupNumber} on, because only the id selects a child.
+   * version of the remaining backups, because only the id selects a child.
    */
   public static List<Manifest.StoredObject> splitTable(
-      Repository repository, int shardIndex, ShardSplit split, int oldestBackupNumber)
+      Repository repository, int shardIndex, ShardSplit split, ShardUpdate.Plan plan)
       throws IOException {
     int childCount = split.newShardCount() / split.shardCount();
     List<KeyTable> children = new ArrayList<>();
@@ -32,10 +32,13 @@ public final class TableSplitter {
     for (Document entry : split.convertStates(table.registry())) {
       selectChild.apply(entry.key()).registry().add(entry);
     }
-    int nextBackupNumber = repository.getManifest().version() + 1;
+    int nextBackupNumber = repository.getManifest().computeNextBackupNumber();
     try (Packs packs = new Packs(repository.store)) {
       for (Version version : table.versions()) {
-        if (Math.min(version.endBackup(), nextBackupNumber) > oldestBackupNumber) {
+        if (Math.min(version.endBackup(), nextBackupNumber) <= plan.oldestBackupNumber()) {
+          continue;
+        }
+        try {
           DocumentKey key = split.convertState(packs.readState(version)).getFirst().key();
           selectChild
               .apply(key)
@@ -47,6 +50,16 @@ public final class TableSplitter {
                       version.endBackup(),
                       version.key(),
                       version.extents()));
+        } catch (DamagedObjectException damage) {
+          // The backup after a reshard is full, so it does not need the version.
+          if (!plan.report()
+              .resolveDamage(
+                  version.withEnd(Math.min(version.endBackup(), nextBackupNumber)), damage)) {
+            throw new IOException(
+                damage.getMessage()
+                    + ", and the new shard count needs the ids of its versions; replace it from a copy, or add --drop-unresolved to destroy them",
+                damage);
+          }
         }
       }
     }

@@ -5,7 +5,6 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.http.Access;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
@@ -29,8 +28,6 @@ public final class ComplianceRoutes {
   private static final String BACKUP_PROPERTY = "_last_backup";
   private static final String REGISTRY_EXPORT_PROPERTY = "_last_registry_export";
 
-  private static final String REPOSITORY_PATH = "/{db}/_backup/repository";
-
   private final MetadataService metadata;
 
   public ComplianceRoutes(MetadataService metadata) {
@@ -39,20 +36,7 @@ public final class ComplianceRoutes {
 
   public void addTo(RouteTable routes) {
     routes.add(HttpMethod.PUT, "/{db}/_backup/completion", Access.BACKUP, this::recordBackup);
-    routes.add(
-        HttpMethod.PUT,
-        REPOSITORY_PATH,
-        Access.BACKUP,
-        request ->
-            setRepositoryTime(
-                request,
-                Long.toString(
-                    request.getParameters().getLong("time", 0, 0, Instant.MAX.getEpochSecond()))));
-    routes.add(
-        HttpMethod.DELETE,
-        REPOSITORY_PATH,
-        Access.SERVER_ADMIN,
-        request -> setRepositoryTime(request, null));
+    new RepositoryRoutes(metadata).addTo(routes);
     routes.add(
         HttpMethod.GET,
         "/_cluster/compliance",
@@ -73,22 +57,9 @@ public final class ComplianceRoutes {
         new MetadataCommand.SetDatabaseProperty(
             databaseId,
             parameters.getBoolean("registry", false) ? REGISTRY_EXPORT_PROPERTY : BACKUP_PROPERTY,
-            Long.toString(parameters.getLong("time", 0, 0, Long.MAX_VALUE)));
+            RepositoryRoutes.parseTime(request));
     return metadata
         .submit(new MetadataCommand.Conditional(MetadataCommand.Conditional.ANY_VERSION, change))
-        .thenApply(_ -> Response.createOk(200));
-  }
-
-  private CompletableFuture<Response> setRepositoryTime(
-      Request request, @Nullable String epochSecond) {
-    String location = request.getParameters().findString("location");
-    if (location == null) {
-      throw DatabaseException.createBadRequest("The parameter `location` is required.");
-    }
-    return metadata
-        .submit(
-            new MetadataCommand.SetDatabaseProperty(
-                request.getDatabase().id(), RepositoryProperties.PREFIX + location, epochSecond))
         .thenApply(_ -> Response.createOk(200));
   }
 

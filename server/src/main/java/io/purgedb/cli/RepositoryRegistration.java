@@ -1,0 +1,45 @@
+package io.purgedb.cli;
+
+import io.purgedb.cluster.RepositoryProperties;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.http.erasure.RepositoryRoutes;
+import io.purgedb.repository.Manifest;
+import java.io.IOException;
+import java.time.Instant;
+
+/** The entry by which the receipts of {@code database} list the repository {@code id}. */
+record RepositoryRegistration(ApiClient client, String database, String location, String id) {
+  /** Returns the time that receipts report for {@code manifest}, which must have a backup. */
+  static Instant getPurgedThrough(Manifest manifest) {
+    Manifest.Status status = manifest.status();
+    return status == null
+        ? RepositoryCommand.decodeHeader(manifest.backups().getLast()).time()
+        : Instant.ofEpochSecond(status.purgedThrough());
+  }
+
+  RepositoryRoutes.Listing readListing() throws IOException, InterruptedException {
+    return AdminJson.MAPPER.readValue(
+        Retries.callWithRetries(() -> client.sendBytes("GET", getPath(), new byte[0])),
+        RepositoryRoutes.Listing.class);
+  }
+
+  /** Returns whether {@code listing} has the entry that a backup of release 0.5.0 has left. */
+  boolean hasEntryWithoutId(RepositoryRoutes.Listing listing) {
+    return listing.repositories().stream()
+        .filter(listed -> listed.id() == null)
+        .map(RepositoryProperties.Repository::location)
+        .anyMatch(location::equals);
+  }
+
+  /** Makes receipts say that the repository has the purges before {@code purgedThrough}. */
+  void saveEntry(Instant purgedThrough) throws IOException, InterruptedException {
+    String query =
+        "?id=%s&time=%d&location=%s"
+            .formatted(id, purgedThrough.getEpochSecond(), ApiClient.encodeComponent(location));
+    Retries.callWithRetries(() -> client.sendBytes("PUT", getPath() + query, new byte[0]));
+  }
+
+  private String getPath() {
+    return "/" + ApiClient.encodeComponent(database) + "/_backup/repository";
+  }
+}

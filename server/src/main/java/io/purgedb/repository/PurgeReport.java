@@ -1,0 +1,95 @@
+package io.purgedb.repository;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.model.Document;
+import io.purgedb.repository.KeyTable.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Decides, by the operator's options, about the versions to which a purge only may apply, and
+ * collects what one backup has purged and left unresolved. Thread-safe.
+ */
+public final class PurgeReport {
+  private final Set<String> keepIds;
+  private final boolean dropsUnresolved;
+  private final boolean discardsForeignPurges;
+  private final SortedSet<String> ambiguousIds = new TreeSet<>();
+  private final SortedSet<String> foreignIds = new TreeSet<>();
+  private final SortedSet<String> damageMessages = new TreeSet<>();
+  private final List<Version> damagedVersions = new ArrayList<>();
+  private long purgedCount;
+
+  public PurgeReport(Set<String> keepIds, boolean dropsUnresolved, boolean discardsForeignPurges) {
+    this.keepIds = keepIds;
+    this.dropsUnresolved = dropsUnresolved;
+    this.discardsForeignPurges = discardsForeignPurges;
+  }
+
+  /** Returns the number of versions whose keys the new tables lack because of purges. */
+  public synchronized long getPurgedCount() {
+    return purgedCount;
+  }
+
+  /** Returns the documents with a retained earlier version to which a purge may apply. */
+  public synchronized List<String> listAmbiguousIds() {
+    return List.copyOf(ambiguousIds);
+  }
+
+  /** Returns the documents that the source serves, although the repository has their purge. */
+  public synchronized List<String> listForeignIds() {
+    return List.copyOf(foreignIds);
+  }
+
+  public synchronized List<String> listDamageMessages() {
+    return List.copyOf(damageMessages);
+  }
+
+  /** Returns the number of versions of a backup that had to be tested, and were unreadable. */
+  public synchronized long countDamagedVersions(int backupNumber) {
+    return damagedVersions.stream().filter(version -> version.isInBackup(backupNumber)).count();
+  }
+
+  public synchronized boolean hasUnresolvedVersions() {
+    return !ambiguousIds.isEmpty()
+        || !foreignIds.isEmpty()
+        || !damagedVersions.stream().allMatch(this::isDropped);
+  }
+
+  synchronized void addPurgedVersion() {
+    purgedCount++;
+  }
+
+  /** Returns whether the leaves of {@code state} that may be purged are destroyed. */
+  synchronized boolean resolveAmbiguity(Document state) {
+    String id = new String(state.id(), UTF_8);
+    if (!keepIds.contains(id) && !dropsUnresolved) {
+      ambiguousIds.add(id);
+    }
+    return dropsUnresolved && !keepIds.contains(id);
+  }
+
+  /** Returns whether the repository forgets the purges of {@code state} that its source lacks. */
+  synchronized boolean resolveForeignPurge(Document state) {
+    if (!discardsForeignPurges) {
+      foreignIds.add(new String(state.id(), UTF_8));
+    }
+    return discardsForeignPurges;
+  }
+
+  /** Returns whether the unreadable {@code version} is destroyed. */
+  synchronized boolean resolveDamage(Version version, DamagedObjectException damage) {
+    damagedVersions.add(version);
+    damageMessages.add(String.valueOf(damage.getMessage()));
+    return isDropped(version);
+  }
+
+  /** Later backups would silently lack a current version. */
+  private boolean isDropped(Version damaged) {
+    return dropsUnresolved && !damaged.isCurrent();
+  }
+}
