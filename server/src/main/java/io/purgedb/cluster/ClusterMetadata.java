@@ -116,11 +116,20 @@ public record ClusterMetadata(
   /**
    * Returns a decimal number that changes whenever the database is created again, promoted or
    * restored, even in another cluster. A replicator compares it between checkpoints.
+   *
+   * @param database may precede a promotion, which keeps its id, as that of a long job does
    */
   public String computeInstanceStartTime(DatabaseInfo database) {
-    String promotion = database.properties().get(LinkRules.PROMOTION_VERSION_PROPERTY);
-    long startVersion = promotion == null ? database.id() : Long.parseLong(promotion);
+    long startVersion =
+        Math.max(
+            getStartVersion(database),
+            getStartVersion(findDatabase(database.id()).orElse(database)));
     return Long.toString((Integer.toUnsignedLong(clusterId.hashCode()) << 20) + startVersion);
+  }
+
+  private static long getStartVersion(DatabaseInfo database) {
+    String promotion = database.properties().get(LinkRules.PROMOTION_VERSION_PROPERTY);
+    return promotion == null ? database.id() : Long.parseLong(promotion);
   }
 
   public List<NodeInfo> getActiveNodes() {
