@@ -45,8 +45,16 @@ final class AccessLogCommand implements Callable<Integer> {
     try (ApiClient client = connection.createClient();
         TaskPool pool = new TaskPool()) {
       String path = "/" + ApiClient.encodeComponent(database) + "/_access_log";
-      if (!client.getJson(path).required("enabled").booleanValue()) {
+      JsonNode setting = client.getJson(path);
+      if (!setting.required("enabled").booleanValue()) {
         System.err.println("purgedb: the access log of this database is off");
+      }
+      if (setting.has("has_peer_entries")) {
+        System.err.println(
+            "purgedb: the peer cluster has the entries of the time when it served this database; run the command there too");
+      }
+      for (JsonNode nodeId : setting.path("former_disk_nodes")) {
+        System.out.printf("{\"former_disk_node\":%d,\"event\":\"gap\"}%n", nodeId.intValue());
       }
       List<CompletableFuture<Boolean>> searches = new ArrayList<>();
       for (JsonNode node : client.getJson("/_cluster/nodes").required("nodes")) {

@@ -38,7 +38,10 @@ final class ReshardCommand implements Callable<Integer> {
                   .required(name)
                   .asLong());
       try {
-        job.waitWhileInPhase(RestorePhase.RESHARDING, RestorePhase.FINISHING_RESHARD);
+        job.waitWhileInPhase(
+            RestorePhase.RESHARDING,
+            RestorePhase.FINISHING_RESHARD,
+            RestorePhase.PUBLISHING_RESHARD);
       } catch (ApiException failure) {
         if (failure.getStatus() == 409) {
           job.sendRequest("abort");

@@ -133,7 +133,8 @@ final class RestoreUpload {
   private void finishRestore(RestoreClient restore) throws IOException, InterruptedException {
     isUploaded = true;
     restore.sendRequest("finish");
-    restore.waitWhileInPhase(RestorePhase.FREEZING, RestorePhase.COMPLETING);
+    restore.waitWhileInPhase(
+        RestorePhase.FREEZING, RestorePhase.COMPLETING, RestorePhase.PUBLISHING);
     needsAbort = false;
     restore.sendRequest("confirm");
   }

@@ -9,6 +9,7 @@ import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.HoldSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
  * @param generations for each shard, the number of changes of its placement
  * @param moves the moves in progress, by shard index; their sources and targets hold data too
  * @param revsLimit the number of revisions that a leaf's history retains at least
- * @param properties JSON values by name, such as the security object
+ * @param properties JSON values by name; see {@link DatabaseProperty}
  */
 public record DatabaseInfo(
     long id,
@@ -66,6 +67,11 @@ public record DatabaseInfo(
     return name.substring(getState().getNamePrefix().length());
   }
 
+  /** Returns whether this database and one with these values may hold the same records. */
+  public boolean hasNameOrKey(String publicName, byte[] otherHashKey) {
+    return getPublicName().equals(publicName) || Arrays.equals(hashKey, otherHashKey);
+  }
+
   /**
    * Returns the id of the database's timeline, which differs for each creation and each restore. It
    * is never 0 or 1.
@@ -91,6 +97,20 @@ public record DatabaseInfo(
         newIndexes,
         newProperties,
         newLifecycle);
+  }
+
+  DatabaseInfo withRevsLimit(int newRevsLimit) {
+    return new DatabaseInfo(
+        id,
+        name,
+        hashKey,
+        placement,
+        generations,
+        moves,
+        newRevsLimit,
+        indexes,
+        properties,
+        lifecycle);
   }
 
   public int getShardCount() {

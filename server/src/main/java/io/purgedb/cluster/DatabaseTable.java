@@ -41,6 +41,7 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
   private final Map<Integer, Integer> copyCountsByNodeId = new HashMap<>();
   private int sizeBytes;
   private int accessLogCount;
+  private int closedCount;
   private long digest;
   private volatile @Nullable List<DatabaseInfo> linkedDatabases;
 
@@ -99,6 +100,10 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
 
   public boolean hasAccessLog() {
     return accessLogCount > 0;
+  }
+
+  boolean hasClosedDatabase() {
+    return closedCount > 0;
   }
 
   /** Returns the databases that do not serve. Their names start with an underscore. */
@@ -199,6 +204,7 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
     next.copyCountsByNodeId.putAll(copyCountsByNodeId);
     next.sizeBytes = sizeBytes;
     next.accessLogCount = accessLogCount;
+    next.closedCount = closedCount;
     next.digest = digest;
     next.addToTotals(changedRow, sign);
     return next;
@@ -207,6 +213,7 @@ public final class DatabaseTable extends AbstractMap<String, DatabaseInfo> {
   private void addToTotals(Row row, int sign) {
     sizeBytes += sign * row.bytes.length;
     accessLogCount += row.database.hasAccessLog() ? sign : 0;
+    closedCount += row.database.lifecycle().closesReplacedDatabase() ? sign : 0;
     digest += sign * row.digest;
     for (List<Integer> nodeIds : row.database.placement()) {
       nodeIds.forEach(nodeId -> copyCountsByNodeId.merge(nodeId, sign, Integer::sum));

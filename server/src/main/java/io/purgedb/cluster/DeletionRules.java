@@ -2,7 +2,9 @@ package io.purgedb.cluster;
 
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The database is renamed to {@code _deleting/<name>}, and refuses edits.
  *   <li>If it has purges, they are copied to {@code _deleted/<name>}, the <em>retained
  *       registry</em>: a new database with the same hash key and shard count.
- *   <li>{@code _deleting/<name>} is dropped.
+ *   <li>{@code _deleting/<name>} is dropped. If only {@link PropertyTransfer#DELETION} has
+ *       something to retain, that creates an <em>empty</em> registry, which restricts no successor.
  *   <li>A creation of {@code <name>} renames the retained registry, and a restore absorbs it.
  * </ol>
  */
@@ -41,11 +44,36 @@ public final class DeletionRules {
     return listByKey(state, hashKey).stream().filter(DeletionRules::isDeleting).toList();
   }
 
-  /** Returns the retained registries that have {@code hashKey}. */
+  /** Returns the retained registries that have {@code hashKey} and are not empty. */
   public static List<DatabaseInfo> listRetained(ClusterMetadata state, byte[] hashKey) {
     return listByKey(state, hashKey).stream()
-        .filter(each -> each.getState() instanceof DatabaseState.Retained)
+        .filter(each -> each.getState() instanceof DatabaseState.Retained && !isEmptyRegistry(each))
         .toList();
+  }
+
+  public static boolean isEmptyRegistry(DatabaseInfo retained) {
+    return retained.properties().containsKey(DatabaseProperty.EMPTY_REGISTRY.getPropertyName());
+  }
+
+  /** Returns {@code properties} with those that a restore inherits from deleted databases. */
+  static Map<String, String> inheritProperties(
+      ClusterMetadata state, String name, byte[] hashKey, Map<String, String> properties) {
+    Map<String, String> merged = Collections.unmodifiableMap(new TreeMap<>(properties));
+    for (DatabaseInfo hidden : state.databases().listHidden()) {
+      if (hidden.getState() instanceof DatabaseState.Retained
+          && hidden.hasNameOrKey(name, hashKey)) {
+        merged = PropertyTransfer.DELETION.mergeProperties(merged, hidden.properties());
+      }
+    }
+    return merged;
+  }
+
+  /** Throws status 403 or 409 if {@code database} serves, and has a legal hold or a standby. */
+  static void checkRemovable(DatabaseInfo database) {
+    LegalHoldRules.checkDeletable(database);
+    if (database.getState().isServing()) {
+      LinkRules.checkNotLinked(database);
+    }
   }
 
   /**
@@ -70,44 +98,82 @@ public final class DeletionRules {
     if (database == null) {
       throw DatabaseException.createDatabaseNotFound();
     }
-    LegalHoldRules.checkDeletable(database);
-    LinkRules.checkNotLinked(database);
+    checkRemovable(database);
     return renameDatabase(state, database, new DatabaseState.Deleting());
   }
 
   static DatabaseInfo getOrCreateRetained(ClusterMetadata state, long deletingId) {
     DatabaseInfo deleting = MetadataRules.getDatabase(state, deletingId);
     DatabaseInfo retained = findRetained(state, deleting.getPublicName());
-    return retained != null
-        ? retained
-        : MetadataRules.placeDatabase(
-            state,
-            deleting.getPublicName(),
-            deleting.getShardCount(),
-            deleting.hashKey(),
-            MetadataRules.DEFAULT_REVS_LIMIT,
-            Map.of(),
-            deleting.lifecycle().withoutOrigin(new DatabaseState.Retained(false)));
+    return retained != null ? retained : placeRetained(state, deleting, Map.of());
   }
 
-  /** Returns the databases after {@code retained} has become the new, empty database. */
-  static Map<String, DatabaseInfo> inheritRegistry(
+  /** Returns the databases after {@code deleting} is dropped. */
+  static DatabaseTable finishDeletion(ClusterMetadata state, DatabaseInfo deleting) {
+    DatabaseTable remaining = state.databases().withoutName(deleting.name());
+    return selectRetainedProperties(state, deleting).isEmpty()
+            || findRetained(state, deleting.getPublicName()) != null
+        ? remaining
+        : remaining.withDatabase(
+            placeRetained(
+                state,
+                deleting,
+                Map.of(DatabaseProperty.EMPTY_REGISTRY.getPropertyName(), "true")));
+  }
+
+  private static DatabaseInfo placeRetained(
+      ClusterMetadata state, DatabaseInfo deleting, Map<String, String> ownProperties) {
+    return MetadataRules.placeDatabase(
+        state,
+        deleting.getPublicName(),
+        deleting.getShardCount(),
+        deleting.hashKey(),
+        MetadataRules.DEFAULT_REVS_LIMIT,
+        PropertyTransfer.DELETION.mergeProperties(
+            ownProperties, selectRetainedProperties(state, deleting)),
+        deleting.lifecycle().withoutOrigin(new DatabaseState.Retained(false)));
+  }
+
+  private static Map<String, String> selectRetainedProperties(
+      ClusterMetadata state, DatabaseInfo database) {
+    return state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+        ? PropertyTransfer.DELETION.selectProperties(database.properties())
+        : Map.of();
+  }
+
+  /**
+   * Returns whether {@code retained} becomes the database that {@code command} creates. Throws
+   * status 409 if it cannot, unless it is empty.
+   */
+  static boolean inheritsRegistry(
+      ClusterMetadata state, DatabaseInfo retained, MetadataCommand.CreateDatabase command) {
+    String cause = findInheritanceConflict(state, retained, command);
+    if (cause != null && !isEmptyRegistry(retained)) {
+      throw createConflict(command.name(), cause);
+    }
+    return cause == null;
+  }
+
+  private static @Nullable String findInheritanceConflict(
       ClusterMetadata state, DatabaseInfo retained, MetadataCommand.CreateDatabase command) {
     if (command.shardCount() != retained.getShardCount()) {
-      throw createConflict(command.name(), "it needs q=" + retained.getShardCount());
+      return "it needs q=" + retained.getShardCount();
     }
     if (command.isPartitioned() != retained.isPartitioned()) {
-      throw createConflict(command.name(), "it needs partitioned=" + retained.isPartitioned());
+      return "it needs partitioned=" + retained.isPartitioned();
     }
     for (DatabaseInfo other : listByKey(state, retained.hashKey())) {
       if (!(other.getState() instanceof DatabaseState.Retained)) {
-        throw createConflict(command.name(), "its backup was restored as `" + other.name() + "`");
+        return "its backup was restored as `" + other.name() + "`";
       }
     }
-    if (retained.getState().equals(new DatabaseState.Retained(true))) {
-      throw createConflict(
-          command.name(), "it lacks the purges of lost disks until `restore --registry` succeeds");
-    }
+    return retained.getState().equals(new DatabaseState.Retained(true))
+        ? "it lacks the purges of lost disks until `restore --registry` succeeds"
+        : null;
+  }
+
+  /** Returns the databases after {@code retained} has become the new, empty database. */
+  static Map<String, DatabaseInfo> inheritRegistry(ClusterMetadata state, DatabaseInfo retained) {
     return renameDatabase(state, retained, new DatabaseState.Serving());
   }
 
@@ -126,7 +192,9 @@ public final class DeletionRules {
     listDeleting(state, hashKey)
         .forEach(deleting -> checkNotDeleting(state, deleting.getPublicName()));
     DatabaseInfo retained = findRetained(state, name);
-    if (retained != null && !Arrays.equals(retained.hashKey(), hashKey)) {
+    if (retained != null
+        && !isEmptyRegistry(retained)
+        && !Arrays.equals(retained.hashKey(), hashKey)) {
       throw createConflict(name, "the backup has another hash key");
     }
   }
@@ -137,13 +205,16 @@ public final class DeletionRules {
         .toList();
   }
 
-  /** Also drops the indexes and the settings. */
+  /** Also drops the indexes, and the properties that no deletion retains. */
   private static Map<String, DatabaseInfo> renameDatabase(
       ClusterMetadata state, DatabaseInfo database, DatabaseState next) {
     Map<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     databases.remove(database.name());
     DatabaseInfo renamed =
-        database.withLifecycle(database.lifecycle().withoutOrigin(next), List.of(), Map.of());
+        database.withLifecycle(
+            database.lifecycle().withoutOrigin(next),
+            List.of(),
+            selectRetainedProperties(state, database));
     databases.put(renamed.name(), renamed);
     return databases;
   }

@@ -31,13 +31,6 @@ public final class LegalHoldRules {
     return holds;
   }
 
-  /** Replaces the holds in {@code properties} by those in {@code source}. */
-  public static void replaceHolds(Map<String, String> properties, Map<String, String> source) {
-    properties.keySet().removeIf(name -> name.startsWith(PROPERTY_PREFIX));
-    properties.putAll(selectHolds(source));
-    properties.compute(VERSION_PROPERTY, (name, _) -> source.get(name));
-  }
-
   static boolean changesHold(MetadataCommand.SetDatabaseProperty command) {
     return command.name().startsWith(PROPERTY_PREFIX);
   }

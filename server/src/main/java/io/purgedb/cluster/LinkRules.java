@@ -5,8 +5,8 @@ import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Routing;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +28,7 @@ public final class LinkRules {
 
   /** Returns whether a standby follows its primary's property {@code name}. */
   public static boolean isMirrored(String name) {
-    return RestoreRules.SETTINGS.contains(name)
-        || name.startsWith(LegalHoldRules.PROPERTY_PREFIX)
-        || name.startsWith(RepositoryProperties.PREFIX)
-        || name.equals(DETACHED_PEER_PROPERTY);
+    return PropertyTransfer.STANDBY.copiesProperty(name);
   }
 
   public static List<DatabaseInfo> listLinkedDatabases(ClusterMetadata state) {
@@ -78,8 +75,7 @@ public final class LinkRules {
       if (other.getState().equals(link)) {
         return other;
       }
-      if (other.getPublicName().equals(command.name())
-          || Arrays.equals(other.hashKey(), command.hashKey())) {
+      if (other.hasNameOrKey(command.name(), command.hashKey())) {
         throw DatabaseException.createConflict(
             "The standby cluster has the database `%s`, with the same name or hash key."
                 .formatted(other.name()));
@@ -106,6 +102,13 @@ public final class LinkRules {
     Map<String, String> properties = new TreeMap<>(database.properties());
     if (command.state().isServing() && !current.isServing()) {
       properties.put(PROMOTION_VERSION_PROPERTY, Long.toString(state.version() + 1));
+    }
+    // A consumer cannot read a standby, and would miss the purges of the other cluster.
+    if (command.state().isServing() != current.isServing()
+        && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      properties
+          .keySet()
+          .removeIf(name -> DatabaseProperty.findByName(name) == DatabaseProperty.CONSUMER);
     }
     return database.withLifecycle(
         database.lifecycle().withState(command.state(), state.version() + 1),

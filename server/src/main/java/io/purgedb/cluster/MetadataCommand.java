@@ -99,7 +99,10 @@ public sealed interface MetadataCommand {
     public static final long ANY_VERSION = -1;
   }
 
-  /** Drops a database at once, with its purge registry. */
+  /**
+   * Drops a database at once, with its purge registry. Submit {@link BeginDeletion} first if it
+   * serves, or a split can leave it serving beside a successor.
+   */
   record DeleteDatabase(String name) implements MetadataCommand {}
 
   /** Sets {@link DatabaseInfo#revsLimit}. */

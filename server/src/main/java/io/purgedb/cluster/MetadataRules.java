@@ -42,8 +42,7 @@ final class MetadataRules {
   /** An index id is the version that created it times this limit, plus its index in the command. */
   private static final int MAX_INDEX_COUNT = 1000;
 
-  /** The database property that holds the version of the last {@link SetIndexes}. */
-  private static final String INDEXES_VERSION = "_indexes_version";
+  private static final String INDEXES_VERSION = DatabaseProperty.INDEXES_VERSION.getPropertyName();
 
   private static final Pattern DATABASE_NAME =
       Pattern.compile("[a-z][a-z0-9_$()+/-]*|_users|_replicator|_global_changes");
@@ -142,7 +141,11 @@ final class MetadataRules {
         if (database == null) {
           throw createNoDatabaseError();
         }
-        LegalHoldRules.checkDeletable(database);
+        if (state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+          DeletionRules.checkRemovable(database);
+        } else {
+          LegalHoldRules.checkDeletable(database);
+        }
         yield removeDatabases(state, state.databases().withoutName(name));
       }
       case MetadataCommand.BeginDeletion(String name) ->
@@ -180,6 +183,9 @@ final class MetadataRules {
         DatabaseInfo database = getDatabase(state, set.databaseId());
         if (set.name().equals(INDEXES_VERSION)) {
           throw DatabaseException.createBadRequest(INDEXES_VERSION + " is a reserved property.");
+        }
+        if (state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+          DatabaseProperty.checkDeclared(set.name());
         }
         Map<String, String> properties =
             LegalHoldRules.changesHold(set)
@@ -236,20 +242,23 @@ final class MetadataRules {
     DeletionRules.checkNotDeleting(state, name);
     LinkRules.checkNotStandby(state, name);
     DatabaseInfo retained = DeletionRules.findRetained(state, name);
-    if (retained != null) {
-      return createNext(
-          state, DeletionRules.inheritRegistry(state, retained, command), state.properties());
+    if (retained != null && DeletionRules.inheritsRegistry(state, retained, command)) {
+      return createNext(state, DeletionRules.inheritRegistry(state, retained), state.properties());
     }
-    return putDatabase(
-        state,
+    DatabaseInfo created =
         placeDatabase(
             state,
             name,
             command.shardCount(),
             Routing.createHashKey(hashKey, command.isPartitioned()),
             DEFAULT_REVS_LIMIT,
-            Collections.emptySortedMap(),
-            DatabaseLifecycle.CREATED));
+            PropertyTransfer.DELETION.selectProperties(
+                retained == null ? Map.of() : retained.properties()),
+            DatabaseLifecycle.CREATED);
+    return retained == null
+        ? putDatabase(state, created)
+        : removeDatabases(
+            state, state.databases().withoutName(retained.name()).withDatabase(created));
   }
 
   /** Returns a database that the next version of {@code state} creates. */
@@ -301,7 +310,7 @@ final class MetadataRules {
 
   /** The unfinished erasure orders of a retained registry must wait for the dropped files. */
   private static ClusterMetadata finishDeletion(ClusterMetadata state, DatabaseInfo deleting) {
-    ClusterMetadata next = removeDatabases(state, state.databases().withoutName(deleting.name()));
+    ClusterMetadata next = removeDatabases(state, DeletionRules.finishDeletion(state, deleting));
     if (DeletionRules.findRetained(state, deleting.getPublicName()) == null) {
       return next;
     }

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * value that the setting already has.
  */
 public final class Preconditions {
-  /** With a setting's name: the database property that holds the version of its last write. */
-  private static final String VERSION_PREFIX = "_version/";
+  private static final String VERSION_PREFIX = DatabaseProperty.SETTING_VERSION.getPropertyName();
 
   /** A write of one setting of a database. */
   record SettingChange(DatabaseInfo database, String versionProperty, boolean changesValue) {}

@@ -437,7 +437,8 @@ public final class RaftMetadataService implements MetadataService {
     MetadataRules.apply(latest, command, hashKey);
     MetadataProposal proposal =
         new MetadataProposal(secureRandom.nextLong(), latest.version(), hashKey, command);
-    return commitProposal(proposal, latest)
+    return confirmClosure(latest, command)
+        .thenCompose(_ -> commitProposal(proposal, latest))
         .thenCompose(
             state ->
                 distributor
@@ -446,6 +447,19 @@ public final class RaftMetadataService implements MetadataService {
                         confirmedIds ->
                             revocations.awaitEffect(loop, command, latest, state, confirmedIds))
                     .thenApply(_ -> state));
+  }
+
+  /** A dropped database frees its name, and leaves nothing that a repetition could wait for. */
+  private CompletableFuture<Void> confirmClosure(ClusterMetadata latest, MetadataCommand command) {
+    DatabaseInfo closed = Revocations.findClosedDatabase(latest, command);
+    return closed == null
+        ? CompletableFuture.completedFuture(null)
+        : distributor
+            .broadcastState()
+            .thenCompose(
+                confirmedIds ->
+                    revocations.awaitLeaseExpiry(
+                        loop, List.of(closed), latest, getCurrent(), confirmedIds));
   }
 
   /** Returns a state that includes {@code proposal}, once the cache is at least as new. */

@@ -3,12 +3,13 @@ package io.purgedb.cluster;
 import io.purgedb.cluster.lifecycle.DatabaseLifecycle;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardSplit;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,13 +30,6 @@ public final class RestoreRules {
 
   public static final String PURGED_INFOS_LIMIT_PROPERTY = "purged_infos_limit";
 
-  /** Other properties, such as registered consumers, refer to the copies of the former database. */
-  public static final Set<String> SETTINGS =
-      Set.of(
-          DatabaseInfo.SECURITY_PROPERTY,
-          DatabaseInfo.ACCESS_LOG_PROPERTY,
-          PURGED_INFOS_LIMIT_PROPERTY);
-
   private RestoreRules() {}
 
   /** Returns whether {@code database} was filled from a backup. */
@@ -47,6 +41,35 @@ public final class RestoreRules {
     return state.databases().listHidden().stream()
         .filter(each -> each.getState().isStaging())
         .toList();
+  }
+
+  /** Returns whether a restore has closed {@code database}, which must then admit no request. */
+  public static boolean isClosed(ClusterMetadata state, DatabaseInfo database) {
+    return state.databases().hasClosedDatabase()
+        && listStagingDatabases(state).stream()
+            .map(DatabaseInfo::lifecycle)
+            .anyMatch(
+                lifecycle ->
+                    lifecycle.closesReplacedDatabase() && lifecycle.replacedId() == database.id());
+  }
+
+  /**
+   * Returns those of a backup's {@code properties} with which its staging database begins. The
+   * holds follow in commands of their own, and what a replaced database has follows at the
+   * publication.
+   */
+  public static Map<String, String> selectInitialProperties(
+      Map<String, String> properties, boolean replacesDatabase) {
+    Map<String, String> selected =
+        new TreeMap<>(PropertyTransfer.BACKUP.selectProperties(properties));
+    selected
+        .keySet()
+        .removeIf(
+            name ->
+                replacesDatabase
+                    ? PropertyTransfer.REPLACEMENT.copiesProperty(name)
+                    : DatabaseProperty.findByName(name) == DatabaseProperty.LEGAL_HOLD);
+    return selected;
   }
 
   public static DatabaseException createUnknownRestoreError(long id) {
@@ -199,18 +222,14 @@ public final class RestoreRules {
           "The hash key has an invalid length of " + command.hashKey().length + " bytes.");
     }
     LinkRules.listLinkedDatabases(state).stream()
-        .filter(
-            linked ->
-                linked.getPublicName().equals(command.name())
-                    || Arrays.equals(linked.hashKey(), command.hashKey()))
+        .filter(linked -> linked.hasNameOrKey(command.name(), command.hashKey()))
         .forEach(LinkRules::checkNotLinked);
     for (DatabaseInfo other : listStagingDatabases(state)) {
       if (other.lifecycle().isRestored()
           && other.lifecycle().instanceId().equals(command.instanceId())) {
         return other;
       }
-      if (other.getPublicName().equals(command.name())
-          || Arrays.equals(other.hashKey(), command.hashKey())) {
+      if (other.hasNameOrKey(command.name(), command.hashKey())) {
         throw DatabaseException.createConflict(
             "A restore into `%s` is unfinished. If it was interrupted, run abort-restore."
                 .formatted(other.getPublicName()));
@@ -238,7 +257,8 @@ public final class RestoreRules {
         command.shardCount(),
         command.hashKey(),
         command.revsLimit(),
-        Collections.unmodifiableMap(new TreeMap<>(command.properties())),
+        DeletionRules.inheritProperties(
+            state, command.name(), command.hashKey(), command.properties()),
         new DatabaseLifecycle(
             command.instanceId(),
             !isOrphaned(command.initialState()),
@@ -286,12 +306,12 @@ public final class RestoreRules {
     Map<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     databases.remove(DatabaseState.Retained.NAME_PREFIX + name);
     databases.remove(staging.name());
-    databases.put(name, publishDatabase(staging, replaced));
+    databases.put(name, publishDatabase(state, staging, replaced));
     return databases;
   }
 
   private static DatabaseInfo publishDatabase(
-      DatabaseInfo staging, @Nullable DatabaseInfo replaced) {
+      ClusterMetadata cluster, DatabaseInfo staging, @Nullable DatabaseInfo replaced) {
     DatabaseLifecycle lifecycle = staging.lifecycle();
     if (isOrphaned(lifecycle.state())) {
       return staging.withLifecycle(
@@ -304,22 +324,24 @@ public final class RestoreRules {
       throw DatabaseException.createConflict(
           "The restore is in the state " + lifecycle.state() + ".");
     }
-    Map<String, String> properties = new TreeMap<>(staging.properties());
-    if (replaced != null) {
-      properties.compute(
-          LinkRules.DETACHED_PEER_PROPERTY, (key, _) -> replaced.properties().get(key));
-      properties.putAll(RepositoryProperties.selectProperties(replaced));
-      // Rights that were revoked since the backup stay revoked.
-      properties.compute(
-          DatabaseInfo.SECURITY_PROPERTY, (key, _) -> replaced.properties().get(key));
-      properties.compute(
-          DatabaseInfo.ACCESS_LOG_PROPERTY, (key, _) -> replaced.properties().get(key));
-      LegalHoldRules.replaceHolds(properties, replaced.properties());
+    DatabaseLifecycle published = lifecycle.withState(new DatabaseState.Published(), 0);
+    if (replaced == null) {
+      return staging.withLifecycle(published, staging.indexes(), staging.properties());
     }
-    return staging.withLifecycle(
-        lifecycle.withState(new DatabaseState.Published(), 0),
-        staging.indexes(),
-        Collections.unmodifiableMap(properties));
+    PropertyTransfer transfer = selectTransfer(cluster, state.phase());
+    return staging
+        .withRevsLimit((transfer == PropertyTransfer.RESHARD ? replaced : staging).revsLimit())
+        .withLifecycle(
+            published,
+            staging.indexes(),
+            transfer.mergeProperties(staging.properties(), replaced.properties()));
+  }
+
+  private static PropertyTransfer selectTransfer(ClusterMetadata state, RestorePhase phase) {
+    if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      return PropertyTransfer.LEVEL_5_REPLACEMENT;
+    }
+    return phase.isReshard() ? PropertyTransfer.RESHARD : PropertyTransfer.REPLACEMENT;
   }
 
   /** Only the replay of an earlier release's log begins or publishes such a restore. */

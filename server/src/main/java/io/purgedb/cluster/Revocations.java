@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Delays the result of a command that withdraws access to a database or changes its indexes, until
  * no node can answer from an older cache. The nodes that confirm the new state must intersect every
  * quorum of {@link MetadataService#readFromQuorum} and of each shard, and older leases must expire.
+ *
+ * <p>A repeated command waits again, so its target must outlast it. A database is therefore closed
+ * by one command and dropped by another, which waits for that revocation <em>before</em> its
+ * commit.
  */
 public final class Revocations {
   /** The prefix of the cluster properties that hold the administrator's ended sessions. */
@@ -40,11 +44,26 @@ public final class Revocations {
       ClusterMetadata state,
       Set<Integer> confirmedIds) {
     List<DatabaseInfo> databases = listAffectedDatabases(previous, command);
+    return databases.isEmpty() && !isAdminLogout(command)
+        ? CompletableFuture.completedFuture(null)
+        : awaitLeaseExpiry(loop, databases, previous, state, confirmedIds);
+  }
+
+  /** Returns the database that {@code command} drops, if an earlier command has closed it. */
+  static @Nullable DatabaseInfo findClosedDatabase(ClusterMetadata state, MetadataCommand command) {
+    DatabaseInfo target = findTarget(state, command);
+    return target != null && dropsClosedDatabase(state, command, target) ? target : null;
+  }
+
+  /** As {@link #awaitEffect}, for every change of {@code databases} that {@code state} includes. */
+  CompletableFuture<Void> awaitLeaseExpiry(
+      EventLoop loop,
+      List<DatabaseInfo> databases,
+      ClusterMetadata previous,
+      ClusterMetadata state,
+      Set<Integer> confirmedIds) {
     List<Integer> missingIds =
         state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
-    if (databases.isEmpty() && !isAdminLogout(command)) {
-      return CompletableFuture.completedFuture(null);
-    }
     if (missingIds.isEmpty()) {
       // A departed node confirms nothing, and may hold a lease from before its removal.
       Set<Integer> departedIds = state.listDepartedNodeIds();
@@ -88,7 +107,22 @@ public final class Revocations {
       ClusterMetadata state, MetadataCommand command) {
     return isAdminLogout(command)
         ? List.copyOf(state.databases().values())
-        : Stream.ofNullable(findAffectedDatabase(state, command)).toList();
+        : Stream.ofNullable(findTarget(state, command))
+            .filter(target -> !dropsClosedDatabase(state, command, target))
+            .toList();
+  }
+
+  private static boolean dropsClosedDatabase(
+      ClusterMetadata state, MetadataCommand command, DatabaseInfo target) {
+    return switch (command) {
+      case MetadataCommand.Conditional conditional ->
+          dropsClosedDatabase(state, conditional.command(), target);
+      case MetadataCommand.DeleteDatabase _,
+          MetadataCommand.FinishDeletion _,
+          MetadataCommand.FinishRestore _ ->
+          !target.getState().isServing() || RestoreRules.isClosed(state, target);
+      default -> false;
+    };
   }
 
   /** Returns whether a dropped database may have had a placement that neither state shows. */
@@ -97,34 +131,67 @@ public final class Revocations {
         && (!previous.isTopologyStable() || !previous.nodes().equals(state.nodes()));
   }
 
-  private static @Nullable DatabaseInfo findAffectedDatabase(
-      ClusterMetadata state, MetadataCommand command) {
+  /** Returns the database that no node may serve as it was before {@code command}, or null. */
+  private static @Nullable DatabaseInfo findTarget(ClusterMetadata state, MetadataCommand command) {
     return switch (command) {
-      case MetadataCommand.Conditional conditional ->
-          findAffectedDatabase(state, conditional.command());
+      case MetadataCommand.Conditional conditional -> findTarget(state, conditional.command());
       case MetadataCommand.BeginDeletion(String name) ->
-          state.databases().containsKey(name)
-              ? state.databases().get(name)
-              : DeletionRules.findDeleting(state, name);
+          NameLookup.lookUpName(state, name).database();
       case MetadataCommand.DeleteDatabase(String name) ->
           Optional.ofNullable(state.databases().get(name))
               .filter(database -> !database.getState().isStaging())
               .orElse(null);
+      case MetadataCommand.FinishDeletion(long databaseId) -> state.getDatabase(databaseId);
       case MetadataCommand.FinishRestore(long stagingId) ->
           RestoreRules.findServingByKey(
               state, RestoreRules.getStagingDatabase(state, stagingId).hashKey());
-      case MetadataCommand.SetDatabaseProperty set
-          when set.name().equals(DatabaseInfo.SECURITY_PROPERTY)
-              || set.name().equals(DatabaseInfo.ACCESS_LOG_PROPERTY) ->
-          MetadataRules.getDatabase(state, set.databaseId());
-      case MetadataCommand.SetDatabaseProperty set when LegalHoldRules.changesHold(set) ->
-          state
-              .findDatabase(set.databaseId())
-              .filter(database -> database.getState().isServing())
-              .orElse(null);
+      case MetadataCommand.SetDatabaseProperty set ->
+          isReadUnderLease(set.name()) ? findUnlessStaging(state, set.databaseId()) : null;
+      case MetadataCommand.SetRevsLimit set -> findUnlessStaging(state, set.databaseId());
       case MetadataCommand.RevokeLeases(long databaseId) -> state.getDatabase(databaseId);
-      case MetadataCommand.SetIndexes set -> MetadataRules.getDatabase(state, set.databaseId());
-      default -> null;
+      case MetadataCommand.SetIndexes set -> state.getDatabase(set.databaseId());
+      // A node that lacks a database asks the leader.
+      case MetadataCommand.CreateDatabase _,
+          MetadataCommand.CreateStandby _,
+          MetadataCommand.BeginRestore _,
+          MetadataCommand.RetainRegistry _ ->
+          null;
+      // The next step of the job confirms the new state, by a freeze or a revocation.
+      case MetadataCommand.SetDatabaseState _, MetadataCommand.ChangeLink _ -> null;
+      // Only the latest metadata refuses a consumer or completes an erasure order.
+      case MetadataCommand.SetConsumer _, MetadataCommand.TrackDatabase _ -> null;
+      // The copies fence a former placement, and Raft the former voters.
+      case MetadataCommand.ChangeNodes _,
+          MetadataCommand.AdvanceMoves _,
+          MetadataCommand.SetVoters _,
+          MetadataCommand.ConfirmErasure _ ->
+          null;
+      // A logout affects all databases.
+      case MetadataCommand.SetClusterProperty _ -> null;
+    };
+  }
+
+  private static @Nullable DatabaseInfo findUnlessStaging(ClusterMetadata state, long databaseId) {
+    return state
+        .findDatabase(databaseId)
+        .filter(database -> !database.getState().isStaging())
+        .orElse(null);
+  }
+
+  private static boolean isReadUnderLease(String propertyName) {
+    return switch (DatabaseProperty.findByName(propertyName)) {
+      case SECURITY, ACCESS_LOG, PURGED_INFOS_LIMIT, LEGAL_HOLD, REPOSITORY, DETACHED_PEER -> true;
+      case LEGAL_HOLDS_VERSION,
+          ERASURE_FIELD,
+          BACKUP_TIME,
+          REGISTRY_EXPORT_TIME,
+          CONSUMER,
+          INDEXES_VERSION,
+          PROMOTION_VERSION,
+          SETTING_VERSION,
+          EMPTY_REGISTRY ->
+          false;
+      case null -> false;
     };
   }
 }

@@ -112,7 +112,7 @@ public final class AccessRecorder {
   private void writeEntry(Request request, int status, List<byte[]> ids) {
     DatabaseInfo database = Objects.requireNonNull(request.findLoggedDatabase());
     JsonWriter entry = beginEntry(request);
-    entry.writeName("database").writeString(database.name());
+    entry.writeName("database").writeString(database.getPublicName());
     entry.writeName("user").writeString(AuditLog.getUserName(request));
     String endUser = request.findTextHeader(END_USER_HEADER);
     if (endUser != null) {

@@ -45,6 +45,9 @@ final class AccessRules {
       return true;
     }
     Access access = route.access();
+    if (access != Access.METRICS) {
+      caller.checkNotFromStandby();
+    }
     if (access.admitsEveryCaller()) {
       return false;
     }

@@ -9,6 +9,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NameLookup;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.http.auth.AccessLeases;
 import io.purgedb.http.auth.Authenticator;
@@ -268,11 +269,8 @@ public final class Authorizer {
     }
     return confirmedState.thenApply(
         state -> {
-          request.database = findServingDatabase(state, name);
-          if (request.database == null && caller.isServerAdmin() && readsReceipts(route)) {
-            DeletionRules.checkNotDeleting(state, name);
-            request.database = DeletionRules.findRetained(state, name);
-          }
+          request.database = resolveDatabase(state, name, caller.isServerAdmin() ? route : null);
+
           // An anonymous caller does not learn which databases exist.
           if (request.database == null && caller.account() != null) {
             LinkRules.checkNotStandby(state, name);
@@ -282,9 +280,34 @@ public final class Authorizer {
         });
   }
 
+  /** {@code adminRoute} is null unless the caller is the server administrator. */
+  private static @Nullable DatabaseInfo resolveDatabase(
+      ClusterMetadata state, String name, @Nullable Route adminRoute) {
+    boolean readsLog = adminRoute != null && readsAccessLog(adminRoute);
+    boolean readsRegistry = readsLog || (adminRoute != null && readsReceipts(adminRoute));
+    NameLookup lookup = NameLookup.lookUpName(state, name);
+    return switch (lookup) {
+      case NameLookup.Serving _, NameLookup.Closed _, NameLookup.Absent _ -> lookup.database();
+      case NameLookup.Standby _ -> readsLog ? lookup.database() : null;
+      case NameLookup.Retained _ -> readsRegistry ? lookup.database() : null;
+      case NameLookup.Deleting _ -> {
+        if (readsRegistry) {
+          DeletionRules.checkNotDeleting(state, name);
+        }
+        yield null;
+      }
+    };
+  }
+
   /** Receipts outlive their database, in its retained registry. */
   private static boolean readsReceipts(Route route) {
     return route.method().equals(HttpMethod.GET) && route.pattern().startsWith("/{db}/_erasures");
+  }
+
+  /** The nodes keep their entries when a database is deleted or becomes a standby. */
+  private static boolean readsAccessLog(Route route) {
+    return !route.method().equals(HttpMethod.PUT)
+        && route.pattern().startsWith(AccessRecorder.SETTING_PATTERN);
   }
 
   private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {

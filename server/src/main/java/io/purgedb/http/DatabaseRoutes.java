@@ -6,18 +6,20 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NameLookup;
 import io.purgedb.cluster.Placement;
 import io.purgedb.cluster.Preconditions;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,7 +95,9 @@ public final class DatabaseRoutes {
               int defaultCount = retained != null ? retained.getShardCount() : DEFAULT_SHARD_COUNT;
               int shardCount = parameters.getInt("q", defaultCount, 1, Integer.MAX_VALUE);
               CompletableFuture<?> preparation =
-                  retained != null ? registryPreparer.apply(retained) : completedFuture(null);
+                  retained != null && !DeletionRules.isEmptyRegistry(retained)
+                      ? registryPreparer.apply(retained)
+                      : completedFuture(null);
               return preparation.thenCompose(
                   _ ->
                       metadata.submit(
@@ -110,7 +114,8 @@ public final class DatabaseRoutes {
       ClusterMetadata observed = metadata.getCurrent();
       return metadata
           .readLatest()
-          .thenCompose(state -> eraseDatabase(observed, state, name, false));
+          .thenCompose(state -> eraseDatabase(observed, state, name))
+          .thenApply(_ -> Response.createOk(200));
     }
     return metadata
         .submit(new MetadataCommand.BeginDeletion(name))
@@ -156,26 +161,16 @@ public final class DatabaseRoutes {
   }
 
   /**
-   * Drops the database, its unfinished deletion and its retained registry, in that order.
+   * Drops the database, its unfinished deletion and its retained registry.
    *
    * @param observed the state when the request arrived; a database created since is not dropped
    */
-  private CompletableFuture<Response> eraseDatabase(
-      ClusterMetadata observed, ClusterMetadata state, String name, boolean hasDropped) {
-    DatabaseInfo database =
-        Stream.of(
-                state.findServingDatabase(name),
-                DeletionRules.findDeleting(state, name),
-                DeletionRules.findRetained(state, name))
-            .skip(hasDropped ? 1 : 0)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+  private CompletableFuture<?> eraseDatabase(
+      ClusterMetadata observed, ClusterMetadata state, String name) {
+    LinkRules.checkNotStandby(state, name);
+    DatabaseInfo database = NameLookup.lookUpName(state, name).database();
     if (database == null) {
-      if (!hasDropped) {
-        throw DatabaseException.createDatabaseNotFound();
-      }
-      return completedFuture(Response.createOk(200));
+      throw DatabaseException.createDatabaseNotFound();
     }
     DatabaseInfo observedRetained = DeletionRules.findRetained(observed, name);
     // A new database takes the id of the retained registry that it inherits.
@@ -185,14 +180,34 @@ public final class DatabaseRoutes {
             && observedRetained.id() == database.id())) {
       throw Preconditions.createOutdatedError();
     }
-    MetadataCommand deletion =
-        new MetadataCommand.Conditional(
-            database.id(), new MetadataCommand.DeleteDatabase(database.name()));
-    LOGGER.warn("The administrator erases the purge registry of database {}", database.id());
-    return metadata
-        .submit(new MetadataCommand.TrackDatabase(database.id()))
-        .thenCompose(_ -> metadata.submit(deletion))
-        .thenCompose(next -> eraseDatabase(observed, next, name, true));
+    // The name stays reserved until no node serves the database.
+    CompletableFuture<ClusterMetadata> closure =
+        database.getState().isServing()
+            ? metadata.submit(
+                new MetadataCommand.Conditional(
+                    database.id(), new MetadataCommand.BeginDeletion(name)))
+            : completedFuture(state);
+    return closure.thenCompose(next -> dropRemainder(next, database));
+  }
+
+  /** Drops what is left of {@code erased}, whose deletion job may be running concurrently. */
+  private CompletableFuture<?> dropRemainder(ClusterMetadata state, DatabaseInfo erased) {
+    NameLookup lookup = NameLookup.lookUpName(state, erased.getPublicName());
+    DatabaseInfo remainder = lookup.database();
+    if (remainder == null || !Arrays.equals(remainder.hashKey(), erased.hashKey())) {
+      return completedFuture(null);
+    }
+    if (!(lookup instanceof NameLookup.Deleting || lookup instanceof NameLookup.Retained)) {
+      throw Preconditions.createOutdatedError();
+    }
+    LOGGER.warn("The administrator erases the purge registry of database {}", remainder.id());
+    return RestoreRules.dropDatabase(metadata, remainder)
+        .exceptionallyCompose(
+            failure -> {
+              DatabaseException.requireStatus(failure, 404);
+              return metadata.readLatest();
+            })
+        .thenCompose(next -> dropRemainder(next, erased));
   }
 
   /** A client that deletes a document sends these requests if its id or database name is empty. */

@@ -13,6 +13,13 @@ public final class RegistryRecords {
    */
   public static final String PARTITION_ENTRY_PREFIX = "erasure/partition/";
 
+  /**
+   * Starts the unlisted id of a device, which names its partition, so no registry export holds it.
+   */
+  public static final String DEVICE_PREFIX = "device/";
+
+  private static final byte[] DEVICE_ID_PREFIX = HiddenIds.createUnlistedId(DEVICE_PREFIX);
+
   private static final byte[] JOB_ID_PREFIX = HiddenIds.createId("job/");
   private static final byte[] SUPPRESSION_ID_PREFIX = HiddenIds.createId(SUPPRESSION_PREFIX);
   private static final byte[] RECEIPT_ID_PREFIX = HiddenIds.createId(RECEIPT_PREFIX);
@@ -31,6 +38,10 @@ public final class RegistryRecords {
   /** Returns whether {@code document} is job state, which is valid only in its own database. */
   public static boolean isJobRecord(Document document) {
     return Document.hasPrefix(document.id(), JOB_ID_PREFIX);
+  }
+
+  public static boolean isDevice(Document document) {
+    return Document.hasPrefix(document.id(), DEVICE_ID_PREFIX);
   }
 
   public static boolean isPermanent(Document document) {

@@ -79,7 +79,8 @@ public final class Worker {
   }
 
   /** What the consumer checkpoints of a copy depend on. */
-  private record ConsumerInput(long integrityId, Map<String, String> databaseProperties) {}
+  private record ConsumerInput(
+      long integrityId, boolean isServing, Map<String, String> databaseProperties) {}
 
   /** Why a node that has yet to be added, has been removed or was declared lost is unavailable. */
   public static final String NOT_A_MEMBER = "The node is not a member of the cluster.";
@@ -278,7 +279,9 @@ public final class Worker {
     for (ShardCopy updated : update.copies()) {
       ShardStore copy = Objects.requireNonNull(store.findShard(updated.getShard()));
       DatabaseInfo database = metadata.getDatabase(copy.getShard().databaseId());
-      ConsumerInput input = new ConsumerInput(copy.getIntegrityId(), database.properties());
+      ConsumerInput input =
+          new ConsumerInput(
+              copy.getIntegrityId(), database.getState().isServing(), database.properties());
       FieldSet fields = ErasureFields.listFields(database);
       if (!fields.pathHashes().isEmpty()) {
         updated.rules.getFieldHistory().trackIfEmpty(fields);

@@ -45,7 +45,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     /** The receipts and the unfinished erasure orders. */
     ERASURE_RECORDS,
     /** The {@link RuleRecords}. */
-    RULES;
+    RULES,
+    /** The registered devices. Needs feature level 6. */
+    DEVICES;
 
     private boolean hasSavedDocuments() {
       return this == ALL || this == ALL_AND_RULES;
@@ -194,7 +196,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   private static CompletableFuture<Page> readOrdinals(
       DocumentLoader loader, ShardStore copy, Scope scope, Cursor start) {
     long endColdSequence =
-        scope == Scope.ERASURE_RECORDS || scope == Scope.RULES ? 0 : copy.getColdSequence();
+        scope == Scope.ERASURE_RECORDS || scope == Scope.RULES || scope == Scope.DEVICES
+            ? 0
+            : copy.getColdSequence();
     List<DocumentLoader.Target> targets = new ArrayList<>();
     IntArrayList ordinals = new IntArrayList();
     PrimitiveIterator.OfInt candidates = iterateOrdinals(copy, start);
@@ -249,7 +253,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
         switch (scope) {
           case ALL, ALL_AND_RULES, ALL_UNCONFIRMED -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
           case REGISTRY, REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
-          case ERASURE_RECORDS -> ShardStore.IS_LOCAL;
+          case ERASURE_RECORDS, DEVICES -> ShardStore.IS_LOCAL;
           case RULES -> ShardStore.IS_RULE;
         };
     int flags = copy.getFlags(ordinal);
@@ -266,6 +270,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
         .filter(document -> !RegistryRecords.isJobRecord(document))
         .filter(
             document -> scope != Scope.ERASURE_RECORDS || RegistryRecords.isErasureRecord(document))
+        .filter(document -> scope != Scope.DEVICES || RegistryRecords.isDevice(document))
         .map(document -> projectState(hashLegacyCovers(document), scope))
         .filter(state -> !state.leaves().isEmpty() || !state.covers().isEmpty())
         .toList();
@@ -284,6 +289,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   private static Document projectState(Document document, Scope scope) {
     return scope.hasSavedDocuments()
             || scope == Scope.ALL_UNCONFIRMED
+            || scope == Scope.DEVICES
             || RegistryRecords.isPermanent(document)
             || (scope != Scope.REGISTRY && HiddenIds.isHidden(document.id()))
         ? document

@@ -1,6 +1,9 @@
 package io.purgedb.users;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseProperty;
+import io.purgedb.model.FeatureLevels;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,26 +16,36 @@ import org.jspecify.annotations.Nullable;
  * @param databaseInstance identifies the {@code _users} that holds its logouts, or is 0
  * @param sessionRevision the revision since which the user is known to have existed, or the empty
  *     string
+ * @param isFromStandby whether it was read from a standby of {@code _users}, which may be outdated
  */
 public record Account(
     String name,
     List<String> roles,
     @Nullable PasswordHash passwordHash,
     long databaseInstance,
-    String sessionRevision) {
+    String sessionRevision,
+    boolean isFromStandby) {
   public static final String METRICS_ROLE = "_metrics";
   public static final String BACKUP_ROLE = "_backup";
   public static final String SERVER_ADMIN_ROLE = "_admin";
 
   public Account(String name, List<String> roles, @Nullable PasswordHash passwordHash) {
-    this(name, roles, passwordHash, 0, "");
+    this(name, roles, passwordHash, 0, "", false);
   }
 
-  /** A restored database may have the id of its original, so its random value counts too. */
-  public Account withDatabase(DatabaseInfo database) {
-    int restoreHash = database.lifecycle().instanceId().hashCode();
+  /**
+   * A restored database may have the id of its original, so its random value counts too. So does
+   * its last promotion, because a standby learns of no logout for the cookies of its own cluster.
+   */
+  public Account withDatabase(ClusterMetadata cluster, DatabaseInfo database) {
+    long instance = (database.id() << Integer.SIZE) + database.lifecycle().instanceId().hashCode();
+    String promotion =
+        database.properties().get(DatabaseProperty.PROMOTION_VERSION.getPropertyName());
+    if (promotion != null && cluster.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      instance += Long.parseLong(promotion);
+    }
     return new Account(
-        name, roles, passwordHash, (database.id() << Integer.SIZE) + restoreHash, sessionRevision);
+        name, roles, passwordHash, instance, sessionRevision, !database.getState().isServing());
   }
 
   public boolean hasSameCredentials(Account other) {

@@ -133,7 +133,7 @@ public final class UserDocuments {
             .toList();
     String sessionRevision = SessionOrigin.getRevision(leaf, body);
     return Optional.ofNullable(findPasswordHash(body))
-        .map(hash -> new Account(name, roles, hash, 0, sessionRevision));
+        .map(hash -> new Account(name, roles, hash, 0, sessionRevision, false));
   }
 
   private static @Nullable PasswordHash findPasswordHash(JsonNode body) {

@@ -9,6 +9,7 @@ import io.purgedb.cluster.migration.LegacyLifecycles;
 import io.purgedb.model.Encoding;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Replays the restores and deletions that release 0.4.0 logged. */
@@ -18,6 +19,11 @@ final class LegacyLifecycleTest {
   private final String originalId = Long.toString(original.id());
   private final Map<String, String> restoredProperties =
       Map.of("_restore_instance", "\"i\"", "_restore_replaced", originalId, "_security", "{}");
+
+  @BeforeEach
+  void useLevelOfEarlierReleases() {
+    metadata.submit(FeatureLevelCommands.createLevelChange(metadata.getCurrent(), 5)).join();
+  }
 
   @Test
   void replayOfAnUnfinishedRestoreEqualsItsCachedState() {
@@ -31,7 +37,7 @@ final class LegacyLifecycleTest {
             "_restore_frozen",
             "true",
             "_version/_restore_frozen",
-            "4"));
+            "5"));
     assertEqualsCachedState(id, "_restore/patients", cached);
     assertThat(RestoreRules.findReadOnlyIds(metadata.getCurrent())).containsOnly(id, original.id());
   }

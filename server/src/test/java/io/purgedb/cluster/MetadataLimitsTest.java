@@ -57,7 +57,11 @@ final class MetadataLimitsTest {
   @Test
   void restoreFitsOnceNewDatabasesDoNot() {
     for (int index = 0; index < 130; index++) {
-      metadata.submit(new SetDatabaseProperty(databaseId, "p" + index, "p".repeat(65_000))).join();
+      metadata
+          .submit(
+              new SetDatabaseProperty(
+                  databaseId, RepositoryProperties.PREFIX + index, "p".repeat(65_000)))
+          .join();
     }
     DatabaseInfo replaced = metadata.getCurrent().getDatabase(databaseId);
 

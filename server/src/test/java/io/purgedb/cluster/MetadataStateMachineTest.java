@@ -68,15 +68,15 @@ final class MetadataStateMachineTest {
   @Test
   void setsAndRemovesProperties() {
     submitCommand(new SetRevsLimit(databaseId, 5));
-    submitCommand(new SetDatabaseProperty(databaseId, "security", "{}"));
-    submitCommand(new SetDatabaseProperty(databaseId, "removed", "1"));
-    submitCommand(new SetDatabaseProperty(databaseId, "removed", null));
+    submitCommand(new SetDatabaseProperty(databaseId, "_security", "{}"));
+    submitCommand(new SetDatabaseProperty(databaseId, "_access_log", "1"));
+    submitCommand(new SetDatabaseProperty(databaseId, "_access_log", null));
     submitCommand(new SetClusterProperty("policy", null, "1"));
     assertFailure(new SetClusterProperty("policy", null, "3"), 409, "conflict");
     submitCommand(new SetClusterProperty("policy", "1", "2"));
 
     assertThat(getDatabase().revsLimit()).isEqualTo(5);
-    assertThat(getDatabase().properties()).hasSize(1).containsEntry("security", "{}");
+    assertThat(getDatabase().properties()).hasSize(1).containsEntry("_security", "{}");
     assertThat(machine.getState().properties())
         .containsOnlyKeys(ClusterMetadata.FEATURE_LEVEL_PROPERTY, "policy")
         .containsEntry("policy", "2");

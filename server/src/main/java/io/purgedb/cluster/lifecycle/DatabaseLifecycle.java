@@ -34,6 +34,11 @@ public record DatabaseLifecycle(
         && staging.phase().freezesReplacedDatabase();
   }
 
+  public boolean closesReplacedDatabase() {
+    return state instanceof DatabaseState.Staging staging
+        && staging.phase().closesReplacedDatabase();
+  }
+
   public DatabaseLifecycle withState(DatabaseState next, long version) {
     return new DatabaseLifecycle(instanceId, isRestored, replacedId, next, version);
   }

@@ -18,15 +18,26 @@ public enum RestorePhase {
   RESHARDING,
   /** The replaced database refuses edits, and the job streams its last changes. */
   FINISHING_RESHARD,
+  /**
+   * The replaced database admits no request, and loses its name once no node can serve it. Needs
+   * feature level 6.
+   */
+  PUBLISHING,
+  /** As {@link #PUBLISHING}, for a reshard. */
+  PUBLISHING_RESHARD,
   /** The command of a release up to 0.4.0 was running the restore. The job discards it. */
   ORPHANED;
 
   public boolean isReshard() {
-    return this == RESHARDING || this == FINISHING_RESHARD;
+    return this == RESHARDING || this == FINISHING_RESHARD || this == PUBLISHING_RESHARD;
   }
 
   public boolean precedesPublication() {
-    return this == COMPLETING || this == FINISHING_RESHARD;
+    return this == COMPLETING || this == FINISHING_RESHARD || closesReplacedDatabase();
+  }
+
+  public boolean closesReplacedDatabase() {
+    return this == PUBLISHING || this == PUBLISHING_RESHARD;
   }
 
   public boolean acceptsDocuments() {
@@ -45,7 +56,9 @@ public enum RestorePhase {
       case RECEIVING_DOCUMENTS -> next == LISTING_UNRESOLVED || next == FREEZING;
       case FREEZING -> next == COMPLETING;
       case RESHARDING -> next == FINISHING_RESHARD;
-      case LISTING_UNRESOLVED, COMPLETING, FINISHING_RESHARD, ORPHANED -> false;
+      case COMPLETING -> next == PUBLISHING;
+      case FINISHING_RESHARD -> next == PUBLISHING_RESHARD;
+      case LISTING_UNRESOLVED, PUBLISHING, PUBLISHING_RESHARD, ORPHANED -> false;
     };
   }
 }

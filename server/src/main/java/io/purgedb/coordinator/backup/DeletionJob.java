@@ -92,9 +92,14 @@ final class DeletionJob implements Job<DatabaseState, DeletionJob.Effect, Deleti
         .thenCompose(
             hasNoPurges ->
                 hasNoPurges
-                    ? completedFuture(true)
-                    : createRetainedRegistry()
-                        .thenCompose(retained -> fillRegistry(sources, retained)));
+                    ? new DeviceTransfer(context).hasDevices(sources)
+                    : completedFuture(true))
+        .thenCompose(
+            hasRecords ->
+                hasRecords
+                    ? createRetainedRegistry()
+                        .thenCompose(retained -> fillRegistry(sources, retained))
+                    : completedFuture(true));
   }
 
   private boolean isPurgeRecord(Document state) {
@@ -108,6 +113,7 @@ final class DeletionJob implements Job<DatabaseState, DeletionJob.Effect, Deleti
         .transfer()
         .copyRegistry(sources, StateScan.Scope.REGISTRY_AND_HIDDEN, retained)
         .thenCompose(rules -> context.transfer().markDiscardedHistory(sources, rules, retained))
+        .thenCompose(_ -> new DeviceTransfer(context).copyDevices(sources, retained))
         .thenCompose(_ -> context.openLegacySuppression(retained).hasEntries())
         .thenCompose(
             hasEntries ->

@@ -15,6 +15,7 @@ import io.purgedb.cluster.lifecycle.DatabaseState.Staging;
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
@@ -40,7 +41,7 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
 
     record Reshard(Staging state) implements Effect {}
 
-    record FinishReshard() implements Effect {}
+    record FinishReshard(Staging state) implements Effect {}
 
     record Publish() implements Effect {}
 
@@ -107,7 +108,8 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
             case FREEZING -> new Effect.Freeze(staging);
             case COMPLETING -> new Effect.Complete(staging);
             case RESHARDING -> new Effect.Reshard(staging);
-            case FINISHING_RESHARD -> new Effect.FinishReshard();
+            case FINISHING_RESHARD -> new Effect.FinishReshard(staging);
+            case PUBLISHING, PUBLISHING_RESHARD -> new Effect.Publish();
             case ORPHANED -> new Effect.Discard();
           };
       case DatabaseState.RestoreFailed _ -> new Effect.AwaitClient(state);
@@ -146,7 +148,7 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
       case Effect.Complete(Staging state) ->
           convertFailure(() -> completeDatabase(database, state));
       case Effect.Reshard(Staging state) -> convertFailure(() -> startReshard(database, state));
-      case Effect.FinishReshard _ -> convertFailure(this::finishReshard);
+      case Effect.FinishReshard(Staging state) -> convertFailure(() -> finishReshard(state));
       case Effect.Publish _ -> publishDatabase(database.lifecycle().replacedId());
       case Effect.ConfirmPublication _ ->
           isReplacement
@@ -201,6 +203,7 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
     RegistryTransfer transfer = context.transfer();
     return transfer
         .copyRegistry(retainedShards, StateScan.Scope.REGISTRY_AND_HIDDEN, staging)
+        .thenCompose(_ -> new DeviceTransfer(context).copyDevices(retainedShards, staging))
         .thenCompose(_ -> transfer.copyRegistry(replacedShards, StateScan.Scope.REGISTRY, staging))
         .thenApply(
             rules ->
@@ -218,12 +221,12 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
   }
 
   /** A new owner would copy everything again while edits are refused. */
-  private CompletableFuture<Event> finishReshard() {
+  private CompletableFuture<Event> finishReshard(Staging state) {
     if (reshardCopy == null) {
       throw DatabaseException.createConflict(
           "A node failed during the last step. Repeat the command.");
     }
-    return reshardCopy.copyLastChanges().thenApply(_ -> new Event.Completed());
+    return reshardCopy.copyLastChanges().thenApply(_ -> closeReplacedDatabase(state));
   }
 
   private CompletableFuture<Event> completeDatabase(DatabaseInfo staging, Staging state) {
@@ -246,7 +249,23 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
                 replaced == null
                     ? completedFuture(null)
                     : new HeldDocumentTransfer(context, replaced, staging).copyDocuments())
-        .thenApply(_ -> new Event.Completed());
+        .thenCompose(
+            _ ->
+                replaced == null
+                    ? completedFuture(new Event.Completed())
+                    : new DeviceTransfer(context)
+                        .copyDevices(StateReader.listShards(replaced), staging)
+                        .thenApply(_ -> closeReplacedDatabase(state)));
+  }
+
+  private Event closeReplacedDatabase(Staging state) {
+    return metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
+        ? new Event.Advanced(
+            state.withPhase(
+                state.phase().isReshard()
+                    ? RestorePhase.PUBLISHING_RESHARD
+                    : RestorePhase.PUBLISHING))
+        : new Event.Completed();
   }
 
   /** Removes the indexes of the design documents that were purged since their upload. */
@@ -265,19 +284,28 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
 
   /**
    * The command completes once no node serves the replaced database. After status 503 it may be
-   * applied.
+   * applied, so only the latest state tells whether the restore has failed.
    */
   private CompletableFuture<Event> publishDatabase(long replacedId) {
-    return (replacedId == 0
-            ? completedFuture(metadata.getCurrent())
-            : metadata.submit(new MetadataCommand.TrackDatabase(replacedId)))
-        .thenCompose(_ -> metadata.submit(new MetadataCommand.FinishRestore(databaseId)))
+    return StepRetries.callWithRetries(
+            context.loop(),
+            () ->
+                (replacedId == 0
+                        ? completedFuture(metadata.getCurrent())
+                        : metadata.submit(new MetadataCommand.TrackDatabase(replacedId)))
+                    .thenCompose(
+                        _ -> metadata.submit(new MetadataCommand.FinishRestore(databaseId))))
         .<Event>thenApply(_ -> new Event.Confirmed())
         .exceptionallyCompose(
             failure ->
-                DatabaseException.hasStatus(failure, 503)
-                    ? CompletableFuture.failedFuture(failure)
-                    : completedFuture(createFailureEvent(failure)));
+                metadata
+                    .readLatest()
+                    .thenApply(cluster -> cluster.getDatabase(databaseId).getState())
+                    .thenApply(
+                        state ->
+                            state instanceof Staging
+                                ? createFailureEvent(failure)
+                                : new Event.Advanced(state)));
   }
 
   /**

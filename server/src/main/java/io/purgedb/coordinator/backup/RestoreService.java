@@ -16,17 +16,14 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.HiddenIds;
-import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.selector.JsonTrees;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -87,15 +84,14 @@ public final class RestoreService {
   /** Returns the staging database of a job that gives {@code source} more shards by itself. */
   public CompletableFuture<DatabaseInfo> beginReshard(
       DatabaseInfo source, int shardCount, String instanceId) {
-    Map<String, String> settings = new TreeMap<>(source.properties());
-    settings.keySet().retainAll(RestoreRules.SETTINGS);
+
     return beginRestore(
         new MetadataCommand.BeginRestore(
             source.name(),
             shardCount,
             source.hashKey(),
             source.revsLimit(),
-            settings,
+            RestoreRules.selectInitialProperties(source.properties(), true),
             true,
             instanceId,
             new Staging(RestorePhase.RESHARDING, 0, false, 0)),
@@ -206,7 +202,7 @@ public final class RestoreService {
     Staging state = checkPhase(staging, RestorePhase::acceptsDocuments);
     DatabaseInfo replaced = RestoreRules.findReplacedDatabase(metadata.getCurrent(), staging);
     List<Document> included =
-        documents.stream().filter(each -> !isReplicationCheckpoint(each)).toList();
+        documents.stream().filter(each -> !ReplicationCheckpoints.isCheckpoint(each)).toList();
     return createInputs(staging, state, included, keepIds)
         .thenCompose(
             inputs -> writer.storeInputs(staging, replaced, inputs, RestoreProtocol.Mode.STORE_ALL))
@@ -311,20 +307,6 @@ public final class RestoreService {
                                 !keepIds.isEmpty()
                                     && keepIds.contains(new String(each.id(), UTF_8))))
                     .toList());
-  }
-
-  /**
-   * A replicator that finds its session in both checkpoints resumes from the source's sequence, and
-   * would never resend what the restore discarded.
-   */
-  public static boolean isReplicationCheckpoint(Document document) {
-    Set<String> memberNames = Set.of("session_id", "history");
-    Leaf winner = document.getWinner();
-    return winner != null
-        && document.isLocal()
-        && !HiddenIds.isHidden(document.id())
-        && JsonTrees.parseMembers(winner.content().body(), memberNames::contains).size()
-            == memberNames.size();
   }
 
   private static void checkDocument(Document document) {

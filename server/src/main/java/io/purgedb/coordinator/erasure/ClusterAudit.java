@@ -225,7 +225,8 @@ record ClusterAudit(
       }
     }
     for (DatabaseInfo staging : RestoreRules.listStagingDatabases(cluster)) {
-      if (staging.lifecycle().replacedId() == database.id()) {
+      // Its source may have been deleted, and created again as `database`.
+      if (staging.hasNameOrKey(database.getPublicName(), database.hashKey())) {
         for (int shard : round.shards()) {
           for (int nodeId : staging.placement().get(shard % staging.getShardCount())) {
             owed.add(new Obligation(nodeId, Obligation.Task.FINISH_RESTORE, null, List.of(shard)));

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseProperty;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.index.analysis.FieldAnalyzer;
@@ -16,7 +17,7 @@ import java.util.List;
  * names on it.
  */
 public final class ErasureFields {
-  private static final String PROPERTY_PREFIX = "erasure_field/";
+  private static final String PROPERTY_PREFIX = DatabaseProperty.ERASURE_FIELD.getPropertyName();
   static final int MAX_FIELD_COUNT = 16;
   private static final int MAX_NAME_COUNT = 32;
 

@@ -15,8 +15,14 @@ record Registration(String name, long token) {
   static final String CHECKPOINT_PREFIX = "external/";
   private static final String PROPERTY_PREFIX = MetadataCommand.SetConsumer.PROPERTY_PREFIX;
 
-  /** Returns the consumers of {@code database}, ordered by name. */
+  /**
+   * Returns the consumers of {@code database}, ordered by name. A standby has none, although a
+   * demotion below feature level 6 keeps their properties.
+   */
   static List<Registration> listAll(DatabaseInfo database) {
+    if (!database.getState().isServing()) {
+      return List.of();
+    }
     return database.properties().entrySet().stream()
         .filter(entry -> entry.getKey().startsWith(PROPERTY_PREFIX))
         .map(

@@ -2,9 +2,12 @@ package io.purgedb.http.auth;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.model.DatabaseException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessLeases {
   private static final long LEASE_NANOS = MetadataService.ACCESS_LEASE.toNanos();
+  private static final long MAX_CLOSURE_WAIT_SECONDS = 5;
   private static final CompletableFuture<?> VALID = CompletableFuture.completedFuture(null);
 
   private final MetadataService metadata;
@@ -22,22 +26,62 @@ public final class AccessLeases {
   private final Map<Long, Lease> leasesByDatabaseId = new ConcurrentHashMap<>();
   private final Lease absentDatabaseLease;
 
+  /** Completes at the next change of the metadata. */
+  private volatile CompletableFuture<Void> nextChange = new CompletableFuture<>();
+
   public AccessLeases(MetadataService metadata, LongSupplier nanoClock) {
     this.metadata = metadata;
     this.nanoClock = nanoClock;
     absentDatabaseLease = new Lease(nanoClock.getAsLong());
     metadata.addListener(
-        state ->
-            leasesByDatabaseId.keySet().removeIf(id -> state.databases().findById(id) == null));
+        state -> {
+          leasesByDatabaseId.keySet().removeIf(id -> state.databases().findById(id) == null);
+          CompletableFuture<Void> change = nextChange;
+          nextChange = new CompletableFuture<>();
+          change.complete(null);
+        });
   }
 
   /**
    * Completes once {@link MetadataService#getCurrent} reflects every change of rights for {@code
-   * database} that was acknowledged before this call. Fails with status 503 without a quorum.
+   * database} that was acknowledged before this call. Waits while a restore is taking its name.
+   * Fails with status 503 without a quorum.
    *
    * @param database null for a database that the cache lacks
    */
   public CompletableFuture<?> awaitLease(@Nullable DatabaseInfo database) {
+    CompletableFuture<?> renewal = renewLease(database);
+    return database == null ? renewal : renewal.thenCompose(_ -> awaitSuccessor(database));
+  }
+
+  /** Takes the lease of the database that serves once no restore has closed {@code database}. */
+  private CompletableFuture<?> awaitSuccessor(DatabaseInfo database) {
+    if (!RestoreRules.isClosed(metadata.getCurrent(), database)) {
+      return VALID;
+    }
+    CompletableFuture<Boolean> isOpen = new CompletableFuture<>();
+    completeWhenOpen(database, isOpen);
+    return isOpen
+        .completeOnTimeout(false, MAX_CLOSURE_WAIT_SECONDS, TimeUnit.SECONDS)
+        .thenCompose(
+            hasOpened -> {
+              if (!hasOpened) {
+                throw DatabaseException.createUnavailable("A restore is replacing the database.");
+              }
+              return awaitLease(metadata.getCurrent().findServingDatabase(database.name()));
+            });
+  }
+
+  private void completeWhenOpen(DatabaseInfo database, CompletableFuture<Boolean> isOpen) {
+    CompletableFuture<Void> change = nextChange;
+    if (!RestoreRules.isClosed(metadata.getCurrent(), database)) {
+      isOpen.complete(true);
+    } else if (!isOpen.isDone()) {
+      change.thenRun(() -> completeWhenOpen(database, isOpen));
+    }
+  }
+
+  private CompletableFuture<?> renewLease(@Nullable DatabaseInfo database) {
     long nowNanos = nanoClock.getAsLong();
     Lease lease =
         database == null

@@ -126,7 +126,12 @@ public final class Authenticator {
     }
     byte[] pair = (name + ":" + password).getBytes(UTF_8);
     return authenticateBasic(
-        client, forwardedFor, SCHEME_PREFIX + Base64.getEncoder().encodeToString(pair));
+            client, forwardedFor, SCHEME_PREFIX + Base64.getEncoder().encodeToString(pair))
+        .thenApply(
+            caller -> {
+              caller.checkNotFromStandby();
+              return caller;
+            });
   }
 
   /** Returns the caller that a {@code Cookie} header identifies. A void cookie is ignored. */
@@ -142,37 +147,28 @@ public final class Authenticator {
         .thenCompose(this::excludeEndedSession);
   }
 
-  /** Voids every copy of the cookie in a {@code Cookie} header, or fails with status 503. */
+  /**
+   * Voids every copy of the cookie in a {@code Cookie} header, or fails with status 503. That this
+   * node refuses the cookie does not suffice, because another one may still accept it.
+   */
   public CompletableFuture<Void> endSession(@Nullable String header) {
-    return authenticateCookie(header)
-        .thenCompose(
-            caller ->
-                caller.account() != null ? completedFuture(caller) : findConflictedCaller(header))
-        .thenCompose(
-            caller ->
-                caller.account() == null
-                    ? completedFuture(null)
-                    : users
-                        .getLogouts()
-                        .endSession(caller.account(), caller.sessionId(), cookies.getTime()));
-  }
-
-  /** Returns the caller that a cookie identifies once the conflict of its user is resolved. */
-  private CompletableFuture<Caller> findConflictedCaller(@Nullable String header) {
-    SessionCookies.Token token = header == null ? null : cookies.findToken(header);
+    SessionCookies.Token token = header == null ? null : cookies.findLogoutToken(header);
     if (token == null) {
-      return ANONYMOUS;
+      return completedFuture(null);
     }
-    return users
-        .listLeafAccounts(token.name())
-        .thenApply(
+    LogoutStore logouts = users.getLogouts();
+    return findAdmin(token.name())
+        .map(admin -> completedFuture(List.of(admin)))
+        .orElseGet(() -> users.listLeafAccounts(token.name()))
+        .thenCompose(
             accounts ->
                 accounts.stream()
-                    .map(account -> cookies.verifyToken(token, account))
-                    .filter(Caller::usesCookie)
+                    .filter(account -> cookies.verifyToken(token, account).usesCookie())
                     .findFirst()
-                    .orElse(Caller.ANONYMOUS))
-        .thenCompose(this::excludeEndedSession);
+                    .map(
+                        account ->
+                            logouts.endSession(account, token.sessionId(), cookies.getTime()))
+                    .orElseGet(logouts::awaitLeaseExpiry));
   }
 
   /** Returns {@code caller} with its current roles, or as anonymous if its credentials are void. */
@@ -185,6 +181,12 @@ public final class Authenticator {
       return Objects.requireNonNull(tokens).verifyToken(caller.token());
     }
     return findUnchangedAccount(admitted)
+        .thenApply(
+            found ->
+                found.filter(
+                    current ->
+                        !caller.usesCookie()
+                            || current.databaseInstance() == admitted.databaseInstance()))
         .thenCompose(
             found ->
                 found.isEmpty()
@@ -226,12 +228,12 @@ public final class Authenticator {
   }
 
   private CompletableFuture<Optional<Account>> findAccount(String name) {
-    for (Account admin : admins) {
-      if (name.equals(admin.name())) {
-        return completedFuture(Optional.of(admin));
-      }
-    }
-    return users.findAccount(name);
+    Optional<Account> admin = findAdmin(name);
+    return admin.isPresent() ? completedFuture(admin) : users.findAccount(name);
+  }
+
+  private Optional<Account> findAdmin(String name) {
+    return admins.stream().filter(admin -> name.equals(admin.name())).findFirst();
   }
 
   private CompletableFuture<Caller> logIn(Client client, String forwardedFor, String header) {
@@ -262,7 +264,14 @@ public final class Authenticator {
         .thenCompose(
             found ->
                 matchPassword(source, found, nameAndPassword[1])
-                    .thenApply(isMatch -> found.filter(_ -> isMatch)))
+                    .thenApply(
+                        isMatch -> {
+                          // A standby may lack the user's new password.
+                          if (!isMatch && found.filter(Account::isFromStandby).isPresent()) {
+                            throw UserDirectory.createStandbyError();
+                          }
+                          return found.filter(_ -> isMatch);
+                        }))
         // The account may have changed while the hash was queued.
         .thenCompose(
             found -> findUnchangedAccount(found.orElseThrow(this::createWrongPasswordError)))

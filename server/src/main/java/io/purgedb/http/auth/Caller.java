@@ -40,6 +40,13 @@ public record Caller(
     return sessionId != 0;
   }
 
+  /** Throws status 503 for an account that only a standby vouches for. */
+  public void checkNotFromStandby() {
+    if (account != null && account.isFromStandby()) {
+      throw UserDirectory.createStandbyError();
+    }
+  }
+
   public boolean isServerAdmin() {
     return account != null && account.isServerAdmin();
   }

@@ -19,8 +19,11 @@ import io.purgedb.users.Account;
 import io.purgedb.users.UserDocuments;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -35,6 +38,11 @@ final class LogoutStore {
 
   private static final int BUCKET_COUNT = 32;
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private record Session(String userName, long id) {}
+
+  /** Concurrent logouts share a write, so that a void cookie cannot flood the metadata group. */
+  private final Map<Session, CompletableFuture<Void>> writesBySession = new ConcurrentHashMap<>();
 
   private final MetadataService metadata;
   private final DocumentService documents;
@@ -59,17 +67,40 @@ final class LogoutStore {
           EndedSessions.parseJson(
               metadata.getCurrent().properties().get(formatPropertyName(sessionId))));
     }
-    DatabaseInfo database = getUsersDatabase();
+    DatabaseInfo database = UserDirectory.getServingDatabase(metadata.getCurrent());
     return cache
         .findValue(
             database, formatIdSuffix(database, UserDocuments.encodeId(account.name()), sessionId))
         .thenApply(Optional::orElseThrow);
   }
 
-  /** Completes once the nodes refuse the session, or fails with status 503. */
+  /**
+   * Completes once the nodes refuse the session, or fails with status 503. It writes again if the
+   * session has ended, because that logout may not be in effect on every node.
+   */
   CompletableFuture<Void> endSession(Account account, long sessionId, Instant now) {
-    return saveLogout(account, sessionId, now, nanoClock.getAsLong())
-        .thenRunAsync(() -> {}, afterLease);
+    Session session = new Session(account.name(), sessionId);
+    CompletableFuture<Void> write = new CompletableFuture<>();
+    CompletableFuture<Void> running = writesBySession.putIfAbsent(session, write);
+    if (running == null) {
+      completedFuture(session)
+          .thenCompose(_ -> saveLogout(account, sessionId, now, nanoClock.getAsLong()))
+          .whenComplete(
+              (_, failure) -> {
+                writesBySession.remove(session);
+                if (failure == null) {
+                  write.complete(null);
+                } else {
+                  write.completeExceptionally(failure);
+                }
+              });
+    }
+    return Objects.requireNonNullElse(running, write).thenCompose(_ -> awaitLeaseExpiry());
+  }
+
+  /** Completes once no node uses an account or a logout record that it read before the call. */
+  CompletableFuture<Void> awaitLeaseExpiry() {
+    return CompletableFuture.runAsync(() -> {}, afterLease);
   }
 
   private CompletableFuture<Void> saveLogout(
@@ -100,7 +131,7 @@ final class LogoutStore {
   }
 
   private CompletableFuture<Void> updateDocument(Account account, long sessionId, Instant now) {
-    DatabaseInfo database = getUsersDatabase();
+    DatabaseInfo database = UserDirectory.getServingDatabase(metadata.getCurrent());
     String idSuffix = formatIdSuffix(database, UserDocuments.encodeId(account.name()), sessionId);
     byte[] id = (ID_PREFIX + idSuffix).getBytes(UTF_8);
     return documents
@@ -132,13 +163,5 @@ final class LogoutStore {
   private static String formatIdSuffix(DatabaseInfo database, byte[] userId, long sessionId) {
     long nameHash = database.computeKey(userId).low();
     return Long.toHexString(nameHash) + "-" + Math.floorMod(sessionId, BUCKET_COUNT);
-  }
-
-  private DatabaseInfo getUsersDatabase() {
-    DatabaseInfo database = metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
-    if (database == null) {
-      throw DatabaseException.createUnavailable("_users was deleted during the request.");
-    }
-    return database;
   }
 }

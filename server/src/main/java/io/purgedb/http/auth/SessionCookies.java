@@ -2,7 +2,6 @@ package io.purgedb.http.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.codec.http.cookie.Cookie;
 import io.netty.handler.codec.http.cookie.CookieHeaderNames.SameSite;
 import io.netty.handler.codec.http.cookie.DefaultCookie;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
@@ -17,6 +16,7 @@ import java.time.InstantSource;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ public final class SessionCookies {
   /** A session id is the time of the login in epoch milliseconds, followed by these bits. */
   private static final int RANDOM_ID_BITS = 20;
 
-  /** An unexpired cookie whose signature has not been verified. */
+  /** A cookie whose signature has not been verified. */
   record Token(long expiryEpochSecond, long sessionId, byte[] signature, String name) {}
 
   private final Mac prototypeMac;
@@ -105,13 +105,23 @@ public final class SessionCookies {
 
   /** Returns the first well-formed, unexpired token in the value of a {@code Cookie} header. */
   @Nullable Token findToken(String header) {
-    for (Cookie cookie : ServerCookieDecoder.LAX.decodeAll(header)) {
-      Token token = cookie.name().equals(COOKIE_NAME) ? decodeToken(cookie.value()) : null;
-      if (token != null && token.expiryEpochSecond() > clock.instant().getEpochSecond()) {
-        return token;
-      }
-    }
-    return null;
+    long epochSecond = clock.instant().getEpochSecond();
+    return decodeTokens(header)
+        .filter(token -> token.expiryEpochSecond() > epochSecond)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** As {@link #findToken}, or else an expired token, whose session a renewed copy may continue. */
+  @Nullable Token findLogoutToken(String header) {
+    Token token = findToken(header);
+    return token != null ? token : decodeTokens(header).findFirst().orElse(null);
+  }
+
+  private static Stream<Token> decodeTokens(String header) {
+    return ServerCookieDecoder.LAX.decodeAll(header).stream()
+        .filter(cookie -> cookie.name().equals(COOKIE_NAME))
+        .flatMap(cookie -> Stream.ofNullable(decodeToken(cookie.value())));
   }
 
   /** Returns the caller that {@code token} proves, given the current state of its account. */

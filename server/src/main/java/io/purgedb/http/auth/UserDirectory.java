@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NameLookup;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.UserLease;
@@ -47,59 +48,90 @@ public final class UserDirectory {
     return logouts;
   }
 
-  /** Fails with status 503 without a quorum. An absent account is not cached. */
-  CompletableFuture<Optional<Account>> findAccount(String name) {
-    ClusterMetadata cluster = metadata.getCurrent();
-    if (cluster.version() == 0) {
-      return CompletableFuture.failedFuture(
-          DatabaseException.createUnavailable("This node has no metadata yet."));
-    }
-    DatabaseInfo cached = cluster.databases().get(UserDocuments.DATABASE_NAME);
-    return findAccount(cached, name)
-        .thenCompose(
-            found -> found.isPresent() ? completedFuture(found) : confirmAbsence(cached, name));
+  /** Returns the error for a user who cannot be authenticated while {@code _users} is a standby. */
+  public static DatabaseException createStandbyError() {
+    return new DatabaseException(
+        503, "standby", "This cluster holds a standby of `_users`. Use the primary cluster.");
   }
 
-  private CompletableFuture<Optional<Account>> findAccount(
-      @Nullable DatabaseInfo database, String name) {
-    return database == null || !UserDocuments.isValidName(name)
-        ? completedFuture(Optional.empty())
-        : accounts
-            .findValue(database, name)
-            .thenApply(found -> found.map(account -> account.withDatabase(database)));
+  /** Returns the database that serves as {@code _users}, or throws status 503. */
+  public static DatabaseInfo getServingDatabase(ClusterMetadata cluster) {
+    return switch (NameLookup.lookUpName(cluster, UserDocuments.DATABASE_NAME)) {
+      case NameLookup.Serving(DatabaseInfo database) -> database;
+      case NameLookup.Closed(DatabaseInfo database) -> database;
+      case NameLookup.Standby _ -> throw createStandbyError();
+      case NameLookup.Deleting _, NameLookup.Retained _, NameLookup.Absent _ ->
+          throw DatabaseException.createUnavailable("_users was deleted during the request.");
+    };
+  }
+
+  /**
+   * Fails with status 503 without a quorum. An absent account is not cached. A standby yields only
+   * the accounts that monitor the cluster, and status 503 for any other name.
+   */
+  CompletableFuture<Optional<Account>> findAccount(String name) {
+    return readMetadata()
+        .thenCompose(
+            cluster -> {
+              DatabaseInfo database = findDatabase(cluster);
+              if (database == null || !UserDocuments.isValidName(name)) {
+                return completedFuture(Optional.empty());
+              }
+              return accounts
+                  .findValue(database, name)
+                  .thenApply(
+                      found -> {
+                        if (!database.getState().isServing()
+                            && found
+                                .filter(account -> account.roles().contains(Account.METRICS_ROLE))
+                                .isEmpty()) {
+                          throw createStandbyError();
+                        }
+                        return found.map(account -> account.withDatabase(cluster, database));
+                      });
+            });
   }
 
   /**
    * Returns an account for each live leaf of a user, which may remain once a conflict is resolved.
+   * Fails with status 503 while {@code _users} is a standby.
    */
   CompletableFuture<List<Account>> listLeafAccounts(String name) {
-    DatabaseInfo database = metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
-    if (database == null || !UserDocuments.isValidName(name)) {
-      return completedFuture(List.of());
-    }
-    return documents
-        .read(database, UserDocuments.encodeId(name), true)
-        .thenApply(
-            document ->
-                document.leaves().stream()
-                    .filter(leaf -> !leaf.isDeleted())
-                    .flatMap(leaf -> UserDocuments.parseAccount(name, leaf).stream())
-                    .map(account -> account.withDatabase(database))
-                    .toList());
+    return readMetadata()
+        .thenCompose(
+            cluster -> {
+              if (findDatabase(cluster) == null || !UserDocuments.isValidName(name)) {
+                return completedFuture(List.of());
+              }
+              DatabaseInfo database = getServingDatabase(cluster);
+              return documents
+                  .read(database, UserDocuments.encodeId(name), true)
+                  .thenApply(
+                      document ->
+                          document.leaves().stream()
+                              .filter(leaf -> !leaf.isDeleted())
+                              .flatMap(leaf -> UserDocuments.parseAccount(name, leaf).stream())
+                              .map(account -> account.withDatabase(cluster, database))
+                              .toList());
+            });
   }
 
-  /** The cached metadata may precede the creation of the current {@code _users}. */
-  private CompletableFuture<Optional<Account>> confirmAbsence(
-      @Nullable DatabaseInfo cached, String name) {
-    return metadataLeases
-        .awaitLease(cached)
-        .thenCompose(
-            _ -> {
-              DatabaseInfo current =
-                  metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
-              return cached != null && current != null && cached.id() == current.id()
-                  ? completedFuture(Optional.empty())
-                  : findAccount(current, name);
-            });
+  /** Without a lease, the cache may precede the creation, restore or demotion of {@code _users}. */
+  private CompletableFuture<ClusterMetadata> readMetadata() {
+    ClusterMetadata cached = metadata.getCurrent();
+    if (cached.version() == 0) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable("This node has no metadata yet."));
+    }
+    return metadataLeases.awaitLease(findDatabase(cached)).thenApply(_ -> metadata.getCurrent());
+  }
+
+  /** Returns the database that holds the accounts, or null. */
+  private static @Nullable DatabaseInfo findDatabase(ClusterMetadata cluster) {
+    NameLookup lookup = NameLookup.lookUpName(cluster, UserDocuments.DATABASE_NAME);
+    return switch (lookup) {
+      case NameLookup.Serving _, NameLookup.Closed _, NameLookup.Standby _ -> lookup.database();
+      case NameLookup.Deleting _, NameLookup.Retained _, NameLookup.Absent _ -> null;
+    };
   }
 }

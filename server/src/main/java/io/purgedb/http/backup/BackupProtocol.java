@@ -3,8 +3,7 @@ package io.purgedb.http.backup;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.LegalHoldRules;
+import io.purgedb.cluster.PropertyTransfer;
 import io.purgedb.migration.suppression.LegacyRestoreFilter;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The binary bodies of {@link BackupRoutes}. Backup files hold them too, so they must not change.
@@ -54,27 +52,23 @@ public final class BackupProtocol {
     }
 
     /**
-     * Returns this header with the security object and the legal holds of {@code other}, and with
+     * Returns this header after {@link PropertyTransfer#NEWER_FILE} from {@code other}, and with
      * the larger shard count.
      */
     public Header withRestrictionsOf(Header other) {
-      Map<String, String> merged = new TreeMap<>(properties);
-      LegalHoldRules.replaceHolds(merged, other.properties);
       return new Header(
-              databaseId,
-              name,
-              time,
-              hashKey,
-              Math.max(shardCount, other.shardCount),
-              revsLimit,
-              merged)
-          .withProperty(
-              DatabaseInfo.SECURITY_PROPERTY, other.properties.get(DatabaseInfo.SECURITY_PROPERTY));
+          databaseId,
+          name,
+          time,
+          hashKey,
+          Math.max(shardCount, other.shardCount),
+          revsLimit,
+          PropertyTransfer.NEWER_FILE.mergeProperties(properties, other.properties));
     }
 
-    private Header withProperty(String key, @Nullable String value) {
+    public Header withProperty(String key, String value) {
       Map<String, String> merged = new TreeMap<>(properties);
-      merged.compute(key, (_, _) -> value);
+      merged.put(key, value);
       return new Header(databaseId, name, time, hashKey, shardCount, revsLimit, merged);
     }
   }

@@ -10,6 +10,7 @@ import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.PropertyTransfer;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.RestorePhase;
@@ -155,8 +156,7 @@ public final class BackupRoutes {
               if (database == null) {
                 throw DatabaseException.createDatabaseNotFound();
               }
-              Map<String, String> settings = selectSettings(database.properties());
-              settings.putAll(LegalHoldRules.selectHolds(database.properties()));
+
               return createResponse(
                   BackupProtocol.HEADER,
                   new BackupProtocol.Header(
@@ -166,7 +166,7 @@ public final class BackupRoutes {
                       database.hashKey(),
                       database.getShardCount(),
                       database.revsLimit(),
-                      settings));
+                      PropertyTransfer.BACKUP.selectProperties(database.properties())));
             });
   }
 
@@ -240,13 +240,14 @@ public final class BackupRoutes {
   private static MetadataCommand.BeginRestore createBeginCommand(
       ClusterMetadata state, Request request, BackupProtocol.Header header) {
     Parameters parameters = request.getParameters();
+    boolean replacesDatabase = parameters.getBoolean("replace", false);
     return new MetadataCommand.BeginRestore(
         Objects.requireNonNullElse(parameters.findString("name"), header.name()),
         RestoreRules.selectShardCount(state, header.hashKey(), header.shardCount()),
         header.hashKey(),
         header.revsLimit(),
-        selectSettings(header.properties()),
-        parameters.getBoolean("replace", false),
+        RestoreRules.selectInitialProperties(header.properties(), replacesDatabase),
+        replacesDatabase,
         getInstanceId(parameters),
         new DatabaseState.Staging(
             RestorePhase.MERGING_REGISTRY,
@@ -346,12 +347,6 @@ public final class BackupRoutes {
 
   private static long getDatabaseId(Request request) {
     return request.getParameters().getLong("id", 0, 0, Long.MAX_VALUE);
-  }
-
-  private static Map<String, String> selectSettings(Map<String, String> properties) {
-    Map<String, String> settings = new TreeMap<>(properties);
-    settings.keySet().retainAll(RestoreRules.SETTINGS);
-    return settings;
   }
 
   private static Response describeRestores(List<DatabaseInfo> stagingDatabases) {

@@ -2,9 +2,13 @@ package io.purgedb.http.security;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.accesslog.AccessLogSearch;
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseProperty;
+import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.http.Access;
 import io.purgedb.http.AccessRecorder;
 import io.purgedb.http.Json;
@@ -18,6 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,10 +51,31 @@ public final class AccessLogRoutes {
         Access.SERVER_ADMIN,
         request ->
             CompletableFuture.completedFuture(
-                Response.serializeJson(
-                    200, Map.of("enabled", request.getDatabase().hasAccessLog()))));
+                Response.serializeJson(200, describeSetting(request.getDatabase()))));
     routes.add(HttpMethod.PUT, path, Access.SERVER_ADMIN, this::putSetting);
     routes.add(HttpMethod.POST, path + "/_search", Access.SERVER_ADMIN, this::searchLog);
+  }
+
+  private Map<String, Object> describeSetting(DatabaseInfo database) {
+    Map<String, Object> setting = new TreeMap<>(Map.of("enabled", database.hasAccessLog()));
+    if (mayHaveServedInPeer(database)) {
+      setting.put("has_peer_entries", true);
+    }
+    ClusterMetadata cluster = metadata.getCurrent();
+    Set<Integer> formerDiskNodeIds = new TreeSet<>(cluster.removedNodeIds());
+    formerDiskNodeIds.addAll(FormerDisks.listDeclaredNodeIds(cluster));
+    formerDiskNodeIds.addAll(FormerDisks.listReplacedNodeIds(cluster));
+    if (!formerDiskNodeIds.isEmpty()) {
+      setting.put("former_disk_nodes", formerDiskNodeIds);
+    }
+    return setting;
+  }
+
+  private static boolean mayHaveServedInPeer(DatabaseInfo database) {
+    return (database.getState() instanceof DatabaseState.Linked link
+            && (link.term() > 0 || !link.isServing()))
+        || database.properties().containsKey(DatabaseProperty.PROMOTION_VERSION.getPropertyName())
+        || database.properties().containsKey(DatabaseProperty.DETACHED_PEER.getPropertyName());
   }
 
   private CompletableFuture<Response> putSetting(Request request) {
@@ -73,8 +101,11 @@ public final class AccessLogRoutes {
       throw DatabaseException.createBadRequest(
           "`node` must be the id of a member, and `bookmark` a date or that of a response.");
     }
-    List<String> texts =
-        new ArrayList<>(List.of(formatMember("database", request.getDatabase().name())));
+    List<String> texts = new ArrayList<>();
+    // The keyed hash of an id identifies its database, also under a former name.
+    if (!body.has("id")) {
+      texts.add(formatMember("database", request.getDatabase().getPublicName()));
+    }
     body.forEachEntry(
         (name, value) -> {
           if (FILTER_NAMES.contains(name) && value.isString()) {

@@ -14,6 +14,7 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
@@ -174,10 +175,7 @@ final class OwnUserRoutes {
   }
 
   private DatabaseInfo getDatabase() {
-    DatabaseInfo database = metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
-    if (database == null) {
-      throw DatabaseException.createDatabaseNotFound();
-    }
-    return database;
+
+    return UserDirectory.getServingDatabase(metadata.getCurrent());
   }
 }
