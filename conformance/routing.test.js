@@ -111,6 +111,16 @@ for (const [fetchName, fetch] of Object.entries({ 'the global fetch': undefined,
   }
 }
 
+test('routing: a longpoll of a partition leaves a node that pauses after the response head', OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  pauseAfterResponseHead(cluster);
+
+  const response = await cluster.sendRequest('GET', '_partition/c1/_changes?feed=longpoll&since=0');
+
+  assert.equal(response.headers.get('connection'), 'close');
+  assert.deepEqual(await response.json(), { results: [1] });
+});
+
 test('routing: a longpoll whose last node pauses returns to a node that failed earlier', OPTIONS, async (context) => {
   const cluster = await startMockCluster(context);
   let requestCount = 0;

@@ -239,7 +239,7 @@ function rotateRandomly(origins) {
  * @param {URL} url @param {RequestInit} init @returns {boolean}
  */
 function isRepeatableLongpoll({ pathname, searchParams }, { headers, body }) {
-  if (!/^\/[^/]+\/_changes$/.test(pathname) || searchParams.get('feed') !== 'longpoll' || !isReplayable(body)) return false;
+  if (!/^\/[^/]+(\/_partition\/[^/]+)?\/_changes$/.test(pathname) || searchParams.get('feed') !== 'longpoll' || !isReplayable(body)) return false;
   const tokens = [searchParams.get('since'), searchParams.get('last-event-id'), new Headers(headers).get('last-event-id')];
   const bodyText = ArrayBuffer.isView(body) ? new TextDecoder().decode(body) : String(body);
   return !tokens.some((token) => token === 'now' || token === '"now"') && !/"(since|last-event-id)"\s*:\s*"(\\")?now/.test(bodyText);

@@ -12,8 +12,10 @@ import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
+import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.RuleMatchReader;
 import io.purgedb.coordinator.standby.PeerCluster;
 import io.purgedb.coordinator.standby.StandbyService;
 import io.purgedb.http.AccessRecorder;
@@ -106,7 +108,10 @@ final class HttpApi {
         new ErasureService(
             workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries);
     DeviceRegistry devices = new DeviceRegistry(queries, pipeline);
-    new DeviceRoutes(devices, queries, pipeline.getDocuments()).addTo(routes);
+    FanOut fanOut = new FanOut(workers.stream().map(Worker::getQueryWorker).toList());
+    new DeviceRoutes(
+            devices, queries, new RuleMatchReader(fanOut, metadata), pipeline.getDocuments())
+        .addTo(routes);
     new ErasureRoutes(
             erasures, new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()))
         .addTo(routes);

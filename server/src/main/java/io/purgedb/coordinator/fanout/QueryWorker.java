@@ -21,6 +21,7 @@ import io.purgedb.shard.PartitionSummaryEvaluator;
 import io.purgedb.shard.PeerPositions;
 import io.purgedb.shard.PurgeCandidatesEvaluator;
 import io.purgedb.shard.PurgeLogEvaluator;
+import io.purgedb.shard.RuleMatchEvaluator;
 import io.purgedb.shard.RuleScan;
 import io.purgedb.shard.RuleScanProtocol;
 import io.purgedb.shard.SearchEvaluator;
@@ -81,6 +82,7 @@ public final class QueryWorker {
     this.changeNotifier = new ChangeNotifier(loop, rpc, store, replication);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(PurgeCandidatesEvaluator.METHOD, new PurgeCandidatesEvaluator());
+    responder.register(RuleMatchEvaluator.METHOD, new RuleMatchEvaluator(replication::findRules));
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     Barrier servingCheck =
         shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards));

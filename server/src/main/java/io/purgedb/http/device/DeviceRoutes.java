@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.RuleMatchReader;
 import io.purgedb.http.Access;
 import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
@@ -24,9 +25,13 @@ public final class DeviceRoutes {
   private final DeviceRegistry devices;
   private final PurgeDiffHandler purgeDiff;
 
-  public DeviceRoutes(DeviceRegistry devices, QueryService queries, DocumentService documents) {
+  public DeviceRoutes(
+      DeviceRegistry devices,
+      QueryService queries,
+      RuleMatchReader ruleMatches,
+      DocumentService documents) {
     this.devices = devices;
-    this.purgeDiff = new PurgeDiffHandler(queries, documents);
+    this.purgeDiff = new PurgeDiffHandler(queries, ruleMatches, documents);
   }
 
   public void addTo(RouteTable routes) {

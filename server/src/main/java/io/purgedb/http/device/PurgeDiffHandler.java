@@ -5,25 +5,34 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.RuleMatchReader;
 import io.purgedb.http.Handler;
+import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RowStream;
+import io.purgedb.http.document.DocumentParser;
 import io.purgedb.http.document.ReadBatch;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.ExternalLeafStatus;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
+import io.purgedb.shard.RuleMatchEvaluator.Match;
+import io.purgedb.shard.RuleMatchEvaluator.Outcome;
+import io.purgedb.shard.RuleMatchEvaluator.Probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,14 +45,23 @@ import tools.jackson.databind.JsonNode;
 final class PurgeDiffHandler implements Handler {
   private static final int MAX_ID_COUNT = 10_000;
 
-  /** A document of the device. Each path is a leaf and its ancestors, newest first. */
-  private record Item(byte[] id, DocumentKey key, List<List<Revision>> paths) {}
+  /** Bounds the messages that carry the bodies to the shards. */
+  private static final int MAX_TOTAL_CONTENT_BYTES = 16 << 20;
+
+  private static final Content EMPTY_CONTENT =
+      new Content(false, Content.TOMBSTONE.body(), Content.TOMBSTONE.attachments());
+
+  /** A document of the device. {@code probes} has those {@code leaves} that have {@code doc}. */
+  private record Item(
+      byte[] id, DocumentKey key, List<Edit.Replicate> leaves, List<Probe> probes) {}
 
   private final QueryService queries;
+  private final RuleMatchReader ruleMatches;
   private final DocumentService documents;
 
-  PurgeDiffHandler(QueryService queries, DocumentService documents) {
+  PurgeDiffHandler(QueryService queries, RuleMatchReader ruleMatches, DocumentService documents) {
     this.queries = queries;
+    this.ruleMatches = ruleMatches;
     this.documents = documents;
   }
 
@@ -51,20 +69,37 @@ final class PurgeDiffHandler implements Handler {
   public CompletableFuture<Response> handle(Request request) {
     DatabaseInfo database = request.getDatabase();
     List<Item> items = parseItems(request);
+    List<Probe> probes = items.stream().flatMap(item -> item.probes.stream()).toList();
+    if (probes.stream().mapToLong(probe -> probe.leaf().content().getSizeBytes()).sum()
+        > MAX_TOTAL_CONTENT_BYTES) {
+      throw DatabaseException.createTooLarge(
+          "The values of `doc` exceed the limit of " + MAX_TOTAL_CONTENT_BYTES + " bytes.");
+    }
     return queries
         .selectPurgeCandidates(database, items.stream().map(Item::key).toList())
         .thenCompose(
-            keys -> {
-              List<Item> candidates =
-                  items.stream().filter(item -> keys.contains(item.key)).toList();
-              return RowStream.createResponse(
-                  new ReadBatch(
-                      documents,
-                      database,
-                      candidates.stream().map(Item::id).toList(),
-                      true,
-                      new DiffFormat(candidates, database.revsLimit())));
-            });
+            keys ->
+                ruleMatches
+                    .readMatches(database, probes)
+                    .thenCompose(matches -> createResponse(database, items, keys, matches)));
+  }
+
+  private CompletableFuture<Response> createResponse(
+      DatabaseInfo database,
+      List<Item> items,
+      Set<DocumentKey> candidateKeys,
+      Map<DocumentKey, List<Match>> matches) {
+    List<Item> candidates =
+        items.stream()
+            .filter(item -> candidateKeys.contains(item.key) || matches.containsKey(item.key))
+            .toList();
+    return RowStream.createResponse(
+        new ReadBatch(
+            documents,
+            database,
+            candidates.stream().map(Item::id).toList(),
+            true,
+            new DiffFormat(candidates, matches, database.revsLimit())));
   }
 
   /** Omits the ids outside the partition of the path, like any id without a purge. */
@@ -78,19 +113,32 @@ final class PurgeDiffHandler implements Handler {
     List<Item> items = new ArrayList<>();
     for (Map.Entry<String, JsonNode> member : body.properties()) {
       byte[] id = member.getKey().getBytes(UTF_8);
-      List<List<Revision>> paths = parsePaths(member.getValue());
+      Item item = parseItem(id, request.getDatabase().computeKey(id), member.getValue());
       if (partition == null || partition.containsId(id)) {
-        items.add(new Item(id, request.getDatabase().computeKey(id), paths));
+        items.add(item);
       }
     }
     return items;
   }
 
-  private static List<List<Revision>> parsePaths(JsonNode histories) {
+  private static Item parseItem(byte[] id, DocumentKey key, JsonNode histories) {
     if (!histories.isArray() || histories.size() > EditRules.MAX_LEAF_COUNT) {
       throw createFormatError();
     }
-    return histories.valueStream().map(PurgeDiffHandler::parsePath).toList();
+    Item item = new Item(id, key, new ArrayList<>(), new ArrayList<>());
+    for (JsonNode history : histories) {
+      boolean hasContent = history.hasNonNull("doc");
+      Content content =
+          hasContent
+              ? DocumentParser.parseContent(Json.serialize(history.get("doc")))
+              : EMPTY_CONTENT;
+      Edit.Replicate leaf = new Edit.Replicate(id, parsePath(history), content);
+      item.leaves.add(leaf);
+      if (history.has("doc")) {
+        item.probes.add(new Probe(key, leaf, hasContent));
+      }
+    }
+    return item;
   }
 
   private static List<Revision> parsePath(JsonNode history) {
@@ -114,7 +162,9 @@ final class PurgeDiffHandler implements Handler {
             + " histories, each with `start` and `ids` as in `_revisions`.");
   }
 
-  private record DiffFormat(List<Item> items, int revsLimit) implements ReadBatch.Format {
+  private record DiffFormat(
+      List<Item> items, Map<DocumentKey, List<Match>> matchesByKey, int revsLimit)
+      implements ReadBatch.Format {
     @Override
     public void writeHeader(JsonWriter writer) {
       writer.beginObject();
@@ -123,28 +173,53 @@ final class PurgeDiffHandler implements Handler {
     @Override
     public void writeRow(JsonWriter writer, int index, Document document) {
       Item item = items.get(index);
-      if (DiscardedHistory.hasPurges(document.covers())) {
-        writer.writeName(item.id).beginObject();
-        Map<ExternalLeafStatus, List<Revision>> revisions =
-            item.paths.stream()
-                .collect(
-                    Collectors.groupingBy(
-                        path -> ExternalLeafStatus.classifyLeaf(document, item.id, path, revsLimit),
-                        Collectors.mapping(List::getFirst, Collectors.toList())));
-        writer
-            .writeName("purged")
-            .writeRevisions(revisions.getOrDefault(ExternalLeafStatus.PURGED, List.of()));
-        writer
-            .writeName("refused")
-            .writeRevisions(revisions.getOrDefault(ExternalLeafStatus.REFUSED, List.of()));
-        writer
-            .writeName("leaves")
-            .writeRevisions(document.leaves().stream().map(Leaf::revision).toList());
-        if (document.leaves().isEmpty() && document.covers().getRootEpoch() == 0) {
-          writer.writeName("lost").writeBoolean(true);
-        }
-        writer.endObject();
+      List<Match> matches = matchesByKey.getOrDefault(item.key, List.of());
+      if (!DiscardedHistory.hasPurges(document.covers()) && matches.isEmpty()) {
+        return;
       }
+      Map<ExternalLeafStatus, List<Revision>> revisions =
+          item.leaves.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      leaf -> classifyLeaf(document, leaf, matches),
+                      Collectors.mapping(leaf -> leaf.path().getFirst(), Collectors.toList())));
+      writer.writeName(item.id).beginObject();
+      writer
+          .writeName("purged")
+          .writeRevisions(revisions.getOrDefault(ExternalLeafStatus.PURGED, List.of()));
+      writer
+          .writeName("refused")
+          .writeRevisions(revisions.getOrDefault(ExternalLeafStatus.REFUSED, List.of()));
+      writer
+          .writeName("leaves")
+          .writeRevisions(document.leaves().stream().map(Leaf::revision).toList());
+      if (ExternalLeafStatus.isLost(document)) {
+        writer.writeName("lost").writeBoolean(true);
+      }
+      if (!item.probes.isEmpty()) {
+        writer.writeName("standing").writeBoolean(matches.stream().anyMatch(Match::isStanding));
+        writer.writeName("purge_state").writeString(ExternalLeafStatus.formatPurgeState(document));
+        writer
+            .writeName("purged_generation")
+            .writeNumber(ExternalLeafStatus.getPurgedGeneration(document));
+      }
+      writer.endObject();
+    }
+
+    private ExternalLeafStatus classifyLeaf(
+        Document document, Edit.Replicate leaf, List<Match> matches) {
+      Set<Outcome> outcomes =
+          matches.stream()
+              .filter(match -> match.revision().equals(leaf.path().getFirst()))
+              .map(Match::outcome)
+              .collect(Collectors.toSet());
+      if (outcomes.contains(Outcome.ERASED)) {
+        return ExternalLeafStatus.PURGED;
+      }
+      ExternalLeafStatus status = ExternalLeafStatus.classifyLeaf(document, leaf, revsLimit);
+      return status == ExternalLeafStatus.VALID && outcomes.contains(Outcome.REFUSED)
+          ? ExternalLeafStatus.REFUSED
+          : status;
     }
 
     @Override

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * bytes except for whitespace between tokens, so formatting does not change the revision, and a
  * body never has a line break.
  */
-final class DocumentParser {
+public final class DocumentParser {
   static final int MAX_BODY_BYTES = 8 << 20;
 
   /** Leaves room for whitespace and reserved members around a body of the maximum size. */
@@ -60,6 +60,11 @@ final class DocumentParser {
     ParsedDocument document = parse(scanner);
     scanner.expectEnd();
     return document;
+  }
+
+  /** Returns the content of the document {@code bytes}, without its other reserved members. */
+  public static Content parseContent(byte[] bytes) {
+    return parse(bytes).content();
   }
 
   /** Parses the next value of {@code scanner}. */
