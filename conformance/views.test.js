@@ -57,6 +57,13 @@ defineTest('collation, ranges and paging', [
   await compareQuery({ reduce: false, keys }, (json) => json.rows);
   await compareQuery({ reduce: false, keys: [] }, (json) => json.rows);
   await compareAnswers('POST', '/_design/app/_view/keys?group=true', { keys });
+  await compareAnswers('POST', '/_design/app/_view/keys?group=true&descending=true', { keys });
+  for (const descending of [false, true]) {
+    await compareQuery({ reduce: false, descending, keys, startkey_docid: 'd120' }, (json) => json.rows);
+    await compareQuery({ reduce: false, descending, keys, endkey_docid: 'd120' }, (json) => json.rows);
+    await compareQuery({ reduce: false, descending, key: 'a', startkey_docid: 'd150', endkey_docid: 'd100' }, (json) => json.rows);
+    await compareQuery({ reduce: false, descending, startkey: 'a', endkey: 'a', startkey_docid: 'd150', endkey_docid: 'd100' }, (json) => json.rows);
+  }
   await compareAnswers('POST', '/_design/app/_view/keys', { key: null, reduce: false });
   await compareAnswers('POST', '/_design/app/_view/keys/queries', { queries: [{ reduce: false, limit: 2 }, {}, { group: true, startkey: {} }] });
   await compareAnswers('POST', '/_design/app/_view/keys/queries', { queries: [] });
@@ -106,6 +113,11 @@ defineTest('reducers follow updates, deletions and purges', [
 const MAP_FUNCTIONS = {
   modern: 'function (doc) { for (const tag of doc.tags) { const upper = `${tag}`.toUpperCase(); emit(upper, Math.max(...doc.tags.map((each) => each.length))); } }',
   statements: '// A comment.\nfunction double(value) { return 2 * value; }\nfunction (doc) { for (i = 0; i < 2; i++) emit(doc._id, double(i)); };',
+  arrow: 'function getId(doc) { return doc._id; }\nconst COUNT = 5; (doc) => emit(getId(doc), COUNT);',
+  parenthesized: 'function getId(doc) { return doc._id; }\n(function (doc) { emit(getId(doc)); });',
+  named: 'function map(doc) { emit(getId(doc)); } function getId(doc) { return doc._id; } map;',
+  sums: 'function (doc) { emit(doc._id, [sum(doc.absent), sum(null), sum({a: 1, b: 2}), sum(doc.tags)]); }',
+  nullLinks: 'function (doc) { emit(doc._id, {_id: doc.link ? 4711 : null}); }',
   throwing: 'function (doc) { emit(doc._id); log(doc); if (!isArray(doc.tags)) throw new Error("no tags"); }',
   modules: 'function (doc) { emit(require("views/lib/names").format(doc)); }',
   values: 'function (doc) { emit([doc._id, undefined, NaN], {date: new Date(0), text: toJSON(doc.tags), conflicts: doc._conflicts}); }',
@@ -166,6 +178,39 @@ defineTest('validate_doc_update accepts and refuses the same writes', [{ _id: 's
   await compareAnswers('POST', '/_bulk_docs', { docs: [{ _id: 'b' }, { _id: 'c', patient: 1 }] }, omitRevisions);
   await compareAnswers('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('d', 'a', {}), createLeaf('e', 'a', { patient: 1 })] }, omitRevisions);
   await compareAnswers('GET', '/_all_docs', undefined, (json) => getSortedIds(json.rows));
+});
+
+defineTest('validate_doc_update gets the same arguments', [], async ({ compareAnswers }) => {
+  const attachments = { scan: { content_type: 'image/png', revpos: 1, data: btoa('x'.repeat(9000)) } };
+  const createChild = (id, parentDigit, body) => ({
+    _id: id, _rev: `2-${'c'.repeat(32)}`, _revisions: { start: 2, ids: ['c'.repeat(32), parentDigit.repeat(32)] }, ...body,
+  });
+  await compareAnswers('POST', '/_bulk_docs', {
+    new_edits: false,
+    docs: [createLeaf('a', 'a', { _deleted: true, owner: 1 }), createLeaf('a', 'b', { owner: 2 }), createLeaf('b', 'a', { _attachments: attachments })],
+  });
+  await compareAnswers('PUT', '/_design/rules', {
+    page: 'x'.repeat(110000),
+    validate_doc_update: `function describe(doc) {
+      return doc && [doc._deleted, doc.owner, Object.values(doc._attachments || {}).map((each) => each.length)];
+    }
+    (function (newDoc, oldDoc) {
+      if (newDoc.isBroken) newDoc.absent.member;
+      if (!newDoc.isValid) throw {forbidden: toJSON([this._id, this.page.length, describe(newDoc), describe(oldDoc)])};
+    });`,
+  }, (json) => json.ok);
+  const stubs = { scan: { stub: true, revpos: 1 } };
+  const listReasons = (rows) => rows.map(({ id, error, reason }) => [id, error, reason]).sort();
+  const rev = `1-${'a'.repeat(32)}`;
+  const rows = await compareAnswers('POST', '/_bulk_docs', {
+    docs: [{ _id: 'a', _rev: rev }, { _id: 'b', _rev: rev, _attachments: stubs }, { _id: 'c', _attachments: attachments }],
+  }, listReasons);
+  assert.equal(rows[0].reason, '["_design/rules",110000,[null,null,[]],[true,1,[]]]');
+  await compareAnswers('POST', '/_bulk_docs', {
+    new_edits: false, docs: [createChild('a', 'a', {}), createChild('b', 'a', { _attachments: stubs })],
+  }, listReasons);
+  await compareAnswers('PUT', '/a', {});
+  await compareAnswers('POST', '/_bulk_docs', { docs: [{ _id: 'd', isBroken: true }, { _id: 'e', isValid: true }] }, (json) => json.map((row) => row.ok));
 });
 
 defineTest('change filters select the same rows, also in pages', [

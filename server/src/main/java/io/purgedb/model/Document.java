@@ -374,6 +374,22 @@ public final class Document {
   }
 
   /**
+   * Returns whether a merge may drop a leaf of {@code other} only because of this state's {@code
+   * stemVersion}. That is correct only if the leaf was saved. Needs full history.
+   */
+  public boolean stemsLeafOf(Document other) {
+    for (Leaf leaf : other.leaves) {
+      if (leaf.version() <= stemVersion
+          && !other.isLocal()
+          && findDescendant(leaf.revision()) == null
+          && !covers.covers(other.id, leaf)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns whether merging {@code other} into this state counts as storing it. It does not if this
    * state would give one of its leaves a later version than the other holder has, because that
    * holder could then lose the leaf to a concurrent {@code stemVersion}. Nor does it if this state

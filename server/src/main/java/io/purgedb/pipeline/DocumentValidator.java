@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.design.DesignDocuments;
-import io.purgedb.coordinator.design.DesignScripts;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.EditChain;
 import io.purgedb.coordinator.document.EditContext;
 import io.purgedb.coordinator.document.EditStage;
@@ -48,7 +48,10 @@ final class DocumentValidator implements EditStage {
   private final ScriptQueue scripts;
   private final Map<String, Selector> selectorsByJson = new ConcurrentHashMap<>();
 
-  DocumentValidator(EventLoop loop, ScriptQueue scripts) {
+  private final ValidationScripts functions;
+
+  DocumentValidator(EventLoop loop, ScriptQueue scripts, DocumentService documents) {
+    this.functions = new ValidationScripts(documents);
     this.scripts = scripts;
     this.loop = loop;
   }
@@ -140,8 +143,9 @@ final class DocumentValidator implements EditStage {
                     : serializeRevision(id, List.of(old.revision()), old.content()),
                 JsonTrees.serialize(context.caller().createUserContext(database)),
                 database.getSecurityJson().getBytes(StandardCharsets.UTF_8)));
-    return scripts
-        .callScript(DesignScripts.listScripts(database.id(), definition).getFirst(), arguments)
+    return functions
+        .loadScript(database, definition)
+        .thenCompose(script -> scripts.callScript(script, arguments))
         .thenApply(ScriptResult::requireOutput)
         .thenApply(_ -> resolved);
   }

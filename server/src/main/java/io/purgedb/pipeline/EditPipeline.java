@@ -58,10 +58,10 @@ public final class EditPipeline {
             new LocalDocumentWriter(loop::getNanos),
             new EditWindow(),
             queries.getBulkThrottle(),
-            new ScriptCompiler(queries.getScripts()),
+            new ScriptCompiler(queries.getScripts(), queries.getMetadata()),
             queries.getIndexSynchronizer(),
             new UserWriter(PasswordHash.DEFAULT_ITERATION_COUNT, afterUserLease),
-            new DocumentValidator(loop, queries.getScripts()),
+            new DocumentValidator(loop, queries.getScripts(), documents),
             attachments,
             new BranchSuppression(loop, documents)));
   }

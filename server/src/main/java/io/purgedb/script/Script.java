@@ -22,7 +22,17 @@ public record Script(long databaseId, Kind kind, String source, String modules) 
     VALIDATION
   }
 
+  /** The functions of one kind in one database. */
+  public record Use(long databaseId, Kind kind) {
+    /** Leaves processes to the other uses while one runs into its time limit. */
+    public static final int MAX_RUNNING_COUNT = 2;
+  }
+
   public static final String NO_MODULES = "{}";
+
+  public Use getUse() {
+    return new Use(databaseId, kind);
+  }
 
   /** Returns the JSON array of {@code values}, each of which is JSON. */
   public static byte[] joinArguments(List<byte[]> values) {

@@ -16,13 +16,13 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Runs the scripts of one event loop on its offload threads. Each script has its own queue, so a
- * slow one delays no other. Thread-safe; results complete on the loop.
+ * Runs the scripts of one event loop on its offload threads. Each script has its own queue, and a
+ * slow one delays only the others of its {@link Script.Use}. Thread-safe; results complete on the
+ * loop.
  */
 public final class ScriptQueue {
   private record Call(byte[] input, long startNanos, CompletableFuture<ScriptResult> result) {}
 
-  private static final int MAX_RUNNING_COUNT_PER_SCRIPT = 2;
   private static final int MAX_QUEUED_COUNT_PER_SCRIPT = 20_000;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -34,6 +34,7 @@ public final class ScriptQueue {
   private final TaskLimiter threads = new TaskLimiter(16);
 
   private final Map<Script, TaskLimiter> limitersByScript = new HashMap<>();
+  private final Map<Script.Use, TaskLimiter> limitersByUse = new HashMap<>();
   private final Map<Script, ArrayDeque<Call>> waitingCallsByScript = new HashMap<>();
 
   public ScriptQueue(EventLoop loop, ScriptRunner runner) {
@@ -109,24 +110,29 @@ public final class ScriptQueue {
 
   private <T> CompletableFuture<T> queueTask(
       Script script, long startNanos, Supplier<CompletableFuture<T>> task) {
-    TaskLimiter limiter =
-        limitersByScript.computeIfAbsent(
-            script, _ -> new TaskLimiter(MAX_RUNNING_COUNT_PER_SCRIPT));
-    if (limiter.getQueuedCount() >= MAX_QUEUED_COUNT_PER_SCRIPT) {
+    TaskLimiter limiter = limitersByScript.get(script);
+    if (limiter != null && limiter.getQueuedCount() >= MAX_QUEUED_COUNT_PER_SCRIPT) {
       return refuseTask();
     }
+    Supplier<CompletableFuture<T>> timedTask =
+        () -> loop.getNanos() - startNanos > MAX_QUEUE_DELAY_NANOS ? refuseTask() : task.get();
+    // A task that waited for a process of its use would block a thread that other uses need.
+    return limitTask(
+        limitersByScript,
+        script,
+        () -> limitTask(limitersByUse, script.getUse(), () -> threads.submitTask(timedTask)));
+  }
+
+  private static <K, T> CompletableFuture<T> limitTask(
+      Map<K, TaskLimiter> limiters, K key, Supplier<CompletableFuture<T>> task) {
+    TaskLimiter limiter =
+        limiters.computeIfAbsent(key, _ -> new TaskLimiter(Script.Use.MAX_RUNNING_COUNT));
     return limiter
-        .submitTask(
-            () ->
-                threads.submitTask(
-                    () ->
-                        loop.getNanos() - startNanos > MAX_QUEUE_DELAY_NANOS
-                            ? refuseTask()
-                            : task.get()))
+        .submitTask(task)
         .whenComplete(
             (_, _) -> {
               if (limiter.isIdle() && limiter.getQueuedCount() == 0) {
-                limitersByScript.remove(script, limiter);
+                limiters.remove(key, limiter);
               }
             });
   }

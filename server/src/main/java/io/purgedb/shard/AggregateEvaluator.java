@@ -2,7 +2,6 @@ package io.purgedb.shard;
 
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.ElementAnalyzer;
-import io.purgedb.index.analysis.IdAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
@@ -27,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import tools.jackson.databind.JsonNode;
 
@@ -104,7 +102,7 @@ public final class AggregateEvaluator
               ? addElementPages(
                   new ElementScan(indexes, evaluation, scan), evaluation.getCopies(), null)
               : evaluation.<Void>mapCopies(
-                  copy -> listOrdinals(copy).thenCompose(ordinals -> addOrdinals(copy, ordinals)));
+                  copy -> listOrdinals(copy).thenCompose(this::addOrdinals));
       return added.thenApply(
           _ -> {
             readShards.andNot(evaluation.getAnsweredShards());
@@ -137,7 +135,7 @@ public final class AggregateEvaluator
               });
     }
 
-    private CompletableFuture<IntIterator> listOrdinals(ShardStore copy) {
+    private CompletableFuture<OrdinalSnapshot> listOrdinals(ShardStore copy) {
       long startSequence = copy.getUpdateSequence();
       RoaringBitmap ordinals = new RoaringBitmap();
       CompletableFuture<Void> listed = CompletableFuture.completedFuture(null);
@@ -147,7 +145,7 @@ public final class AggregateEvaluator
                 .thenCompose(_ -> indexes.scanOrdinals(copy, scan.indexId(), range))
                 .thenCompose(found -> addAll(ordinals, found));
       }
-      return listed.thenApply(
+      return listed.thenCompose(
           _ -> {
             // An update may have moved an entry into a range that was already listed.
             copy.scanChanges(
@@ -156,7 +154,7 @@ public final class AggregateEvaluator
                   ordinals.add(ordinal);
                   return true;
                 });
-            return ordinals.getIntIterator();
+            return OrdinalSnapshot.recordKeys(copy, ordinals, evaluation.getLoop());
           });
     }
 
@@ -169,22 +167,11 @@ public final class AggregateEvaluator
           : CompletableFuture.completedFuture(found).thenAccept(ordinals::add);
     }
 
-    private CompletableFuture<Void> addOrdinals(ShardStore copy, IntIterator ordinals) {
-      if (!ordinals.hasNext()) {
-        return CompletableFuture.completedFuture(null);
-      }
-      Supplier<List<Target>> listTargets =
-          () -> {
-            List<Target> targets = new ArrayList<>();
-            while (targets.size() < BATCH_SIZE && ordinals.hasNext()) {
-              int ordinal = ordinals.next();
-              if (IdAnalyzer.INSTANCE.acceptsFlags(copy.getFlags(ordinal))) {
-                targets.add(new Target(copy, copy.getKey(ordinal)));
-              }
-            }
-            return targets;
-          };
-      return addBatch(listTargets).thenCompose(_ -> addOrdinals(copy, ordinals));
+    private CompletableFuture<Void> addOrdinals(OrdinalSnapshot ordinals) {
+      return ordinals.isExhausted()
+          ? CompletableFuture.completedFuture(null)
+          : addBatch(() -> ordinals.takeTargets(BATCH_SIZE))
+              .thenCompose(_ -> addOrdinals(ordinals));
     }
 
     private CompletableFuture<Void> addBatch(Supplier<List<Target>> listTargets) {

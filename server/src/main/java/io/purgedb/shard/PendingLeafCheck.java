@@ -9,9 +9,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a query from reflecting a leaf that an erasure rule makes pending or drops. Create it
- * before the barrier, which covers the earlier refetches. The confirmation can cause a drop too,
- * because a copy tests each leaf that a peer fetches.
+ * Keeps a query from reflecting a leaf that an erasure rule makes pending or drops, or that a
+ * peer's stem version drops before it is saved. Create it before the barrier, which covers the
+ * earlier refetches. The confirmation can cause a drop too, because a copy tests each leaf that a
+ * peer fetches.
  */
 final class PendingLeafCheck {
   private final Function<ShardId, @Nullable CopyRules> findRules;

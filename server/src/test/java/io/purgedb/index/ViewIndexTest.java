@@ -9,6 +9,8 @@ import io.purgedb.index.segment.IndexAudit;
 import io.purgedb.index.view.ViewDefinition;
 import io.purgedb.index.view.ViewRange;
 import io.purgedb.index.view.ViewRequest;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.script.Script;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +106,41 @@ class ViewIndexTest {
 
     assertThatThrownBy(() -> scanView(0)).hasMessageContaining("rebuilt");
     fixture.waitUntilIdle();
+    assertMatchesModel();
+  }
+
+  @Test
+  void auditFindsNoDifferenceInAFailedOrSkippedDocument() {
+    openFixture(1, 4, "_sum");
+    writeDocument("mapped", 1, 1);
+    for (String id : List.of("first", "second", "skipped")) {
+      writeDocument(id, 1, 10_001);
+    }
+    IndexAudit audit =
+        fixture.await(fixture.manager.startAudit(fixture.copy, INDEX_ID, 0, 1000, 0));
+
+    for (String id : List.of("skipped", "first", "second", "mapped")) {
+      fixture.await(
+          audit.checkDocuments(
+              fixture.copy.findOrdinal(IndexFixture.toKey(id)), List.of(fixture.load(id))));
+    }
+    assertThat(audit.getDifferenceCount() + audit.getChangedCount()).isZero();
+
+    DocumentKey key = IndexFixture.toKey("first");
+    fixture.await(
+        audit.checkDocuments(fixture.copy.findOrdinal(key), List.of(Document.createAbsent(key))));
+    assertThat(audit.getDifferenceCount()).isOne();
+  }
+
+  @Test
+  void repeatedFailuresOfOneDocumentCauseNoRebuild() {
+    openFixture(1, 4, "_sum");
+    for (int number = 0; number < 3; number++) {
+      writeDocument("a", number, 10_001);
+      assertThatThrownBy(() -> scanView(0)).hasMessageContaining("`a`");
+    }
+    writeDocument("a", 1, 1);
+
     assertMatchesModel();
   }
 

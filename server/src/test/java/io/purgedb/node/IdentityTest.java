@@ -6,6 +6,7 @@ import static io.purgedb.node.LocalCluster.createBasicHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.factories.DefaultJWSSignerFactory;
@@ -113,6 +114,19 @@ final class IdentityTest {
             createBearerHeader("bnVsbA.bnVsbA.AA"),
             createBearerHeader("not.a.token"))) {
       cluster.sendGet(0, headers, "/_session").expectStatus(401);
+    }
+  }
+
+  @Test
+  void acceptsEachSpellingOfATokenType() throws Exception {
+    ECKey key = generateEcKey();
+    startWithKeySet(200, new JWKSet(key).toString());
+
+    for (String type :
+        List.of("JWT", "at+jwt", "application/jwt", "application/at+jwt", "dpop+jwt")) {
+      cluster
+          .sendGet(0, signToken(key, new JOSEObjectType(type), createClaims()), "/_session")
+          .expectStatus(type.startsWith("dpop") ? 401 : 200);
     }
   }
 
@@ -233,10 +247,16 @@ final class IdentityTest {
 
   private static Map<String, String> signToken(JWK key, JWTClaimsSet.Builder claims)
       throws Exception {
+    return signToken(key, null, claims);
+  }
+
+  private static Map<String, String> signToken(
+      JWK key, JOSEObjectType type, JWTClaimsSet.Builder claims) throws Exception {
     JWSAlgorithm algorithm = JWSAlgorithm.parse(key.getAlgorithm().getName());
     SignedJWT token =
         new SignedJWT(
-            new JWSHeader.Builder(algorithm).keyID(key.getKeyID()).build(), claims.build());
+            new JWSHeader.Builder(algorithm).type(type).keyID(key.getKeyID()).build(),
+            claims.build());
     token.sign(new DefaultJWSSignerFactory().createJWSSigner(key, algorithm));
     return createBearerHeader(token.serialize());
   }

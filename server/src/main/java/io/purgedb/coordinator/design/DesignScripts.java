@@ -6,9 +6,11 @@ import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.view.BuiltInReducer;
 import io.purgedb.index.view.ViewDefinition;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Hashing;
 import io.purgedb.script.Script;
 import io.purgedb.selector.JsonTrees;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +35,9 @@ public final class DesignScripts {
       "`views` exceeds %d views, or %d bytes with the modules of each."
           .formatted(MAX_VIEW_COUNT, MAX_VIEW_BYTES);
 
+  /** Starts the field of a validation's modules if they are too large for the metadata. */
+  private static final String DIGEST_PREFIX = "sha256:";
+
   private static final Pattern REQUIRE = Pattern.compile("\\brequire\\b");
   private static final Pattern REQUIRE_OR_THIS = Pattern.compile("\\b(require|this)\\b");
   private static final Set<String> FUNCTION_MEMBERS =
@@ -47,48 +52,93 @@ public final class DesignScripts {
   /**
    * Returns the function {@code name} in the {@code filters} of {@code body}, or throws status 404.
    */
-  public static Script getFilter(long databaseId, byte[] body, String name) {
+  public static Script getFilter(long databaseId, String designId, byte[] body, String name) {
     JsonNode root = JsonTrees.parseMembers(body, Set.of("language", "filters")::contains);
     String source = root.path("filters").path(name).stringValue(null);
     if (source == null || !isJavaScript(root)) {
       throw DatabaseException.createNotFound("The design document has no such JavaScript filter.");
     }
-    return new Script(databaseId, Script.Kind.FILTER, source, formatModules(body, source));
+    return new Script(
+        databaseId,
+        Script.Kind.FILTER,
+        source,
+        addId(formatModules(body, source), designId, source));
   }
 
-  /** Returns the functions of {@code definition}. */
-  public static List<Script> listScripts(long databaseId, IndexDefinition definition) {
-    List<String> fields = definition.fields();
-    return switch (definition.type()) {
-      case SCRIPT_VALIDATION ->
-          List.of(
-              new Script(databaseId, Script.Kind.VALIDATION, fields.getFirst(), fields.getLast()));
-      case VIEW -> {
-        ViewDefinition view = ViewDefinition.parseFields(fields);
-        yield Stream.concat(
-                Stream.of(view.createMapScript(databaseId)),
-                Stream.ofNullable(view.findReduceScript(databaseId)))
-            .toList();
+  /** Returns the functions of {@code definition} if it is a view, the map function first. */
+  public static List<Script> listViewScripts(long databaseId, IndexDefinition definition) {
+    if (definition.type() != IndexDefinition.Type.VIEW) {
+      return List.of();
+    }
+    ViewDefinition view = ViewDefinition.parseFields(definition.fields());
+    return Stream.concat(
+            Stream.of(view.createMapScript(databaseId)),
+            Stream.ofNullable(view.findReduceScript(databaseId)))
+        .toList();
+  }
+
+  /** Returns whether the modules of {@code validation} are only in its design document. */
+  public static boolean needsDesignDocument(IndexDefinition validation) {
+    return validation.fields().getLast().startsWith(DIGEST_PREFIX);
+  }
+
+  /**
+   * Returns the function of {@code validation}, or throws status 503 if its modules have changed.
+   *
+   * @param body that of its design document, which is read only if {@link #needsDesignDocument}
+   */
+  public static Script createValidation(long databaseId, IndexDefinition validation, byte[] body) {
+    String source = validation.fields().getFirst();
+    String modules = validation.fields().getLast();
+    if (needsDesignDocument(validation)) {
+      modules = formatModules(body, source);
+      if (!computeDigest(modules).equals(validation.fields().getLast())) {
+        throw DatabaseException.createUnavailable(
+            "`" + validation.designDocumentId() + "` changed during the request.");
       }
-      default -> List.of();
-    };
+    }
+    return new Script(
+        databaseId,
+        Script.Kind.VALIDATION,
+        source,
+        addId(modules, validation.designDocumentId(), source));
+  }
+
+  private static String computeDigest(String modules) {
+    return DIGEST_PREFIX
+        + HexFormat.of().formatHex(Hashing.getSha256().digest(modules.getBytes(UTF_8)));
+  }
+
+  /** Adds the {@code _id} that {@code source} can read from {@code this}. */
+  private static String addId(String modules, String designId, String source) {
+    if (!REQUIRE_OR_THIS.matcher(source).find()) {
+      return modules;
+    }
+    String member = "{\"_id\":" + JsonNodeFactory.instance.stringNode(designId);
+    return member + (modules.equals(Script.NO_MODULES) ? "" : ",") + modules.substring(1);
+  }
+
+  private static IndexDefinition defineValidation(String designId, String source, String modules) {
+    return new IndexDefinition(
+        0,
+        designId,
+        VALIDATION,
+        IndexDefinition.Type.SCRIPT_VALIDATION,
+        normalizeFields(List.of(source, modules)));
   }
 
   static List<IndexDefinition> parseValidation(
       String designId, byte[] body, JsonNode root, Consumer<String> reportError) {
     String source = root.path(VALIDATION).stringValue();
-    IndexDefinition definition =
-        new IndexDefinition(
-            0,
-            designId,
-            VALIDATION,
-            IndexDefinition.Type.SCRIPT_VALIDATION,
-            normalizeFields(List.of(source, formatModules(body, source))));
+    String modules = formatModules(body, source);
+    IndexDefinition definition = defineValidation(designId, source, modules);
+    if (measureDefinition(definition) > MAX_VALIDATION_BYTES) {
+      definition = defineValidation(designId, source, computeDigest(modules));
+    }
     if (!isJavaScript(root)) {
       reportError.accept("A function as `validate_doc_update` needs the `language` javascript.");
     } else if (measureDefinition(definition) > MAX_VALIDATION_BYTES) {
-      reportError.accept(
-          "`validate_doc_update` and its modules exceed " + MAX_VALIDATION_BYTES + " bytes.");
+      reportError.accept("`validate_doc_update` exceeds " + MAX_VALIDATION_BYTES + " bytes.");
     } else {
       return List.of(definition);
     }

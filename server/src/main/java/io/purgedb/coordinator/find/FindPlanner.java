@@ -116,6 +116,13 @@ final class FindPlanner {
                 path.isDocumentId() || FieldBounds.requiresField(selector.getCondition(), path));
   }
 
+  /** Returns whether an index on {@code fields} has the requested order. */
+  boolean canSortWith(List<String> fields) {
+    IndexDefinition index = new IndexDefinition(0, "", "", IndexDefinition.Type.JSON, fields);
+    return sortPaths.isEmpty()
+        || new IndexCandidate(index, selector.getCondition()).isUsable(sortPaths);
+  }
+
   private boolean isRequested(IndexCandidate candidate) {
     return request.requestedIndex().isEmpty()
         || (candidate.index != null

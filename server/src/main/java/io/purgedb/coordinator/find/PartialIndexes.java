@@ -64,9 +64,10 @@ public final class PartialIndexes {
     return JsonViews.parseViews(JsonViews.getViews(body), _ -> {}).entrySet().stream()
         .filter(view -> request.namesIndex(designId, view.getKey()))
         .filter(
-            view ->
-                planner.requiresFields(
-                    view.getValue().fields().stream().map(SortField::name).toList()))
+            view -> {
+              List<String> fields = view.getValue().fields().stream().map(SortField::name).toList();
+              return planner.requiresFields(fields) && planner.canSortWith(fields);
+            })
         .min(PREFERENCE)
         .map(
             view ->

@@ -69,10 +69,11 @@ final class ScriptFilter implements ChangeFeed.RowFilter {
         isView
             ? designs
                 .resolveIndex(database, designId, names[1], IndexDefinition.Type.VIEW)
-                .thenApply(view -> DesignScripts.listScripts(database.id(), view).getFirst())
+                .thenApply(view -> DesignScripts.listViewScripts(database.id(), view).getFirst())
             : designs
                 .readBody(database, designId)
-                .thenApply(body -> DesignScripts.getFilter(database.id(), body, names[1]));
+                .thenApply(
+                    body -> DesignScripts.getFilter(database.id(), designId, body, names[1]));
     byte[] requestJson = describeRequest(request);
     return function.thenApply(
         script -> new ScriptFilter(queries.getScripts(), script, requestJson, testsAllLeaves));

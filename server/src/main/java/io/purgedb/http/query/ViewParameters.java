@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Parses CouchDB's parameters of a view query. */
 final class ViewParameters {
@@ -37,7 +38,7 @@ final class ViewParameters {
     }
     return new ViewOptions(
         partition,
-        parseRanges(parameters, isDescending),
+        parseRanges(parameters, isDescending, groupLevel > 0),
         isDescending,
         parameters.findString("reduce") == null ? null : parameters.getBoolean("reduce", true),
         groupLevel,
@@ -46,7 +47,9 @@ final class ViewParameters {
         parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE));
   }
 
-  private static List<ViewRange> parseRanges(Parameters parameters, boolean isDescending) {
+  /** As in CouchDB, the groups of {@code keys} keep their order even if {@code isDescending}. */
+  private static List<ViewRange> parseRanges(
+      Parameters parameters, boolean isDescending, boolean isGrouped) {
     ViewRange lowest = findBound(parameters, isDescending ? "end" : "start");
     ViewRange highest = findBound(parameters, isDescending ? "start" : "end");
     List<byte[]> keys = KeyList.findKeys(parameters);
@@ -60,17 +63,44 @@ final class ViewParameters {
       }
       return keys.isEmpty()
           ? List.of(NO_ROWS)
-          : (isDescending ? keys.reversed() : keys)
-              .stream().map(key -> ViewTerms.createRange(JsonTrees.parse(key), null)).toList();
+          : (isDescending && !isGrouped ? keys.reversed() : keys)
+              .stream()
+                  .map(key -> createKeyRange(parameters, JsonTrees.parse(key), isDescending))
+                  .toList();
     }
-    if (lowest != null
-        && highest != null
-        && Arrays.compareUnsigned(lowest.lower(), highest.upper()) > 0) {
+    JsonNode lowestKey = findKey(parameters, isDescending ? "end" : "start");
+    JsonNode highestKey = findKey(parameters, isDescending ? "start" : "end");
+    if (lowestKey != null
+        && highestKey != null
+        && Arrays.compareUnsigned(
+                ViewTerms.createRange(lowestKey, null).lower(),
+                ViewTerms.createRange(highestKey, null).upper())
+            > 0) {
       throw ViewOptions.createError(
           "No rows can match your key range, reverse your start_key and end_key or set descending="
               + !isDescending);
     }
-    boolean includesEnd = parameters.getBoolean("inclusive_end", true);
+    return List.of(
+        joinBounds(lowest, highest, parameters.getBoolean("inclusive_end", true), isDescending));
+  }
+
+  /** Returns the rows with {@code key} between the requested document ids. */
+  private static ViewRange createKeyRange(
+      Parameters parameters, JsonNode key, boolean isDescending) {
+    String endId = findIdBound(parameters, "end");
+    ViewRange start = ViewTerms.createRange(key, findIdBound(parameters, "start"));
+    ViewRange end = ViewTerms.createRange(key, endId);
+    boolean includesEnd = endId == null || parameters.getBoolean("inclusive_end", true);
+    return isDescending
+        ? joinBounds(end, start, includesEnd, true)
+        : joinBounds(start, end, includesEnd, false);
+  }
+
+  private static ViewRange joinBounds(
+      @Nullable ViewRange lowest,
+      @Nullable ViewRange highest,
+      boolean includesEnd,
+      boolean isDescending) {
     byte[] lower = ViewRange.ALL.lower();
     byte[] upper = ViewRange.ALL.upper();
     if (lowest != null) {
@@ -79,17 +109,25 @@ final class ViewParameters {
     if (highest != null) {
       upper = includesEnd || isDescending ? highest.upper() : highest.lower();
     }
-    return List.of(new ViewRange(lower, upper));
+    return new ViewRange(lower, upper);
   }
 
-  /** Returns the rows that equal the bound. As in CouchDB, the last parameter for it wins. */
+  private static @Nullable String findIdBound(Parameters parameters, String side) {
+    return parameters.findString(
+        parameters.selectLastName(side + "key_docid", side + "_key_doc_id"));
+  }
+
+  /** Returns the rows that equal the bound. */
   private static @Nullable ViewRange findBound(Parameters parameters, String side) {
+    JsonNode key = findKey(parameters, side);
+    return key == null ? null : ViewTerms.createRange(key, findIdBound(parameters, side));
+  }
+
+  /** As in CouchDB, the last parameter for a bound wins. */
+  private static @Nullable JsonNode findKey(Parameters parameters, String side) {
     String name = parameters.selectLastName("key", side + "key", side + "_key");
     return parameters.findJson(name) == null
         ? null
-        : ViewTerms.createRange(
-            JsonTrees.parse(Objects.requireNonNull(parameters.findString(name)).getBytes(UTF_8)),
-            parameters.findString(
-                parameters.selectLastName(side + "key_docid", side + "_key_doc_id")));
+        : JsonTrees.parse(Objects.requireNonNull(parameters.findString(name)).getBytes(UTF_8));
   }
 }

@@ -20,6 +20,14 @@ public interface Analyzer {
   /** Appends the terms of {@code document}, or returns false if the index excludes it. */
   boolean analyze(Document document, TermList terms);
 
+  /**
+   * Returns whether the term at {@code offset} is the only one of a document that could not be
+   * analyzed. Another analysis of that document may have any result.
+   */
+  default boolean isPlaceholderTerm(byte[] bytes, int offset) {
+    return false;
+  }
+
   /** Returns the {@link ValueFields} entries of a document that the index includes. */
   default byte[] computeValues(Document document) {
     return NO_VALUES;

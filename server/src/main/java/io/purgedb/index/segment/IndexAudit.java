@@ -11,6 +11,7 @@ import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
 import io.purgedb.runtime.EventLoop;
 import java.io.IOException;
 import java.util.Arrays;
@@ -30,6 +31,8 @@ public final class IndexAudit {
   public static final int MAX_ORDINAL_COUNT = 1 << 21;
 
   private static final long HASH_SEED = 0x2545F4914F6CDD1DL;
+
+  private static final long PLACEHOLDER_HASH = 1;
 
   private final EventLoop loop;
   private final IndexMember member;
@@ -59,7 +62,8 @@ public final class IndexAudit {
         .thenCompose(
             expected -> {
               for (int index = 0; index < expected.length; index++) {
-                if (expected[index] == getFingerprint(ordinal + index)) {
+                if (matchesIndex(
+                    documents.get(index), expected[index], getFingerprint(ordinal + index))) {
                   continue;
                 }
                 if (!coversOrdinal(ordinal + index)
@@ -75,6 +79,19 @@ public final class IndexAudit {
                       ordinal + expected.length,
                       documents.subList(expected.length, documents.size()));
             });
+  }
+
+  /** A placeholder matches any analysis of a document that has a live winner. */
+  private static boolean matchesIndex(Document document, long expected, long stored) {
+    if (expected == stored) {
+      return true;
+    }
+    long placeholder =
+        IndexPart.computeKeyHash(document.key()) + computeOccurrenceHash(PLACEHOLDER_HASH, 0);
+    Leaf winner = document.getWinner();
+    return winner != null
+        && !winner.isDeleted()
+        && (expected == placeholder || stored == placeholder);
   }
 
   /** Returns the number of documents whose postings are missing, surplus or wrong. */
@@ -117,7 +134,7 @@ public final class IndexAudit {
       return;
     }
     int[] keyHashes = part.readKeyHashes();
-    long[] sums = sumTermHashes(part, numbers);
+    long[] sums = sumTermHashes(audits.getFirst().analyzer, part, numbers);
     for (int number = 0; number < numbers.length; number++) {
       IndexAudit owner = owners[number];
       if (owner != null) {
@@ -128,15 +145,15 @@ public final class IndexAudit {
   }
 
   /** Returns a sum for each document that keeps its number in {@code numbers}. */
-  private static long[] sumTermHashes(IndexPart part, int[] numbers) throws IOException {
+  private static long[] sumTermHashes(Analyzer analyzer, IndexPart part, int[] numbers)
+      throws IOException {
     long[] sums = new long[numbers.length];
     TermIterator terms = part.iterateTerms(numbers);
     PostingSink sink =
         new PostingSink() {
           @Override
           public void consumePage() {
-            long hash =
-                Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
+            long hash = computeTermHash(analyzer, terms.term, terms.termOffset, terms.termLength);
             byte[] bytes = positions.finishByte().bytes;
             long bitOffset = 0;
             for (int index = 0; index < count; index++) {
@@ -160,6 +177,12 @@ public final class IndexAudit {
       }
     }
     return sums;
+  }
+
+  private static long computeTermHash(Analyzer analyzer, byte[] bytes, int offset, int length) {
+    return analyzer.isPlaceholderTerm(bytes, offset)
+        ? PLACEHOLDER_HASH
+        : Bytes.computeHash(bytes, offset, length, HASH_SEED);
   }
 
   private static long computeOccurrenceHash(long termHash, long position) {
@@ -197,8 +220,8 @@ public final class IndexAudit {
     long sum = 0;
     for (int index = 0; index < terms.count; index++) {
       long hash =
-          Bytes.computeHash(
-              terms.content.bytes, terms.getOffset(index), terms.getLength(index), HASH_SEED);
+          computeTermHash(
+              analyzer, terms.content.bytes, terms.getOffset(index), terms.getLength(index));
       sum += computeOccurrenceHash(hash, analyzer.isOrderedByTerm() ? 0 : index);
     }
     return sum;

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Consumes the live rows of one part in scan order, singly or as reductions. */
@@ -39,17 +40,23 @@ final class PartCursor {
     this.isDescending = request.isDescending();
   }
 
-  /** Returns the first live term that is no row. */
-  byte @Nullable [] findFailureTerm() throws IOException {
-    int rank =
-        terms.findRank(
-            Arrays.copyOf(new byte[] {ViewTerms.FAILURE_NAMESPACE}, 1 + Bytes.PADDING), 1);
-    for (; rank < part.reductions().getRowCount(); rank++) {
-      if (Bitmaps.isSet(part.liveRanks(), rank)) {
-        return terms.readTerm(rank);
+  /**
+   * Returns the first live term that starts with {@code prefix} and that {@code filter} accepts.
+   */
+  byte @Nullable [] findLiveTerm(byte[] prefix, Predicate<byte[]> filter) throws IOException {
+    ViewRange range = ViewRange.createForPrefix(prefix);
+    int end = findTermRank(range.upper());
+    for (int rank = findTermRank(range.lower()); rank < end; rank++) {
+      byte[] term = Bitmaps.isSet(part.liveRanks(), rank) ? terms.readTerm(rank) : null;
+      if (term != null && filter.test(term)) {
+        return term;
       }
     }
     return null;
+  }
+
+  private int findTermRank(byte[] term) throws IOException {
+    return terms.findRank(Arrays.copyOf(term, term.length + Bytes.PADDING), term.length);
   }
 
   int countRows(ViewRange range) throws IOException {

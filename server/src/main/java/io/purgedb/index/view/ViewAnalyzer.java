@@ -10,6 +10,7 @@ import io.purgedb.index.analysis.TermList;
 import io.purgedb.model.Content;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptQueue;
@@ -22,8 +23,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -32,17 +34,20 @@ import tools.jackson.core.JacksonException;
  * that fails the queries, so the index still advances, and delays no erasure.
  */
 public final class ViewAnalyzer implements Analyzer {
-  /** After this many aborted calls, each of which may take seconds, no document is mapped. */
+  /** While this many documents fail, each of which may take seconds, no other is mapped. */
   private static final int MAX_FAILURE_COUNT = 2;
 
   /** A batch ends with the document whose terms reach this total size. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** Counts the changes of the JavaScript runtime that give a map function other rows. */
+  private static final long RUNTIME_REVISION = 1;
+
   private final ViewDefinition definition;
   private final Script script;
   private final boolean isPartitioned;
   private final ScriptQueue scripts;
-  private final AtomicInteger failureCount = new AtomicInteger();
+  private final Set<DocumentKey> failedKeys = ConcurrentHashMap.newKeySet();
 
   public ViewAnalyzer(
       ViewDefinition definition,
@@ -60,7 +65,7 @@ public final class ViewAnalyzer implements Analyzer {
   }
 
   void resetFailureCount() {
-    failureCount.set(0);
+    failedKeys.clear();
   }
 
   /** Replaces the body of each winner by its terms, each after its length (4). */
@@ -72,6 +77,7 @@ public final class ViewAnalyzer implements Analyzer {
   }
 
   private List<Document> mapBatch(ScriptRunner runner, List<Document> documents) {
+    documents.forEach(document -> failedKeys.remove(document.key()));
     List<byte[]> inputs =
         documents.stream().filter(this::includesDocument).map(ViewAnalyzer::createInput).toList();
     ArrayDeque<ScriptResult> results = new ArrayDeque<>();
@@ -81,11 +87,11 @@ public final class ViewAnalyzer implements Analyzer {
       Document document = documents.get(mapped.size());
       List<byte[]> terms = List.of();
       if (includesDocument(document)) {
-        if (results.isEmpty() && failureCount.get() < MAX_FAILURE_COUNT) {
+        if (results.isEmpty() && failedKeys.size() < MAX_FAILURE_COUNT) {
           results.addAll(runner.callPrefix(script, inputs.subList(inputIndex, inputs.size())));
         }
         inputIndex++;
-        terms = createTerms(document.id(), results.poll());
+        terms = createTerms(document, results.poll());
       }
       mapped.add(replaceBody(document, terms));
       sizeBytes += mapped.getLast().getContentSizeBytes();
@@ -108,12 +114,13 @@ public final class ViewAnalyzer implements Analyzer {
         List.of(RevisionTrees.serializeLeaf(document, document.leaves().getFirst())));
   }
 
-  private List<byte[]> createTerms(byte[] id, @Nullable ScriptResult result) {
+  private List<byte[]> createTerms(Document document, @Nullable ScriptResult result) {
+    byte[] id = document.id();
     if (result == null) {
       return List.of(ViewTerms.createSkippedTerm(id));
     }
     if (result.status() != ScriptResult.Status.RETURNED) {
-      failureCount.incrementAndGet();
+      failedKeys.add(document.key());
       return List.of(ViewTerms.createFailureTerm(id, new String(result.output(), UTF_8)));
     }
     try {
@@ -173,7 +180,12 @@ public final class ViewAnalyzer implements Analyzer {
 
   @Override
   public long getTermVersion() {
-    return Collation.getSortKeyVersion();
+    return Collation.getSortKeyVersion() + (RUNTIME_REVISION << 56);
+  }
+
+  @Override
+  public boolean isPlaceholderTerm(byte[] bytes, int offset) {
+    return bytes[offset] != ViewTerms.ROW_NAMESPACE;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.index.segment.RegionReader;
 import io.purgedb.index.view.ReductionPlan.Reduction;
+import io.purgedb.model.Partition;
 import io.purgedb.script.ScriptResult;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the parts of one copy's view into one page, on any thread. */
@@ -36,33 +38,52 @@ final class ViewScan {
         reducer == null || reducer == BuiltInReducer.COUNT ? null : new ReductionPlan(reducer);
   }
 
-  /** Returns nothing if the index has skipped documents, although no failure remains. */
+  /**
+   * Throws if the map function failed on a document of the request's partition, or skipped one
+   * because of a failure. Returns nothing if it skipped one, although no failure remains.
+   */
   Optional<ViewPage> readPage() throws IOException {
-    boolean hasSkipped = false;
+    Partition partition = request.partition();
+    byte[] failurePrefix = {ViewTerms.FAILURE_NAMESPACE};
+    byte[] failure = findLiveTerm(failurePrefix, term -> ViewTerms.isFailureIn(term, partition));
+    byte[] skippedPrefix =
+        ViewTerms.createSkippedTerm(partition == null ? new byte[0] : partition.getLowerBound());
+    if (failure == null && findLiveTerm(skippedPrefix, _ -> true) != null) {
+      failure = findLiveTerm(failurePrefix, _ -> true);
+      if (failure == null) {
+        return Optional.empty();
+      }
+    }
+    if (failure != null) {
+      throw ScriptResult.createError(ViewTerms.describeFailure(failure, request));
+    }
     long totalRowCount = 0;
     long offset = 0;
     ViewRange first = request.ranges().getFirst();
     for (PartCursor cursor : cursors) {
       totalRowCount += cursor.countRows(ViewRange.ALL);
-      byte[] term = cursor.findFailureTerm();
-      if (term != null && term[0] == ViewTerms.FAILURE_NAMESPACE) {
-        throw ScriptResult.createError(ViewTerms.describeFailure(term, request));
-      }
-      hasSkipped |= term != null;
       offset +=
           cursor.countRows(
               request.isDescending()
                   ? new ViewRange(first.upper(), ViewRange.ALL.upper())
                   : new ViewRange(ViewRange.ALL.lower(), first.lower()));
     }
-    if (hasSkipped) {
-      return Optional.empty();
-    }
     boolean isComplete = scanRanges();
     if (plan != null) {
       plan.computePending();
     }
     return Optional.of(new ViewPage(rows, isComplete, totalRowCount, offset));
+  }
+
+  private byte @Nullable [] findLiveTerm(byte[] prefix, Predicate<byte[]> filter)
+      throws IOException {
+    for (PartCursor cursor : cursors) {
+      byte[] term = cursor.findLiveTerm(prefix, filter);
+      if (term != null) {
+        return term;
+      }
+    }
+    return null;
   }
 
   private boolean scanRanges() throws IOException {

@@ -114,13 +114,19 @@ public final class ViewTerms {
     return prefixBytes(SKIPPED_NAMESPACE, id);
   }
 
+  /** Returns whether the document of a failure term is in {@code partition}, or that is null. */
+  static boolean isFailureIn(byte[] term, @Nullable Partition partition) {
+    return partition == null || partition.containsId(splitFailure(term)[1].getBytes(UTF_8));
+  }
+
+  private static String[] splitFailure(byte[] term) {
+    return new String(term, 1, term.length - 1, UTF_8).split("\n", 2);
+  }
+
   /** Returns the reason in a failure term, with its id if {@code request} may read that. */
   static String describeFailure(byte[] term, ViewRequest request) {
-    Partition partition = request.partition();
-    String[] parts = new String(term, 1, term.length - 1, UTF_8).split("\n", 2);
-    boolean isReadable =
-        !request.mayBlockReads()
-            && (partition == null || partition.containsId(parts[1].getBytes(UTF_8)));
+    String[] parts = splitFailure(term);
+    boolean isReadable = !request.mayBlockReads() && isFailureIn(term, request.partition());
     return "The map function fails on "
         + (isReadable ? "`" + parts[1] + "`" : "a document")
         + ". "

@@ -488,7 +488,10 @@ public final class CopyWriter {
       copy.refetches.addKey(previous.key());
     }
     boolean isOnlyDrop = result.hasDroppedLeaf() && merged.covers().equals(previous.covers());
-    copy.rules.recordChange(merged, result.hasDroppedLeaf());
+    copy.rules.recordChange(
+        merged,
+        result.hasDroppedLeaf()
+            || (merged.stemsLeafOf(previous) && mayBeUnsaved(copy, previous.key())));
     put(
         copy,
         previous,
@@ -499,6 +502,12 @@ public final class CopyWriter {
     if (result.needsRefetch() || result.hasDroppedLeaf()) {
       forgetFormerStates();
     }
+  }
+
+  /** Returns false if a peer has acknowledged the current state of {@code key}. */
+  private static boolean mayBeUnsaved(ShardCopy copy, DocumentKey key) {
+    long sequence = copy.store.getUpdateSequence(copy.store.findOrdinal(key));
+    return copy.links.stream().allMatch(link -> link.getAcknowledgedUpdateSequence() < sequence);
   }
 
   /**

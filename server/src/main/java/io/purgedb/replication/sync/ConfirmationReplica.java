@@ -107,15 +107,17 @@ public final class ConfirmationReplica {
     if (writer.isOverloaded()) {
       return completedFuture(storedIndexes);
     }
-    boolean[] hasOtherContent = {false};
+    boolean[] hasUnstoredLeaf = {false};
     return puller
         .withMergeListener(
-            (previous, fetched) -> hasOtherContent[0] |= keepsOwnContent(previous, fetched))
+            (previous, fetched) ->
+                hasUnstoredLeaf[0] |=
+                    keepsOwnContent(previous, fetched) || previous.stemsLeafOf(fetched))
         .pullDocuments(
             link,
             DigestComparison.listKeys(request.changes(), missingIndexes),
             request.isSolePeer() ? MergePolicy.USING_RESERVE : MergePolicy.DEFAULT)
-        .thenApply(isComplete -> isComplete && !hasOtherContent[0] ? allIndexes : storedIndexes)
+        .thenApply(isComplete -> isComplete && !hasUnstoredLeaf[0] ? allIndexes : storedIndexes)
         .exceptionally(failure -> replaceRefusal(failure, storedIndexes));
   }
 

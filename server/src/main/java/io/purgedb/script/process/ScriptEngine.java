@@ -33,6 +33,11 @@ final class ScriptEngine {
 
   private static final int MAX_OUTPUT_FACTOR = 2;
 
+  /** It must not reveal the size of a document that the caller may not read. */
+  private static final String OUTPUT_LIMIT_REASON =
+      "The function produced over %d bytes plus %d times the size of its arguments."
+          .formatted(BASE_OUTPUT_BYTES, MAX_OUTPUT_FACTOR);
+
   private final Engine engine =
       Engine.newBuilder("js")
           .sandbox(SandboxPolicy.CONSTRAINED)
@@ -70,7 +75,12 @@ final class ScriptEngine {
     Context context =
         Context.newBuilder("js").engine(engine).sandbox(SandboxPolicy.CONSTRAINED).build();
     Value function =
-        context.eval(runtime).execute(script.kind().name(), script.source(), script.modules());
+        context
+            .eval(runtime)
+            .execute(
+                script.kind().name(),
+                ProgramRewriter.createFactoryBody(script.source()),
+                script.modules());
     return new Instance(context, function, new BuiltInSnapshot(context));
   }
 
@@ -104,6 +114,6 @@ final class ScriptEngine {
     long maxBytes = BASE_OUTPUT_BYTES + (long) MAX_OUTPUT_FACTOR * input.length;
     return result.output().length <= maxBytes
         ? result
-        : ScriptResult.createAborted("The function produced over " + maxBytes + " bytes.");
+        : ScriptResult.createAborted(OUTPUT_LIMIT_REASON);
   }
 }

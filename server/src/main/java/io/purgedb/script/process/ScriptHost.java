@@ -75,9 +75,15 @@ public final class ScriptHost {
   }
 
   static boolean endsProcess(ScriptResult result) {
-    return result.status() == ScriptResult.Status.ABORTED
-        && (Arrays.equals(result.output(), TIME_FAILURE.output())
-            || Arrays.equals(result.output(), MEMORY_FAILURE.output()));
+    return isFailure(result, TIME_FAILURE) || isMemoryFailure(result);
+  }
+
+  static boolean isMemoryFailure(ScriptResult result) {
+    return isFailure(result, MEMORY_FAILURE);
+  }
+
+  private static boolean isFailure(ScriptResult result, ScriptResult failure) {
+    return result.status() == failure.status() && Arrays.equals(result.output(), failure.output());
   }
 
   private void runBatch(ScriptProtocol.Batch batch) throws IOException {

@@ -8,6 +8,7 @@ import io.purgedb.script.ScriptResult;
 import io.purgedb.script.ScriptRunner;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
@@ -21,19 +22,16 @@ public final class ScriptProcessPool implements ScriptRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScriptProcessPool.class);
   private static final int MAX_PROCESS_COUNT = 6;
 
-  /** Leaves processes to the other scripts while one runs into its time limit. */
-  private static final int MAX_PROCESS_COUNT_PER_USE = 2;
-
   private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** The pool of this JVM. */
   public static final ScriptProcessPool INSTANCE = new ScriptProcessPool();
 
-  private record Use(long databaseId, Script.Kind kind) {}
-
   private final Semaphore processPermits = new Semaphore(MAX_PROCESS_COUNT, true);
-  private final LoadingCache<Use, Semaphore> permitsByUse =
-      Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(MAX_PROCESS_COUNT_PER_USE, true));
+  private final LoadingCache<Script.Use, Semaphore> permitsByUse =
+      Caffeine.newBuilder()
+          .weakValues()
+          .build(_ -> new Semaphore(Script.Use.MAX_RUNNING_COUNT, true));
 
   /** The most recently used one is last. */
   private final ArrayDeque<ScriptProcess> idleProcesses = new ArrayDeque<>();
@@ -44,11 +42,11 @@ public final class ScriptProcessPool implements ScriptRunner {
 
   @Override
   public List<ScriptResult> callPrefix(Script script, List<byte[]> inputs) {
-    Semaphore usePermits = permitsByUse.get(new Use(script.databaseId(), script.kind()));
+    Semaphore usePermits = permitsByUse.get(script.getUse());
     usePermits.acquireUninterruptibly();
     processPermits.acquireUninterruptibly();
     try {
-      return callProcess(script, inputs);
+      return callWithRetry(script, inputs);
     } catch (IOException failure) {
       LOGGER.warn("A JavaScript process failed: {}", failure.toString());
       throw DatabaseException.createUnavailable("The process that runs JavaScript failed.");
@@ -58,9 +56,20 @@ public final class ScriptProcessPool implements ScriptRunner {
     }
   }
 
-  private List<ScriptResult> callProcess(Script script, List<byte[]> inputs) throws IOException {
+  /** A call exceeds the memory limit only if it does so alone in a new process. */
+  private List<ScriptResult> callWithRetry(Script script, List<byte[]> inputs) throws IOException {
     ScriptProcess idle = takeIdleProcess();
     ScriptProcess process = idle != null && idle.isAlive() ? idle : new ScriptProcess();
+    List<ScriptResult> results = new ArrayList<>(callProcess(process, script, inputs));
+    if (ScriptHost.isMemoryFailure(results.getLast())) {
+      results.removeLast();
+      results.addAll(callProcess(new ScriptProcess(), script, List.of(inputs.get(results.size()))));
+    }
+    return results;
+  }
+
+  private List<ScriptResult> callProcess(ScriptProcess process, Script script, List<byte[]> inputs)
+      throws IOException {
     boolean isReusable = false;
     try {
       List<ScriptResult> results = process.callPrefix(script, inputs);

@@ -1,6 +1,7 @@
 // Creates the function that calls one script with a JSON array of arguments. That function returns
 // the output that `Script.Kind` describes, or the members of a `ScriptResult` for a failure.
-(function createCaller(kind, source, modulesJson) {
+// `factoryBody` is a result of `ProgramRewriter`.
+(function createCaller(kind, factoryBody, modulesJson) {
   'use strict';
   const MAX_ROW_COUNT = 10000;
   const MAX_REASON_LENGTH = 4096;
@@ -8,6 +9,9 @@
   const { keys: listKeys, defineProperty } = Object;
   const { deleteProperty, set: setProperty } = Reflect;
   const SystemFunction = Function;
+  const SystemRangeError = RangeError;
+  const EMPTY_PATTERN = /(?:)/;
+  const execRegExp = Function.prototype.call.bind(RegExp.prototype.exec);
   const global = globalThis;
   const modules = parse(modulesJson, (_, value) => Object.freeze(value));
   const moduleFactories = { __proto__: null };
@@ -67,23 +71,21 @@
       construct: (_, values, target) => Reflect.construct(SystemDate, values.length ? values : [0], target),
     });
     Math.random = () => 0.5;
-  }
-
-  // The source is an expression, or statements of which the last is a function that may lack a name.
-  function compileSource() {
-    try {
-      return compileFactory('', `return (${source}\n)`);
-    } catch (syntaxError) {
-      for (const { index } of [...source.matchAll(/\bfunction\b/g)].reverse()) {
-        try {
-          new Function(source.slice(0, index));
-          return compileFactory('', `${source.slice(0, index)}\n;return ${source.slice(index)}`);
-        } catch {
-          // This function is not at the top level.
-        }
-      }
-      throw syntaxError;
-    }
+    const { prototype } = Intl.DateTimeFormat;
+    const { get: getFormat } = Object.getOwnPropertyDescriptor(prototype, 'format');
+    const { formatToParts } = prototype;
+    // Methods have no lazily created `prototype`, which `BuiltInSnapshot` would miss.
+    const replacements = {
+      getFormat() {
+        const format = getFormat.call(this);
+        return (date = 0) => format(date);
+      },
+      formatToParts(date = 0) {
+        return formatToParts.call(this, date);
+      },
+    };
+    defineProperty(prototype, 'format', { get: replacements.getFormat });
+    prototype.formatToParts = replacements.formatToParts;
   }
 
   function describeValue(value) {
@@ -100,9 +102,11 @@
   function callMap(map, document) {
     try {
       map(document);
-    } catch {
-      // As in CouchDB, such a document has no rows.
-      return '';
+    } catch (thrown) {
+      // As in CouchDB, such a document has no rows. But the depth that fits in the stack depends on
+      // the JIT compiler, so another copy may have rows after an overflow.
+      return thrown instanceof SystemRangeError && thrown.message === 'Maximum call stack size exceeded'
+        ? { status: 'ABORTED', output: 'The function exhausted its stack.' } : '';
     }
     return rowCount <= MAX_ROW_COUNT
       ? rows : { status: 'ABORTED', output: `The function emitted over ${MAX_ROW_COUNT} rows.` };
@@ -111,9 +115,7 @@
   function callScript(argumentsJson) {
     let userFunction;
     try {
-      createFunction ??= compileSource();
-      // Otherwise `RegExp.$1` and its like would hold text of the previous document.
-      /(?:)/.exec('');
+      createFunction ??= compileFactory('', factoryBody);
       userFunction = createFunction()();
       if (typeof userFunction !== 'function') {
         throw new TypeError('The source is no function.');
@@ -139,13 +141,28 @@
     }
   }
 
-  for (const name of ['load', 'loadWithNewGlobal', 'Graal', 'Atomics', 'SharedArrayBuffer', 'WeakRef', 'FinalizationRegistry']) {
+  function clearCallState() {
+    rows = '';
+    rowCount = 0;
+    loadedModules = null;
+    // Otherwise `RegExp.$1` and its like would hold text of the previous document.
+    execRegExp(EMPTY_PATTERN, '');
+  }
+
+  for (const name of ['load', 'loadWithNewGlobal', 'Graal', 'Atomics', 'SharedArrayBuffer', 'WeakRef', 'FinalizationRegistry', 'performance']) {
     delete global[name];
   }
   const helpers = {
     emit,
     require: (path) => requireModule([], path),
-    sum: (values) => values.reduce((total, value) => total + value, 0),
+    // As in CouchDB, it also takes an object or nothing.
+    sum: (values) => {
+      let total = 0;
+      for (const name in values) {
+        total += values[name];
+      }
+      return total;
+    },
     isArray: Array.isArray,
     toJSON: stringify,
     // A log file would keep content after its purge.
@@ -160,12 +177,12 @@
 
   return (argumentsJson) => {
     // The promise jobs of the previous call ran after its `finally` block.
-    rows = '';
-    rowCount = 0;
-    loadedModules = null;
+    clearCallState();
     try {
       return callScript(argumentsJson);
     } finally {
+      // An idle context must not hold the memory of a document.
+      clearCallState();
       // A variable that the function did not declare is an enumerable global, or replaces a helper.
       // Undoing these frequent changes saves the new context that any other change costs.
       const names = listKeys(global);

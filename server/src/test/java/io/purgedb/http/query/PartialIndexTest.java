@@ -62,6 +62,14 @@ class PartialIndexTest {
   }
 
   @Test
+  void filterIsThatOfTheIndexWhichHasTheOrder() {
+    replicateViews(
+        formatView("age", "'age':'asc'", FILTER), formatView("n", "'n':'asc'", "{'c':false}"));
+
+    assertThat(joinIds(sendPost("_find", QUERY.formatted(",'sort':['n']")))).isEqualTo("b");
+  }
+
+  @Test
   void filterMayHaveCouchDbsNormalizedForm() {
     replicateViews(formatView("i", "'age':'asc'", "{'codes':{'$elemMatch':{'':{'$gt':1}}}}"));
     assertThat(joinIds(sendPost("_find", QUERY.formatted("")))).isEqualTo("b");

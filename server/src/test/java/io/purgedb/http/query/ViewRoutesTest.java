@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewRoutesTest {
@@ -42,7 +43,7 @@ class ViewRoutesTest {
       assertThat(listNumbers(client.sendPost(path + "&reduce=false&skip=8200", body), "key"))
           .isEqualTo(ordered.stream().flatMap(key -> Stream.of(key, key, key)).skip(8200).toList());
       SimulatedClient.Reply groups = client.sendPost(path + "&group=true", body);
-      assertThat(listNumbers(groups, "key")).isEqualTo(ordered);
+      assertThat(listNumbers(groups, "key")).isEqualTo(body.contains("keys") ? keys : ordered);
       assertThat(listNumbers(groups, "value")).containsOnly(3);
     }
   }
@@ -100,6 +101,37 @@ class ViewRoutesTest {
     assertThat(
             listNumbers(client.sendGet("/patients/_partition/a/_design/large/_view/rows"), "value"))
         .containsExactly(3000);
+  }
+
+  @Test
+  void aFailureInAnotherPartitionOfTheShardFailsNoQuery() {
+    List<String> partitions = List.of("b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m");
+    cluster.write(partitions.stream().map(name -> name + ":1").toList(), "{\"count\":2}");
+    cluster.write("a:1", "{\"count\":10001}");
+    String path = "/patients/_partition/%s/_design/local/_view/rows";
+
+    assertThat(client.sendGet(path.formatted("a")).status()).isEqualTo(500);
+    for (String name : partitions) {
+      assertThat(listNumbers(client.sendGet(path.formatted(name)), "value")).containsExactly(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "startkey_docid=a:2&endkey_docid=a:3, 2323",
+    "startkey_docid=a:3&endkey_docid=a:1&descending=true&inclusive_end=false, 3232",
+    "startkey_docid=a:3&endkey_docid=a:2, ''"
+  })
+  void documentIdsBoundEachOfTheKeys(String query, String expectedSuffixes) {
+    cluster.write(List.of("a:1", "a:2", "a:3", "a:4"), "{\"count\":2}");
+
+    SimulatedClient.Reply reply =
+        client.sendPost(
+            "/patients/_design/global/_view/rows?reduce=false&" + query, "{\"keys\":[0,1]}");
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(String.join("", reply.json().findValuesAsString("id")).replace("a:", ""))
+        .isEqualTo(expectedSuffixes);
   }
 
   private static List<Integer> listNumbers(SimulatedClient.Reply reply, String name) {

@@ -24,6 +24,7 @@ class ScriptProcessPoolTest {
       var kept = []; for (;;) { try { kept.push(new Float64Array(1e6)); } catch (error) {} } | memory
       for (var index = 0; index <= 1e4; index++) emit() | rows
       emit('x'.repeat(2e6)) | bytes
+      emit(1); (function recurse() { recurse(); })() | stack
       """)
   void abortsOnlyTheCallThatExceedsALimit(String statement, String expectedReason) {
     Script script = createMap("if (doc.isHostile) { " + statement + " } emit(1)");
@@ -144,8 +145,8 @@ class ScriptProcessPoolTest {
   }
 
   @Test
-  void treatsEndlessRecursionAsAnException() {
-    assertThat(callTwice("emit(1); (function recurse() { recurse(); })()")).containsOnly("");
+  void treatsAnyOtherRangeErrorAsAnException() {
+    assertThat(callTwice("emit(1); new Array(-1)")).containsOnly("");
   }
 
   private static List<String> callTwice(String statements) {

@@ -1,0 +1,99 @@
+package io.purgedb.script.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.script.Script;
+import io.purgedb.script.ScriptResult;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Source forms, helpers and arguments. {@code conformance/views.test.js} compares them too. */
+class FunctionSemanticsTest {
+  private static final String HELPER = "function getCode(doc) { return doc.code; }";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "function (doc) { emit(doc.code); }",
+        "function map(doc) { emit(doc.code); }; // A comment; function () {}",
+        "(function (doc) { emit(doc.code); });",
+        "(doc) => { emit(doc.code); };",
+        "async function (doc) { emit(doc.code); }",
+        "function (doc) { emit(doc.code); }.bind(null)",
+        "const NAME = 'code'; (doc) => emit(doc[NAME])",
+        "HELPER doc => emit(getCode(doc))",
+        "HELPER\n(function (doc) { emit(getCode(doc)); })",
+        "HELPER;(function (doc) { emit(getCode(doc)); })",
+        "function map(doc) { emit(getCode(doc)); } HELPER map;",
+        "HELPER function (doc) { emit(getCode(doc)); }",
+        "HELPER function map(doc) { emit(getCode(doc)); }",
+        "function (doc) { emit(getCode(doc)); } HELPER",
+        "doc => [doc].map(getCode).forEach((code) => emit(code)); HELPER",
+        "function (doc) { emit(doc[name]); }; var name = 'code';",
+        "name = 'code', function (doc) { emit(doc[name]); }",
+        "var api = {}; api.read = (doc) => doc.code; function map(doc) { emit(api.read(doc)); }",
+        "(function () { return function (doc) { emit(doc.code); }; })()",
+        "'use strict'; function map(doc) { try { undeclared = 1; } catch { emit(doc.code); } }",
+        "/* 😀 */ class Row { #code = 7n; read() { return Number(this.#code); } }\r\n() => emit(new Row().read(), /;/.x ?? null)",
+        "doc => emit(doc.code) || `;`",
+        "doc => emit(doc.code) || 'text'",
+        "doc => emit(doc.code) || `${doc}`;",
+        "doc => emit(doc.code) || /;/",
+        "`${0}`, doc => emit(doc.code) // A comment"
+      })
+  void callsTheLastExpressionOfTheSource(String source) {
+    assertThat(callMap(source.replace("HELPER", HELPER)).requireOutput())
+        .asString(UTF_8)
+        .isEqualTo("7\nnull\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"function map(doc) { emit(getCode(doc)); } HELPER", "HELPER 1", "", "() => {"})
+  void callsNoHelperInPlaceOfAMissingFunction(String source) {
+    ScriptResult result = callMap(source.replace("HELPER", HELPER));
+
+    assertThat(result.status()).isEqualTo(ScriptResult.Status.ABORTED);
+    assertThat(result.output()).asString(UTF_8).contains("does not compile");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [sum({a: 1, b: 2}), sum(null), sum(doc.absent), sum(doc.list)]                | [3,0,0,3]
+          new Intl.DateTimeFormat('en', {year: 'numeric'}).format()                     | "1970"
+          new Intl.DateTimeFormat('en', {year: 'numeric'}).formatToParts()[0].value     | "1970"
+          [1e12].map(new Intl.DateTimeFormat('en', {year: 'numeric'}).format)           | ["2001"]
+          """)
+  void computesTheSameKeyOnEveryCopy(String expression, String expectedKey) {
+    assertThat(callMap("function (doc) { emit(" + expression + "); }").requireOutput())
+        .asString(UTF_8)
+        .isEqualTo(expectedKey + "\nnull\n");
+  }
+
+  @Test
+  void blamesNoCallForTheMemoryOfEarlierOnes() {
+    // Only a promise job can leave memory in an idle context.
+    String source = "() => { emit(INDEX); Promise.resolve().then(() => emit('x'.repeat(3e7))); }";
+
+    for (int index = 0; index < 16; index++) {
+      assertThat(callMap(source.replace("INDEX", Integer.toString(index))).requireOutput())
+          .isNotEmpty();
+    }
+  }
+
+  private static ScriptResult callMap(String source) {
+    return ScriptProcessPool.INSTANCE
+        .callPrefix(
+            new Script(1, Script.Kind.MAP, source, Script.NO_MODULES),
+            List.of("[{\"code\":7,\"list\":[2,1]}]".getBytes(UTF_8)))
+        .getFirst();
+  }
+}
