@@ -12,7 +12,7 @@ Only the choices were built, so the alternatives have no figures.
 | How are states merged? | As in a restore | As between copies. With one writer at a time, versions are comparable, so nothing is ambiguous |
 | Failback after a planned promotion | A new timeline | `Timelines.importState` subtracts the own count, so no document is copied |
 | A selector rule of a former primary | Runs again under its id | Runs as a new order. The original's request is purged, and its cover refuses a second one |
-| Rejoin | | Hand over, erase, and copy again: the versions of both databases have diverged |
+| Rejoin | | Hand over, erase, and copy again: the versions of both databases have diverged. See [the merge](rejoin-merge.md) |
 
 ## Wrong guesses
 
@@ -39,6 +39,5 @@ On 16 busy cores, with 50,000 documents and about 950 written documents/s, lag p
 
 ## Limits
 
-- If the former primary made more than `revs_limit` unsent edits of a document, the standby's revision remains as a conflict, as after a replication.
 - Reasoned, not tested: a standby copy that is down during a forced promotion may hold the only instance of such a state. Its stem version could later remove an edit of the new primary.
 - Each demotion reads all receipts and rules, so its duration grows with them.

@@ -124,7 +124,7 @@ final class StandbyCommand {
     @Option(
         names = "--keep",
         paramLabel = "FILE",
-        description = "Keep the unresolved documents whose ids FILE lists, under new revisions.")
+        description = "Keep the unresolved documents whose ids FILE lists.")
     @Nullable Path keepFile;
 
     @Option(names = "--drop-unresolved", description = "Purge the other unresolved documents.")
@@ -135,10 +135,15 @@ final class StandbyCommand {
       Map<String, ?> body =
           Map.of("keep", keepFile == null ? List.of() : RestoreReport.readIds(keepFile));
       try (ApiClient client = connection.createClient()) {
-        JsonNode ids =
-            sendCommand(client, "rejoin", name, "&drop_unresolved=" + dropsUnresolved, body)
-                .required("unresolved");
+        JsonNode response =
+            sendCommand(client, "rejoin", name, "&drop_unresolved=" + dropsUnresolved, body);
+        JsonNode ids = response.required("unresolved");
         ids.forEach(id -> System.out.println(RestoreReport.formatId(id.asString())));
+        response
+            .path("causes")
+            .forEachEntry(
+                (id, cause) ->
+                    System.err.println(cause.asString() + ": " + RestoreReport.formatId(id)));
         System.err.println(
             ids.isEmpty()
                 ? name + " is a standby."

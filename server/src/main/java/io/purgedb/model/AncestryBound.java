@@ -78,7 +78,7 @@ final class AncestryBound {
   }
 
   /** A history that a client sent shorter than the revs limit states no further ancestors. */
-  private static boolean isStemmed(Document document, Leaf leaf) {
+  static boolean isStemmed(Document document, Leaf leaf) {
     return leaf.getOldestGeneration() > 1
         && (document.stemVersion() > 0 || leaf.lineage().fork().isStemmedBySender());
   }

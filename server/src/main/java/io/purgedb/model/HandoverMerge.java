@@ -1,92 +1,119 @@
 package io.purgedb.model;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
+import io.purgedb.model.LeafOutcome.Resolved;
+import io.purgedb.model.LeafOutcome.Unresolved;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The merge of a former primary's state into that of a promoted database, where both may have
- * changed.
+ * changed. A repetition with its own result changes nothing.
  *
- * @param state has the covers of both, and may be merged into the stored state
- * @param unresolvedLeaves those that {@code state} lacks although they may not be purged
- * @param newLeaves the incoming leaves that must still be admitted
+ * @param state may be merged into the stored state, which it equals while a leaf is unresolved
+ * @param entries one for each leaf of either state
  */
-public record HandoverMerge(
-    Document state, byte[] id, List<Leaf> unresolvedLeaves, List<Leaf> newLeaves) {
+public record HandoverMerge(Document state, byte[] id, List<Entry> entries) {
+  /** {@code isIncoming} is true if only the former primary has {@code leaf}. */
+  public record Entry(Leaf leaf, boolean isIncoming, LeafOutcome outcome) {}
+
+  /** The operator's decision. A leaf that cannot be kept is dropped only if {@code isDropped}. */
+  public record Decision(boolean isKept, boolean isDropped) {}
+
   /** Both states need their full history, and must be results of {@link Timelines#exportState}. */
-  public static HandoverMerge mergeStates(Document stored, Document incoming) {
+  public static HandoverMerge mergeStates(
+      Document stored, Document incoming, HandoverConstraints constraints, Decision decision) {
     byte[] id = (stored.leaves().isEmpty() ? incoming : stored).id();
-    Covers covers = Timelines.mergeCovers(stored.covers(), incoming.covers());
-    List<Leaf> unresolved = new ArrayList<>();
-    Document state = stored;
-    if (!covers.equals(stored.covers())) {
-      RestoreMerge merge =
-          RestoreMerge.mergeStates(stored, RestoreMerge.createRegistryEntry(incoming));
-      unresolved.addAll(merge.droppedLeaves());
-      state = merge.state();
+    DivergedCovers purges = new DivergedCovers(stored, incoming, constraints.isUnchanged());
+    List<Entry> entries =
+        new LeafClassifier(id, stored, incoming, purges, constraints).classifyLeaves(decision);
+    HandoverMerge merge = new HandoverMerge(stored, id, entries);
+    return merge.findCause() != null
+        ? merge
+        : new HandoverMerge(merge.applyOutcomes(incoming, purges.getCovers()), id, entries);
+  }
+
+  /** Returns the cause that leaves the operator the fewest choices, or null if there is none. */
+  public @Nullable Unresolved findCause() {
+    return entries.stream()
+        .map(Entry::outcome)
+        .filter(Unresolved.class::isInstance)
+        .map(Unresolved.class::cast)
+        .max(Comparator.naturalOrder())
+        .orElse(null);
+  }
+
+  /** Returns the leaves that some decision stores. */
+  public List<Leaf> listStorableLeaves() {
+    return listLeaves(outcome -> outcome != Resolved.PURGED && outcome != Resolved.SUPERSEDED);
+  }
+
+  /**
+   * Returns {@code next}, a successor of {@link #state}, with the result of {@code change} for the
+   * leaves of {@code side}, if the merge has purged one of them.
+   *
+   * @param change takes those leaves before and after the purges
+   */
+  public Document applyToSurvivors(Document next, Document side, BinaryOperator<Document> change) {
+    List<Revision> purged =
+        listLeaves(Resolved.PURGED::equals).stream().map(Leaf::revision).toList();
+    List<Leaf> before = new ArrayList<>(side.leaves());
+    before.removeIf(
+        leaf -> next.findLeaf(leaf.revision()) == null && !purged.contains(leaf.revision()));
+    List<Leaf> survivors = new ArrayList<>(next.leaves());
+    survivors.removeIf(leaf -> side.findLeaf(leaf.revision()) == null);
+    if (survivors.isEmpty() || survivors.size() == before.size()) {
+      return next;
     }
-    List<Leaf> newLeaves = new ArrayList<>();
-    List<Leaf> unattachedLeaves = new ArrayList<>();
-    for (Leaf leaf : incoming.leaves()) {
-      if (!covers.isEmpty() && state.findBranchPoint(leaf.getPath(Integer.MAX_VALUE)) == null) {
-        unattachedLeaves.add(leaf);
-      } else if (!covers.covers(id, leaf) && state.findDescendant(leaf.revision()) == null) {
-        newLeaves.add(leaf);
+    Document changed =
+        change.apply(side.withLeaves(before), next.withLeaves(new ArrayList<>(survivors)));
+    List<Leaf> leaves = new ArrayList<>(next.leaves());
+    leaves.removeAll(survivors);
+    leaves.addAll(changed.leaves());
+    return changed.withLeaves(leaves);
+  }
+
+  private List<Leaf> listLeaves(Predicate<LeafOutcome> isIncluded) {
+    return entries.stream()
+        .filter(entry -> isIncluded.test(entry.outcome))
+        .map(Entry::leaf)
+        .toList();
+  }
+
+  private Document applyOutcomes(Document incoming, Covers covers) {
+    Document next =
+        LeafReplacement.replaceLeaves(
+            state,
+            incoming,
+            listLeaves(Resolved.STORED::equals),
+            covers.merge(computeOmissions(covers)));
+    List<Leaf> replacements = new ArrayList<>();
+    for (Leaf leaf : listLeaves(Resolved.RECREATED::equals)) {
+      if (next.findDescendant(leaf.revision()) == null) {
+        replacements.add(leaf);
+      } else {
+        // The content must not win over the edit that superseded it.
+        next = RestoreMerge.addRoot(next, id, AncestryBound.computeRootGeneration(next), leaf);
       }
     }
-    if (!unattachedLeaves.isEmpty()) {
-      // Admission refuses every unknown tree of a purged id, even one that knew the purge.
-      RestoreMerge merge =
-          RestoreMerge.mergeStates(
-              RestoreMerge.createRegistryEntry(state), incoming.withLeaves(unattachedLeaves));
-      unresolved.addAll(merge.droppedLeaves());
-      state = addTrees(state, merge.state(), id);
-    }
-    // A repeated handover finds the content of a kept leaf under its new revision.
-    List<Leaf> leaves = state.leaves();
-    unresolved.removeIf(
-        leaf ->
-            Document.isLocalId(id)
-                || leaves.stream()
-                    .anyMatch(other -> hasEqualContent(leaf.content(), other.content())));
-    return new HandoverMerge(state, id, unresolved, newLeaves);
-  }
-
-  /** The versions of {@code other} are not comparable, so its stem version removes no leaf. */
-  private static Document addTrees(Document state, Document other, byte[] id) {
-    if (other.leaves().isEmpty()) {
-      return state.applyCovers(other.covers());
-    }
-    long version = Math.max(state.version(), other.version()) + 1;
-    List<Leaf> leaves = new ArrayList<>(state.leaves());
-    other.leaves().forEach(leaf -> leaves.add(leaf.withVersion(version)));
-    return Document.create(state.key(), id, leaves, state.covers(), version, state.stemVersion())
-        .applyCovers(other.covers());
-  }
-
-  private static boolean hasEqualContent(Content first, Content second) {
-    return first.isDeleted() == second.isDeleted()
-        && Arrays.equals(first.body(), second.body())
-        && Arrays.equals(first.attachments(), second.attachments());
-  }
-
-  /** Returns the chunks of every leaf that may be stored. */
-  public LongSet collectChunkIds() {
-    LongSet ids = Chunks.collectIds(isKeepable() ? keepUnresolvedLeaves() : state);
-    newLeaves.forEach(leaf -> ids.addAll(Chunks.collectIds(leaf.content())));
-    return ids;
-  }
-
-  /** The target of an erasure order cannot be kept. */
-  public boolean isKeepable() {
-    return state.covers().orderIds().isEmpty();
-  }
-
-  /** See {@link RestoreMerge#keepDroppedLeaves}. */
-  public Document keepUnresolvedLeaves() {
-    return new RestoreMerge(state, RestoreMerge.Outcome.CONFLICT, id, unresolvedLeaves)
+    return new RestoreMerge(next, RestoreMerge.Outcome.CONFLICT, id, replacements)
         .keepDroppedLeaves();
+  }
+
+  /** Keeps a device, or a repeated handover, from returning a purged leaf that has no cover. */
+  private Covers computeOmissions(Covers covers) {
+    return Document.isLocalId(id)
+        ? Covers.NONE
+        : Covers.createMarkers(
+            listLeaves(Resolved.PURGED::equals).stream()
+                .filter(leaf -> !covers.covers(id, leaf))
+                .map(
+                    leaf ->
+                        PurgeMarker.MarkerType.OMISSION.createMarker(
+                            id, leaf.revision(), leaf.epoch()))
+                .toList());
   }
 }

@@ -34,6 +34,10 @@ public final class HiddenIds {
     return id;
   }
 
+  public static boolean isUnlisted(byte[] id) {
+    return Document.hasPrefix(id, createUnlistedId(""));
+  }
+
   public static String getName(byte[] hiddenId) {
     return new String(hiddenId, PREFIX.length, hiddenId.length - PREFIX.length, UTF_8);
   }

@@ -6,6 +6,7 @@ import io.purgedb.model.PurgeMarker.Origin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -157,6 +158,12 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
         restored.key(), backup.id(), leaves, restored.covers(), version, stemVersion);
   }
 
+  /** Returns whether an order of the id with {@code covers} forbids {@link #keepDroppedLeaves}. */
+  public static boolean hasStandingOrder(
+      Covers covers, Function<RuleId, @Nullable RulePhase> findPhase) {
+    return covers.orderIds().stream().anyMatch(id -> findPhase.apply(id) != RulePhase.RELEASED);
+  }
+
   /**
    * Returns {@link #state} with the content of each dropped leaf as a new root. The roots have the
    * rank order of those leaves, whose own revisions remain refused.
@@ -167,16 +174,24 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
       generation =
           Math.clamp(leaf.revision().generation() + 1L, generation, Covers.MAX_ROOT_GENERATION);
     }
-    int epoch = state.covers().getRootEpoch();
     Document result = state;
     for (Leaf leaf : droppedLeaves.reversed()) {
-      Revision root = EditRules.computeRoot(state, id, epoch, generation++, leaf.content());
-      result =
-          new Mutation.AddLeaf(id, List.of(root), epoch, leaf.content(), Integer.MAX_VALUE)
-              .withExemptions(leaf.exemptions())
-              .applyTo(result);
+      result = addRoot(result, id, generation++, leaf);
     }
     return result;
+  }
+
+  /** Returns {@code state} with the content and the exemptions of {@code leaf} as a new root. */
+  static Document addRoot(Document state, byte[] id, int generation, Leaf leaf) {
+    int epoch = state.covers().getRootEpoch();
+    Revision root = EditRules.computeRoot(state, id, epoch, generation, leaf.content());
+    // The superseded root of a stored tree may have had the same content.
+    while (state.findLeaf(root) == null && state.findDescendant(root) != null) {
+      root = new Revision(generation, root.hashHigh(), root.hashLow() + 1);
+    }
+    return new Mutation.AddLeaf(id, List.of(root), epoch, leaf.content(), Integer.MAX_VALUE)
+        .withExemptions(leaf.exemptions())
+        .applyTo(state);
   }
 
   /** Returns the covers of {@code document}, and its stem version if they depend on it. */

@@ -101,6 +101,10 @@ public record BackupContext(
         database, owner.key(), chunkId, bytes -> Chunks.matchesLeaves(owner, chunkId, bytes));
   }
 
+  public UserPurgeHandler getUserPurges() {
+    return transfer.getUserPurges();
+  }
+
   LegacySuppression openLegacySuppression(DatabaseInfo database) {
     return new LegacySuppression(loop, documents, database);
   }

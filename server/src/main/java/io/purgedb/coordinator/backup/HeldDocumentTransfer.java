@@ -6,6 +6,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.LeafReplacement;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * staging}, whose backup may lack them. It is idempotent.
  */
 record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging) {
-  /** Fails with status 409 unless {@code staging} then has every held leaf. */
+  /** Fails with status 409 unless {@code staging} then has exactly the held leaves. */
   CompletableFuture<?> copyDocuments() {
     return replaced.getHolds().isEmpty()
         ? completedFuture(null)
@@ -49,9 +50,22 @@ record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, Databa
       }
     }
     return lastChunk
-        .thenCompose(_ -> context.writer().storeStates(staging, held))
+        .thenCompose(_ -> Futures.collectAll(held.stream().map(this::createReplacement).toList()))
+        .thenCompose(replacements -> context.writer().storeStates(staging, replacements))
         .thenCompose(_ -> Futures.awaitAll(held.stream().map(this::checkLeaves).toList()))
         .thenApply(_ -> true);
+  }
+
+  /** The backup may have a branch that the held document lacks. */
+  private CompletableFuture<Document> createReplacement(Document held) {
+    return context
+        .writer()
+        .readState(staging, held.key())
+        .thenApply(
+            stored ->
+                stored.leaves().isEmpty()
+                    ? held
+                    : LeafReplacement.replaceLeaves(stored, held, held.leaves(), held.covers()));
   }
 
   private CompletableFuture<Void> checkLeaves(Document held) {
@@ -60,8 +74,9 @@ record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, Databa
         .readState(staging, held.key())
         .thenAccept(
             stored -> {
-              if (held.leaves().stream()
-                  .anyMatch(leaf -> stored.findLeaf(leaf.revision()) == null)) {
+              if (stored.leaves().size() != held.leaves().size()
+                  || held.leaves().stream()
+                      .anyMatch(leaf -> stored.findLeaf(leaf.revision()) == null)) {
                 throw DatabaseException.createConflict(
                     LegalHold.createRefusal(
                             "The backup supersedes or purges a revision that",

@@ -37,6 +37,10 @@ final class RegistryTransfer {
     this.writer = writer;
   }
 
+  UserPurgeHandler getUserPurges() {
+    return userPurges;
+  }
+
   /** Copies into a {@code target} without documents, and returns the copied selector rules. */
   CompletableFuture<RuleSet> copyRegistry(
       List<StateReader.Source> sources, StateScan.Scope scope, DatabaseInfo target) {

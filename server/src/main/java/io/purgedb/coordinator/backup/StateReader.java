@@ -102,18 +102,40 @@ public final class StateReader {
         queries.getMetadata().getCurrent().getCurrentState(database), copyIndex);
   }
 
+  /** As {@link #readHeads}, with the own sequence of every copy that answers. */
+  public CompletableFuture<List<ShardPosition>> readHeadsOfAllCopies(DatabaseInfo database) {
+    return readHeadsByCopy(database)
+        .thenApply(
+            headsByCopy ->
+                IntStream.range(0, database.getShardCount())
+                    .mapToObj(
+                        shardIndex ->
+                            headsByCopy.stream()
+                                .map(heads -> heads.get(shardIndex))
+                                .reduce(
+                                    (known, head) ->
+                                        known.advanceTo(head.issuer(), head.getIssuerSequence()))
+                                .orElseThrow())
+                    .toList());
+  }
+
+  private CompletableFuture<List<List<ShardPosition>>> readHeadsByCopy(DatabaseInfo database) {
+    return Futures.collectAll(
+        IntStream.range(0, database.placement().getFirst().size())
+            .mapToObj(copyIndex -> readHeads(database, copyIndex))
+            .toList());
+  }
+
   /** A copy answers a query only once a peer has its changes. Returns whether all copies did. */
   public CompletableFuture<Boolean> saveUnsavedChanges(DatabaseInfo database) {
-    return Futures.collectAll(
-            IntStream.range(0, database.placement().getFirst().size())
-                .mapToObj(
-                    copyIndex ->
-                        readHeads(database, copyIndex)
-                            .thenApply(
-                                heads ->
-                                    heads.stream().allMatch(head -> head.issuer() == copyIndex)))
-                .toList())
-        .thenApply(hasAnswered -> !hasAnswered.contains(false));
+    return readHeadsByCopy(database)
+        .thenApply(
+            headsByCopy ->
+                IntStream.range(0, headsByCopy.size())
+                    .allMatch(
+                        copyIndex ->
+                            headsByCopy.get(copyIndex).stream()
+                                .allMatch(head -> head.issuer() == copyIndex)));
   }
 
   /** As {@link #saveUnsavedChanges}, but fails with status 503 unless every copy answers. */

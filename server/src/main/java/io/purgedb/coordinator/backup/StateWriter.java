@@ -8,12 +8,15 @@ import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.quorum.HandoverFacts;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.rule.Rule;
 import io.purgedb.runtime.Futures;
+import io.purgedb.shard.ShardPosition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +41,21 @@ public final class StateWriter {
     return coordinator.runOnWorker(
         database.getShard(key),
         (worker, replicaSet) -> worker.read(replicaSet, key, new byte[0], true));
+  }
+
+  /** {@code promotion} is the position of the shard before {@code database} served. */
+  public CompletableFuture<HandoverFacts> readHandoverFacts(
+      DatabaseInfo database,
+      int shardIndex,
+      List<Document> states,
+      List<RuleId> ruleIds,
+      ShardPosition promotion) {
+    return coordinator.runOnWorker(
+        new ShardId(database.id(), shardIndex),
+        (worker, replicaSet) ->
+            worker
+                .getRestoreProtocol()
+                .readHandoverFacts(replicaSet, states, ruleIds, promotion::getSequence));
   }
 
   /** Merges {@code states}, and drops the leaves that are unresolved. */
@@ -138,7 +156,8 @@ public final class StateWriter {
         .thenApply(live -> new RestoreInput(input.state(), live, input.isKept()));
   }
 
-  private CompletableFuture<List<UnresolvedDocument>> mergeInputs(
+  /** Merges {@code inputs} on a quorum of each shard. */
+  public CompletableFuture<List<UnresolvedDocument>> mergeInputs(
       DatabaseInfo target, List<RestoreInput> inputs, RestoreProtocol.Mode mode) {
     Map<ShardId, List<RestoreInput>> inputsByShard =
         inputs.stream()

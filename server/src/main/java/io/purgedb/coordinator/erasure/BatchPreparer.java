@@ -75,7 +75,7 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
     }
     return request.databaseInstance() == null
             || RestoreRules.isRestored(records.database())
-            || records.database().getState() instanceof DatabaseState.Linked
+            || records.getCurrentDatabase().getState() instanceof DatabaseState.Linked
         ? new Entry(request, empty, true)
         : new Entry(request, empty.withError(OrderFailures.DATABASE_DELETED, true), false);
   }
@@ -121,7 +121,10 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
       } else {
         matchCount += findings.matches.size();
         decisions.add(
-            decision.withMatches(findings.matches, records.deriveDigestKey(decision.orderId())));
+            entry.request.purgesMatches()
+                ? decision.withMatches(
+                    findings.matches, records.deriveDigestKey(decision.orderId()))
+                : decision.withSparedMatches(findings.matches));
       }
     }
     return decisions;

@@ -60,6 +60,13 @@ record Decision(
         null);
   }
 
+  /** Adds {@code matches} as deferred targets that the outcome does not count. */
+  Decision withSparedMatches(List<RulePreparer.Match> matches) {
+    List<RuleTarget> allTargets = decodeTargets();
+    matches.forEach(match -> allTargets.add(match.target().toDeferredTarget()));
+    return withTargets(encodeTargets(allTargets.stream().distinct().toList()), null);
+  }
+
   Decision withError(String reason, boolean cancelsRule) {
     return new Decision(
         orderId, outcome.withError(reason, cancelsRule), targetProduct, targets, targetsHash);

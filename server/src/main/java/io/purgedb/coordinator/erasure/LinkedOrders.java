@@ -1,37 +1,39 @@
 package io.purgedb.coordinator.erasure;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.model.Content;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
-import io.purgedb.model.Leaf;
-import io.purgedb.model.Mutation;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
-import io.purgedb.model.Revision;
-import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
+import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
-import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
-import java.math.BigInteger;
+import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on orders that a standby and its promotion need. Thread-safe. */
 public final class LinkedOrders {
   /** {@code disks} are those that the audit of the standby did not reach. */
   public record ErasedOrder(SavedOrder order, List<UnerasedDisk> disks) {}
+
+  /** The progress of {@link #repeatRule}. Messages between clusters hold the names. */
+  public enum RepetitionState {
+    POSTPONED,
+    RUNNING,
+    SAVED,
+    FAILED
+  }
 
   /** Asks the standby of {@code link} which of {@code orders} it has erased. */
   @FunctionalInterface
@@ -88,7 +90,7 @@ public final class LinkedOrders {
       states.add(RestoreMerge.suppressLeaves(request, _ -> true));
     }
     if (!order.isRunning() && !order.outcome().hasNoRule()) {
-      states.add(replaceRecord(receipt, order.withPhase(new OrderRecord.Accepted())));
+      states.add(OrderRecords.replaceBodies(receipt, order.withPhase(new OrderRecord.Accepted())));
     }
     return states;
   }
@@ -100,87 +102,134 @@ public final class LinkedOrders {
     return retention.retainedCount() >= received.retainedCount()
         ? List.of()
         : List.of(
-            replaceRecord(
+            OrderRecords.replaceBodies(
                 receipt,
                 order.withRetention(
                     new OrderRecord.Retention(
                         received.retainedCount(), retention.holdNames(), retention.heldAt()))));
   }
 
-  /** A record is the merge of all leaves, so {@code order} supersedes each of them. */
-  private static Document replaceRecord(Document receipt, OrderRecord order) {
-    Content content = new Content(false, AdminJson.MAPPER.writeValueAsBytes(order), new byte[0]);
-    Document next = receipt;
-    for (Leaf leaf : receipt.leaves()) {
-      Revision parent = leaf.revision();
-      Revision child = new Revision(parent.generation() + 1, parent.hashHigh(), parent.hashLow());
-      next =
-          new Mutation.AddLeaf(
-                  receipt.id(), List.of(child, parent), leaf.epoch(), content, Integer.MAX_VALUE)
-              .applyTo(next);
-    }
-    return next;
+  /**
+   * Stores the records of a former primary's {@code receipts}, whose purges {@code database} has. A
+   * device that had checked this database before those purges must check it again.
+   */
+  public CompletableFuture<?> mergeReceipts(DatabaseInfo database, List<Document> receipts) {
+    OrderRecords records = recordsFactory.apply(database);
+    return records
+        .raisePosition()
+        .thenCompose(
+            position ->
+                scheduler.resources.mapRecords(
+                    receipts,
+                    receipt -> {
+                      OrderRecord order =
+                          OrderRecords.parseRecord(receipt)
+                              .withShardCount(database.getShardCount());
+                      return records.mergeRecord(
+                          order.phase() instanceof OrderRecord.Saved saved && position.isPresent()
+                              ? order.withPhase(
+                                  new OrderRecord.Saved(
+                                      saved.savedAt(),
+                                      position.get(),
+                                      saved.databaseInstance(),
+                                      saved.owed(),
+                                      saved.unerasedDisks()))
+                              : order);
+                    }));
   }
 
   /**
-   * Runs the selector of a former primary's {@code rule} as a new order, unless {@code database}
-   * has applied all of the original one. Fails with status 503 until that order is saved.
+   * Runs the selector of a former primary's {@code rule} as a new order, whose id is derived from
+   * the original one. If the original is released, the new order only stores the rule: the
+   * documents that match it now were written after that release.
+   *
+   * @param shardIndex that of a shard with the rule
+   * @param receipt the former primary's state of the original's receipt
+   * @param hasAllStates whether {@code database} has every document of the former primary, without
+   *     which only a standing order runs
    */
-  public CompletableFuture<Void> repeatRule(DatabaseInfo database, int shardIndex, Rule rule) {
-    if (rule.selector().json().length == 0) {
-      return completedFuture(null);
-    }
+  public CompletableFuture<RepetitionState> repeatRule(
+      DatabaseInfo database, int shardIndex, Rule rule, Document receipt, boolean hasAllStates) {
     OrderRecords records = recordsFactory.apply(database);
     return records
         .findRecord(rule.id().toString())
+        .thenApply(
+            own ->
+                Stream.concat(
+                        own.stream(),
+                        Stream.of(receipt)
+                            .filter(RegistryRecords::isReceipt)
+                            .map(
+                                state ->
+                                    OrderRecords.parseRecord(state)
+                                        .withShardCount(database.getShardCount())))
+                    .reduce(OrderRecord::mergeRecords))
+        .thenCompose(original -> createRepetition(records, shardIndex, rule, original))
         .thenCompose(
-            original ->
-                original
-                        .filter(order -> !order.isRunning() && order.outcome().error() == null)
-                        .isPresent()
-                    ? completedFuture(null)
-                    : records
-                        .createOrder(createRepetition(records, shardIndex, rule))
-                        .thenAcceptAsync(order -> requireSaved(database, order), loop));
+            request ->
+                hasAllStates || request.order().isStanding()
+                    ? runRepetition(records, request)
+                    : completedFuture(RepetitionState.POSTPONED));
   }
 
-  private void requireSaved(DatabaseInfo database, OrderRecord order) {
-    if (order.isRunning()) {
-      scheduler.resumeJob(database, order.getId());
-      throw DatabaseException.createUnavailable(
-          "The erasure order " + order.getId() + " is running.");
-    }
-  }
-
-  /** The id is derived from the original one, so a repeated handover finds the same order. */
-  private static OrderRequest createRepetition(OrderRecords records, int shardIndex, Rule rule) {
-    String orderId = new RuleId(rule.id().high(), rule.id().mixInto(0) >>> 16).toString();
+  /** A release that has reached any shard counts, because a client may have written there. */
+  private CompletableFuture<OrderRequest> createRepetition(
+      OrderRecords records, int shardIndex, Rule rule, Optional<OrderRecord> original) {
     HashedPartition partition =
-        rule.hasPartition() ? new HashedPartition(rule.partitionHash(), shardIndex) : null;
-    OrderRecord.Submission submission =
-        new OrderRecord.Submission(
-            orderId,
-            "handover of " + rule.id(),
-            null,
-            Receipt.Kind.SELECTOR,
-            rule.selector() instanceof RuleSelector.Plain,
-            rule.phase() == RulePhase.ENFORCED,
-            OrderIds.formatCreationTime(orderId),
-            0L,
-            null,
-            false,
-            OrderPlanner.listSelectorShards(records, orderId, partition),
-            partition,
-            null,
-            false,
-            records.database().getShardCount());
-    return new OrderRequest(
-        OrderRecord.createAccepted(submission, 0, 0),
-        List.of(),
-        new String(rule.selector().json(), UTF_8),
-        ErasureService.MAX_TARGET_COUNT,
-        BigInteger.ONE,
-        records.computeDatabaseInstance(),
-        records.getCurrentDatabase().getHolds().getVersion());
+        original
+            .map(order -> order.submission().partition())
+            .orElse(
+                rule.hasPartition() ? new HashedPartition(rule.partitionHash(), shardIndex) : null);
+    List<Integer> shards =
+        original.map(order -> order.submission().listRuleShards()).orElse(List.of(shardIndex));
+    return Futures.concatenateAll(
+            shards.stream()
+                .map(
+                    index ->
+                        scheduler
+                            .resources
+                            .rules()
+                            .readRules(
+                                new ShardId(records.database().id(), index), List.of(rule.id())))
+                .toList())
+        .thenApply(
+            stored -> {
+              boolean isStanding =
+                  stored.stream().reduce(rule, Rule::mergeRule).phase() == RulePhase.ENFORCED
+                      && original.map(OrderRecord::isStanding).orElse(true);
+              OrderRequest request =
+                  OrderRepetition.createRequest(
+                      records,
+                      rule.withPhase(isStanding ? RulePhase.ENFORCED : RulePhase.RELEASED),
+                      rule.hasPartition() ? partition : null,
+                      0,
+                      "handover of " + rule.id());
+              // An unfinished original continues here, and its rule would drop a spared match.
+              return isStanding || original.filter(OrderRecord::isRunning).isPresent()
+                  ? request
+                  : request.withSparedMatches();
+            });
+  }
+
+  private CompletableFuture<RepetitionState> runRepetition(
+      OrderRecords records, OrderRequest request) {
+    return records
+        .findRecord(request.order().getId())
+        .thenCompose(
+            order ->
+                order
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> records.createOrder(request)))
+        .thenApplyAsync(
+            order -> {
+              if (order.isRunning()) {
+                scheduler.resumeJob(records.database(), order.getId());
+                return RepetitionState.RUNNING;
+              }
+              return order.outcome().error() == null
+                  ? RepetitionState.SAVED
+                  : RepetitionState.FAILED;
+            },
+            loop);
   }
 }

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.model.ShardSplit;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     without digests
  * @param databaseInstance identifies the database that accepted the order; null if that is unknown
  * @param holdVersion that of the legal holds which preceded the order; null before 0.5.0
+ * @param sparesMatches true if the order only stores a released rule, which never applies to the
+ *     documents that match it now; null otherwise. It needs feature level 6
  */
 record OrderRequest(
     OrderRecord order,
@@ -28,7 +31,43 @@ record OrderRequest(
     long maxMatchCount,
     @Nullable BigInteger targetProduct,
     @Nullable String databaseInstance,
-    @Nullable Long holdVersion) {
+    @Nullable Long holdVersion,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean sparesMatches) {
+  OrderRequest(
+      OrderRecord order,
+      List<Target> targets,
+      @Nullable String selector,
+      long maxMatchCount,
+      @Nullable BigInteger targetProduct,
+      @Nullable String databaseInstance,
+      @Nullable Long holdVersion) {
+    this(
+        order,
+        targets,
+        selector,
+        maxMatchCount,
+        targetProduct,
+        databaseInstance,
+        holdVersion,
+        null);
+  }
+
+  OrderRequest withSparedMatches() {
+    return new OrderRequest(
+        order,
+        targets,
+        selector,
+        maxMatchCount,
+        targetProduct,
+        databaseInstance,
+        holdVersion,
+        true);
+  }
+
+  boolean purgesMatches() {
+    return sparesMatches == null;
+  }
+
   long getHoldVersion() {
     return Objects.requireNonNullElse(holdVersion, 0L);
   }
@@ -71,7 +110,8 @@ record OrderRequest(
         maxMatchCount,
         targetProduct,
         databaseInstance,
-        holdVersion);
+        holdVersion,
+        sparesMatches);
   }
 
   /** The order must have a selector. */

@@ -56,9 +56,9 @@ final class RuleChanges {
             order,
             request
                 .createScanRequest()
-                .createRule(RulePhase.ENFORCED)
+                .createRule(request.purgesMatches() ? RulePhase.ENFORCED : RulePhase.RELEASED)
                 .withDeferredTargets(deferred));
-        if (!deferred.isEmpty()) {
+        if (!deferred.isEmpty() && request.purgesMatches()) {
           deferringRequests.add(request);
         }
         if (!order.submission().isStanding()) {

@@ -33,6 +33,18 @@ record Checkpoint(
     return new Checkpoint(FIRST_COPY_PASS_COUNT, 0, nowMillis, heads, List.of());
   }
 
+  /** Returns the checkpoint of a demoted primary that does not know the positions of its peer. */
+  static Checkpoint createDrained(long nowMillis, DatabaseInfo database) {
+    return createComplete(nowMillis, createInitial(database).positions);
+  }
+
+  /**
+   * Returns this checkpoint with a version above that of {@link #createDrained}, if it is complete.
+   */
+  Checkpoint supersedeDrained() {
+    return hasFirstCopy() ? withPosition(0, positions.getFirst()) : this;
+  }
+
   boolean hasFirstCopy() {
     return passCount >= FIRST_COPY_PASS_COUNT;
   }

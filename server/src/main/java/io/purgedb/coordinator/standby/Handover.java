@@ -2,114 +2,255 @@ package io.purgedb.coordinator.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.backup.ReplicationCheckpoints;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.backup.StateReader;
+import io.purgedb.coordinator.erasure.LinkedOrders.RepetitionState;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
+import io.purgedb.rule.Rule;
+import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 
-/** Sends a promoted database what its former primary had not streamed. It may be repeated. */
+/**
+ * Sends a promoted database what its former primary had not streamed. It may be repeated.
+ *
+ * <p>The legal holds go first, and then the phases of the rules, because the merge of a document
+ * depends on both. The selectors follow the documents, so that they test no outdated revision. The
+ * erasure records go last, because the peer continues their orders.
+ */
 final class Handover {
   private static final int MAX_CONCURRENT_SCAN_COUNT = 8;
+  private static final int MAX_CONCURRENT_REPETITION_COUNT = 32;
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A selector rule that the peer lacks in the shard {@code shardIndex}. */
+  private record UnsentRule(int shardIndex, Rule rule) {}
 
   private final LinkSession session;
   private final Resolution resolution;
   private final List<StateReader.Source> sources;
-  private final List<ShardPosition> positions;
-  private final Set<String> unresolvedIds = Collections.synchronizedSet(new TreeSet<>());
+  private final HandoverProtocol.Start start;
+  private final NavigableMap<String, String> causesById = new ConcurrentSkipListMap<>();
+  private final Map<RuleId, UnsentRule> unsentRulesById = new ConcurrentSkipListMap<>();
 
   private Handover(
       LinkSession session,
       Resolution resolution,
       List<StateReader.Source> sources,
-      Checkpoint checkpoint) {
+      HandoverProtocol.Start start) {
     this.session = session;
     this.resolution = resolution;
     this.sources = sources;
-    positions = checkpoint.positions();
+    this.start = start;
+    causesById.putAll(start.causesById());
   }
 
-  /** Returns the ids of the unresolved documents. Without any, the database may be emptied. */
-  static CompletableFuture<List<String>> runHandover(LinkSession session, Resolution resolution) {
+  /** Returns the cause of each unresolved id. Without any, the database may be emptied. */
+  static CompletableFuture<NavigableMap<String, String>> runHandover(
+      LinkSession session, Resolution resolution) {
     BackupContext context = session.context();
     return context
         .freezes()
         .freezeCopies(
             context.metadata().getCurrent().getCurrentState(session.database()),
             session.database().lifecycle().stateVersion())
-        .thenCombine(
-            session.callPeer(PeerProtocol.READ_CHECKPOINT, true),
-            (sources, checkpoint) -> new Handover(session, resolution, sources, checkpoint))
-        .thenCompose(Handover::sendChanges);
+        .thenCompose(
+            sources ->
+                session
+                    .callPeer(
+                        HandoverProtocol.BEGIN,
+                        new HandoverProtocol.Opening(session.getSettings(), resolution))
+                    .exceptionallyCompose(Handover::explainUnknownMethod)
+                    .thenCompose(
+                        start -> new Handover(session, resolution, sources, start).sendChanges()));
   }
 
-  /** The erasure records go last, because the peer continues their orders. */
-  private CompletableFuture<List<String>> sendChanges() {
-    return scanChanges(StateScan.Scope.RULES, this::sendRules)
+  private static <T> CompletableFuture<T> explainUnknownMethod(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        PeerProtocol.hasReason(
+                failure, PeerProtocol.formatUnknownMethodReason(HandoverProtocol.BEGIN.id()))
+            ? DatabaseException.createConflict(
+                "A rejoin needs release 0.6.0 or later on every node of the new primary.")
+            : failure);
+  }
+
+  private CompletableFuture<NavigableMap<String, String>> sendChanges() {
+    return scanChanges(StateScan.Scope.RULES, start.positions(), this::sendPhases)
         .thenCompose(
             _ ->
-                sendStates(
+                scanStates(
+                    start.positions(),
                     state ->
                         !RegistryRecords.isErasureRecord(state)
                             && !ReplicationCheckpoints.isCheckpoint(state)))
-        .thenCompose(_ -> unresolvedIds.isEmpty() ? finishHandover() : completedFuture(null))
-        .thenApply(_ -> List.copyOf(unresolvedIds));
+        .thenCompose(_ -> sendHeldStates())
+        .thenCompose(_ -> repeatRules(List.copyOf(unsentRulesById.values()), causesById.isEmpty()))
+        .thenCompose(_ -> causesById.isEmpty() ? sendErasureRecords() : completedFuture(null))
+        .thenApply(_ -> new TreeMap<>(causesById));
   }
 
-  private CompletableFuture<ClusterMetadata> finishHandover() {
-    return sendStates(RegistryRecords::isErasureRecord)
+  private CompletableFuture<?> sendPhases(int shardIndex, List<Document> records) {
+    List<Rule> rules =
+        RuleBatch.selectRules(shardIndex, records, Set.of()).rules().stream()
+            .map(RuleBatch::erasePlainSelector)
+            .toList();
+    if (rules.isEmpty()) {
+      return completedFuture(null);
+    }
+    return session
+        .callPeer(HandoverProtocol.STORE_PHASES, new RuleBatch(shardIndex, rules))
+        .thenAccept(
+            ids ->
+                rules.stream()
+                    .filter(rule -> ids.contains(rule.id()))
+                    .forEach(
+                        rule ->
+                            unsentRulesById.merge(
+                                rule.id(),
+                                new UnsentRule(shardIndex, rule),
+                                (first, _) ->
+                                    new UnsentRule(
+                                        first.shardIndex(), first.rule().mergeRule(rule)))));
+  }
+
+  /** The peer may have changed or purged a document of a hold that it lacked. */
+  private CompletableFuture<Void> sendHeldStates() {
+    return start.unsentHoldNames().isEmpty()
+        ? completedFuture(null)
+        : scanStates(
+            Collections.nCopies(start.positions().size(), ShardPosition.INITIAL),
+            state ->
+                !Collections.disjoint(
+                    session.database().getHolds().findHoldNames(state), start.unsentHoldNames()));
+  }
+
+  private CompletableFuture<Void> scanStates(
+      List<ShardPosition> positions, Predicate<Document> isIncluded) {
+    return scanChanges(
+        StateScan.Scope.ALL_UNCONFIRMED,
+        positions,
+        (shardIndex, page) -> sendStates(shardIndex, page.stream().filter(isIncluded).toList()));
+  }
+
+  private CompletableFuture<Void> sendStates(int shardIndex, List<Document> states) {
+    return session.sendWithChunks(
+        states,
+        owner ->
+            session.callPeer(
+                HandoverProtocol.FIND_MISSING_CHUNKS, createBatch(shardIndex, List.of(owner))),
+        batch ->
+            session
+                .callPeer(HandoverProtocol.MERGE_STATES, createBatch(shardIndex, batch))
+                .thenAccept(causesById::putAll));
+  }
+
+  private HandoverProtocol.StateBatch createBatch(int shardIndex, List<Document> states) {
+    List<Rule> rules = unsentRulesById.values().stream().map(UnsentRule::rule).toList();
+    return new HandoverProtocol.StateBatch(
+        states, new RuleBatch(shardIndex, rules), start.holdNames(), resolution);
+  }
+
+  /** Starts all repetitions before it waits for one, so that they share their scans. */
+  private CompletableFuture<Void> repeatRules(List<UnsentRule> rules, boolean hasAllStates) {
+    Map<RuleId, UnsentRule> running = new ConcurrentSkipListMap<>();
+    return Futures.runInSequence(
+            rules.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_REPETITION_COUNT)).toList(),
+            group ->
+                Futures.awaitAll(
+                    group.stream()
+                        .map(unsent -> repeatRule(unsent, hasAllStates, running))
+                        .toList()))
+        .thenComposeAsync(
+            _ ->
+                running.isEmpty()
+                    ? completedFuture(null)
+                    : session
+                        .context()
+                        .loop()
+                        .delay(POLL_PERIOD_NANOS)
+                        .thenCompose(_ -> repeatRules(List.copyOf(running.values()), hasAllStates)),
+            session.context().loop());
+  }
+
+  private CompletableFuture<Void> repeatRule(
+      UnsentRule unsent, boolean hasAllStates, Map<RuleId, UnsentRule> running) {
+    RuleId ruleId = unsent.rule().id();
+    return session
+        .readReceipt(ruleId)
+        .thenCompose(
+            receipt ->
+                session.callPeer(
+                    HandoverProtocol.REPEAT_RULE,
+                    new HandoverProtocol.Repetition(
+                        unsent.shardIndex(), unsent.rule(), receipt, hasAllStates)))
+        .thenAccept(
+            state -> {
+              if (state == RepetitionState.RUNNING) {
+                running.put(ruleId, unsent);
+              } else if (state == RepetitionState.FAILED && !resolution.dropsOthers()) {
+                causesById.put("_erasures/" + ruleId, "failed_order");
+              }
+            });
+  }
+
+  private CompletableFuture<Void> sendErasureRecords() {
+    return scanChanges(StateScan.Scope.ALL_UNCONFIRMED, start.positions(), this::sendErasureRecords)
         .thenCompose(
             _ ->
                 session
                     .context()
                     .metadata()
-                    .submit(new MetadataCommand.TrackDatabase(session.database().id())));
+                    .submit(new MetadataCommand.TrackDatabase(session.database().id())))
+        .thenRun(() -> {});
   }
 
-  private CompletableFuture<?> sendRules(int shardIndex, List<Document> records) {
-    RuleBatch batch = RuleBatch.selectRules(shardIndex, records, Set.of());
-    return batch.rules().isEmpty()
-        ? completedFuture(null)
-        : session.callPeer(PeerProtocol.HAND_OVER_RULES, batch);
+  private CompletableFuture<?> sendErasureRecords(int shardIndex, List<Document> page) {
+    List<Document> receipts = page.stream().filter(RegistryRecords::isReceipt).toList();
+    List<Document> others =
+        page.stream()
+            .filter(
+                state ->
+                    RegistryRecords.isErasureRecord(state) && !RegistryRecords.isReceipt(state))
+            .toList();
+    return (receipts.isEmpty()
+            ? completedFuture(true)
+            : session.callPeer(HandoverProtocol.MERGE_RECEIPTS, receipts))
+        .thenCompose(_ -> sendStates(shardIndex, others));
   }
 
-  private CompletableFuture<?> sendStates(Predicate<Document> isIncluded) {
-    return scanChanges(
-        StateScan.Scope.ALL_UNCONFIRMED,
-        (_, page) ->
-            session.sendWithChunks(
-                page.stream().filter(isIncluded).toList(),
-                states ->
-                    session
-                        .callPeer(
-                            PeerProtocol.HAND_OVER_STATES,
-                            new PeerProtocol.HandoverBatch(states, resolution))
-                        .thenAccept(unresolvedIds::addAll)));
-  }
-
-  private CompletableFuture<?> scanChanges(
-      StateScan.Scope scope, BiFunction<Integer, List<Document>, CompletableFuture<?>> visitor) {
+  private CompletableFuture<Void> scanChanges(
+      StateScan.Scope scope,
+      List<ShardPosition> positions,
+      BiFunction<Integer, List<Document>, CompletableFuture<?>> visitor) {
     StateReader reader = session.context().reader();
-    return reader.mapSources(
-        sources,
-        MAX_CONCURRENT_SCAN_COUNT,
-        source ->
-            reader.scanChanges(
-                source,
-                scope,
-                positions.get(source.shardIndex()),
-                page -> visitor.apply(source.shardIndex(), page)));
+    return reader
+        .mapSources(
+            sources,
+            MAX_CONCURRENT_SCAN_COUNT,
+            source ->
+                reader.scanChanges(
+                    source,
+                    scope,
+                    positions.get(source.shardIndex()),
+                    page -> visitor.apply(source.shardIndex(), page)))
+        .thenRun(() -> {});
   }
 }

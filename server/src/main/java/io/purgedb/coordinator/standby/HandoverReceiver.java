@@ -1,130 +1,211 @@
 package io.purgedb.coordinator.standby;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.backup.RuleBatch;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.Edit;
 import io.purgedb.model.HandoverMerge;
-import io.purgedb.model.Leaf;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.LeafOutcome;
+import io.purgedb.model.RuleId;
+import io.purgedb.replication.quorum.HandoverFacts;
+import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
+import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.Futures;
+import io.purgedb.shard.ShardPosition;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/**
- * Applies a {@link Handover} to a database that serves. Both databases have had edits since their
- * last common state, so covers are merged as in a restore, and leaves are admitted like a
- * replicator's.
- */
+/** Applies the rules and states of a {@link Handover} to a database that serves. */
 record HandoverReceiver(LinkSession session) {
+  /** {@code stored} is in the form of this database, and {@code merge} in the exported one. */
+  private record Result(Document stored, Document incoming, HandoverMerge merge, boolean isHeld) {}
+
   /** A foreign selector would drop documents that no receipt counts, so it runs as a new order. */
-  CompletableFuture<?> receiveRules(RuleBatch batch) {
-    BackupContext context = session.context();
+  CompletableFuture<List<RuleId>> storePhases(RuleBatch batch) {
     List<Rule> withoutSelectors =
         batch.rules().stream()
             .map(
                 rule ->
-                    new Rule(rule.id(), rule.phase(), new RuleSelector.None())
-                        .withDeferredTargets(rule.deferredTargets()))
+                    rule.selector() instanceof RuleSelector.Hashed
+                        ? new Rule(rule.id(), rule.phase(), new RuleSelector.None())
+                            .withDeferredTargets(rule.deferredTargets())
+                        : rule)
             .toList();
-    return Futures.awaitAll(
-            batch.rules().stream()
-                .map(
-                    rule ->
-                        context
-                            .erasures()
-                            .getLinkedOrders()
-                            .repeatRule(session.database(), batch.shardIndex(), rule))
-                .toList())
+    List<RuleId> selectorIds =
+        batch.rules().stream()
+            .filter(rule -> rule.selector() instanceof RuleSelector.Hashed)
+            .map(Rule::id)
+            .toList();
+    BackupContext context = session.context();
+    return context
+        .writer()
+        .storeShardRules(
+            session.database(),
+            new RuleBatch(batch.shardIndex(), withoutSelectors),
+            RestoreProtocol.Mode.HANDOVER)
         .thenCompose(
             _ ->
                 context
                     .writer()
-                    .storeShardRules(
+                    .readHandoverFacts(
                         session.database(),
-                        new RuleBatch(batch.shardIndex(), withoutSelectors),
-                        RestoreProtocol.Mode.HANDOVER));
+                        batch.shardIndex(),
+                        List.of(),
+                        selectorIds,
+                        ShardPosition.INITIAL))
+        .thenApply(
+            facts -> {
+              List<RuleId> missingIds = new ArrayList<>(selectorIds);
+              new RuleBatch(batch.shardIndex(), facts.rules())
+                  .listSelectorRules()
+                  .forEach(rule -> missingIds.remove(rule.id()));
+              return missingIds;
+            });
   }
 
-  /** Returns the ids of the documents that remain unresolved. */
-  CompletableFuture<List<String>> receiveStates(PeerProtocol.HandoverBatch batch) {
-    return session
-        .context()
-        .metadata()
-        .readFromQuorum(session.database())
+  /** Includes the chunks of the unresolved leaves, whose outcome may change before their merge. */
+  CompletableFuture<PeerProtocol.MissingChunks> findMissingChunks(
+      HandoverProtocol.StateBatch batch) {
+    return computeMerges(batch)
+        .thenApply(List::getFirst)
+        .thenApply(
+            result ->
+                PeerProtocol.MissingChunks.compareStates(
+                    result.stored,
+                    result.incoming.withLeaves(
+                        new ArrayList<>(result.merge.listStorableLeaves()))));
+  }
+
+  /** Returns the cause of each document that remains unresolved, by its id. */
+  CompletableFuture<Map<String, String>> mergeStates(HandoverProtocol.StateBatch batch) {
+    return computeMerges(batch).thenCompose(this::storeResults);
+  }
+
+  private CompletableFuture<Map<String, String>> storeResults(List<Result> results) {
+    BackupContext context = session.context();
+    Map<String, String> causesById = new TreeMap<>();
+    List<RestoreInput> inputs = new ArrayList<>();
+    for (Result result : results) {
+      LeafOutcome.Unresolved cause = result.merge.findCause();
+      if (cause != null) {
+        causesById.put(new String(result.merge.id(), UTF_8), AdminJson.formatConstant(cause));
+        continue;
+      }
+      Document next = session.importState(endPurgedAccount(result));
+      if (next.computeDigest() != result.stored.computeDigest()) {
+        boolean addsCovers = !next.covers().equals(result.stored.covers());
+        inputs.add(new RestoreInput(next, addsCovers ? result.stored : null, result.isHeld));
+      }
+    }
+    return context
+        .writer()
+        .mergeInputs(session.database(), inputs, RestoreProtocol.Mode.HANDOVER)
         .thenCompose(
-            cluster ->
-                receiveStates(batch, cluster.getDatabase(session.database().id()).getHolds()));
+            _ ->
+                context.defineIndexes(
+                    session.database(), results.stream().map(Result::incoming).toList()))
+        .thenApply(_ -> causesById);
   }
 
-  private CompletableFuture<List<String>> receiveStates(
-      PeerProtocol.HandoverBatch batch, HoldSet holds) {
-    return Futures.concatenateAll(
-        batch.states().stream()
-            .map(
-                incoming ->
+  /** Neither database's purge of a user's winning leaf may reactivate a password of the other. */
+  private Document endPurgedAccount(Result result) {
+    DatabaseInfo database = session.database();
+    Document next = result.merge.state();
+    if (database.getPublicName().equals(DatabaseInfo.USER_DATABASE_NAME)) {
+      for (Document side : List.of(result.stored, result.incoming)) {
+        next =
+            result.merge.applyToSurvivors(
+                next,
+                side,
+                (before, after) ->
                     session
                         .context()
-                        .writer()
-                        .readState(session.database(), incoming.key())
-                        .thenCompose(
-                            stored ->
-                                receiveState(
-                                    session.exportState(stored),
-                                    incoming,
-                                    batch.resolution(),
-                                    holds)))
-            .toList());
-  }
-
-  private CompletableFuture<List<String>> receiveState(
-      Document stored, Document incoming, Resolution resolution, HoldSet holds) {
-    HandoverMerge merge = HandoverMerge.mergeStates(stored, incoming);
-    String id = new String(merge.id(), UTF_8);
-    boolean isKept = merge.isKeepable() && resolution.keepIds().contains(id);
-    boolean purgesHeldLeaf =
-        holds.coversDocument(stored)
-            && stored.leaves().stream()
-                .anyMatch(leaf -> merge.state().findLeaf(leaf.revision()) == null);
-    if (purgesHeldLeaf
-        || (!merge.unresolvedLeaves().isEmpty() && !isKept && !resolution.dropsOthers())) {
-      return completedFuture(List.of(id));
+                        .getUserPurges()
+                        .applyPurges(before, after, database.revsLimit()));
+      }
     }
-    Document next = isKept ? merge.keepUnresolvedLeaves() : merge.state();
-    return session
-        .context()
-        .writer()
-        .storeStates(
-            session.database(),
-            next.equals(stored) ? List.of() : List.of(session.importState(next)),
-            RestoreProtocol.Mode.HANDOVER)
-        .thenCompose(
-            _ -> Futures.runInSequence(merge.newLeaves(), leaf -> admitLeaf(merge.id(), leaf)))
-        .thenApply(_ -> List.of());
+    return next;
   }
 
-  /** A leaf that a purge, an order or a limit refuses is dropped, as a replicator's would be. */
-  private CompletableFuture<?> admitLeaf(byte[] id, Leaf leaf) {
+  private CompletableFuture<List<Result>> computeMerges(HandoverProtocol.StateBatch batch) {
+    BackupContext context = session.context();
+    DatabaseInfo database = session.database();
+    return Futures.collectAll(
+            batch.states().stream()
+                .map(state -> context.writer().readState(database, state.key()))
+                .toList())
+        .thenCompose(
+            storedStates ->
+                readFacts(batch, storedStates)
+                    .thenCombine(
+                        context.metadata().readFromQuorum(database),
+                        (facts, cluster) ->
+                            computeMerges(
+                                batch,
+                                storedStates,
+                                facts,
+                                cluster.getDatabase(database.id()).getHolds())));
+  }
+
+  private CompletableFuture<HandoverFacts> readFacts(
+      HandoverProtocol.StateBatch batch, List<Document> storedStates) {
+    int shardIndex = batch.unsentRules().shardIndex();
+    List<RuleId> ruleIds =
+        Stream.concat(
+                batch.unsentRules().rules().stream().map(Rule::id),
+                Stream.concat(batch.states().stream(), storedStates.stream())
+                    .flatMap(state -> state.covers().orderIds().stream()))
+            .distinct()
+            .toList();
     return session
-        .context()
-        .indexes()
-        .edit(
-            session.database(),
-            new Edit.Replicate(id, leaf.getPath(Integer.MAX_VALUE), leaf.content()))
-        .exceptionally(
-            failure -> {
-              if (!DatabaseException.hasStatus(failure, 400)
-                  && !DatabaseException.hasStatus(failure, 413)) {
-                DatabaseException.requireStatus(failure, 403);
-              }
-              return null;
-            });
+        .openRecords(session.getLink().term())
+        .readPromotion()
+        .thenCompose(
+            promotion ->
+                session
+                    .context()
+                    .writer()
+                    .readHandoverFacts(
+                        session.database(),
+                        shardIndex,
+                        batch.states(),
+                        ruleIds,
+                        promotion.heads().get(shardIndex)));
+  }
+
+  private List<Result> computeMerges(
+      HandoverProtocol.StateBatch batch,
+      List<Document> storedStates,
+      HandoverFacts facts,
+      HoldSet holds) {
+    RuleSet rules = new RuleSet(session.database().hashKey(), facts.rules());
+    batch.unsentRules().rules().forEach(rules::mergeRule);
+    List<Result> results = new ArrayList<>();
+    for (Document stored : storedStates) {
+      Document incoming = batch.states().get(results.size());
+      byte[] id = (stored.leaves().isEmpty() ? incoming : stored).id();
+      // A promotion changes the erasure records before the database serves.
+      boolean isUnchanged = facts.isUnchanged(stored) && !HiddenIds.isHidden(id);
+      HandoverMerge merge =
+          HandoverMerge.mergeStates(
+              session.exportState(stored),
+              incoming,
+              new MergeConstraints(isUnchanged, rules, holds, batch.holdNames()),
+              batch.resolution().getDecision(new String(id, UTF_8)));
+      results.add(new Result(stored, incoming, merge, holds.coversDocument(stored)));
+    }
+    return results;
   }
 }

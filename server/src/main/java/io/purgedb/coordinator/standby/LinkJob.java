@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
@@ -56,9 +57,7 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
   }
 
   static boolean hasWork(LinkPhase phase) {
-    return phase != LinkPhase.STANDBY
-        && phase != LinkPhase.AWAITING_HANDOVER
-        && phase != LinkPhase.UNRESOLVED;
+    return phase != LinkPhase.STANDBY && phase != LinkPhase.UNRESOLVED;
   }
 
   @Override
@@ -150,14 +149,23 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
           context
               .resumeOrders(database)
               .thenApply(_ -> link.withPhase(LinkPhase.AWAITING_HANDOVER));
+      case AWAITING_HANDOVER ->
+          session
+              .callPeer(PeerProtocol.ANNOUNCE_PROMOTION, link.term())
+              .thenApply(isStandby -> isStandby ? link.withPhase(LinkPhase.PRIMARY) : link);
       case HANDING_OVER ->
           Handover.runHandover(session, Resolution.NONE)
               .thenApply(
-                  unresolvedIds ->
-                      unresolvedIds.isEmpty()
+                  causesById ->
+                      causesById.isEmpty()
                           ? link.withNextTerm(LinkPhase.DEMOTED)
-                          : link.withPhase(LinkPhase.UNRESOLVED));
-      case STANDBY, AWAITING_HANDOVER, UNRESOLVED ->
+                          : link.withPhase(LinkPhase.UNRESOLVED))
+              .exceptionallyCompose(
+                  failure ->
+                      PeerProtocol.hasError(failure, PeerProtocol.STANDBY_ERROR)
+                          ? promotePeer().thenApply(_ -> link)
+                          : failedFuture(failure));
+      case STANDBY, UNRESOLVED ->
           throw new IllegalStateException("the phase " + link.phase() + " has no job");
     };
   }
@@ -171,10 +179,41 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
         .thenCompose(_ -> StreamPass.runPass(session));
   }
 
+  /** The second pass completes the orders that the first has found. */
+  private CompletableFuture<?> promotePeer() {
+    return StreamPass.runPass(session)
+        .thenCompose(_ -> StreamPass.runPass(session))
+        .thenCompose(_ -> awaitLeaseExpiry())
+        .thenCompose(_ -> session.callPeer(PeerProtocol.PROMOTE, true));
+  }
+
+  /** A drained database can thus be promoted again, even if its peer never answers. */
+  private CompletableFuture<?> storeDrainedCheckpoint() {
+    StandbyRecords records = session.openRecords(link.term());
+    return records
+        .readCheckpoint()
+        .thenComposeAsync(
+            stored ->
+                stored.hasFirstCopy() || isReplacement()
+                    ? completedFuture(null)
+                    : records.storeCheckpoint(
+                        Checkpoint.createDrained(
+                            context.loop().getEpochMillis(), session.database())),
+            context.loop());
+  }
+
+  /** Returns whether the database is the empty one that a rejoin has created in this term. */
+  private boolean isReplacement() {
+    return session.database().lifecycle().instanceId().equals(link.linkId() + "/" + link.term());
+  }
+
   private CompletableFuture<?> activatePeer() {
     return prepareOwnOrders()
+        .thenCompose(_ -> storeDrainedCheckpoint())
         .thenCompose(_ -> session.callPeer(PeerProtocol.PREPARE_ACTIVATION, session.getSettings()))
-        .thenCompose(session.openRecords(link.term())::storeCheckpoint)
+        .thenCompose(
+            checkpoint ->
+                session.openRecords(link.term()).storeCheckpoint(checkpoint.supersedeDrained()))
         .thenCompose(_ -> awaitLeaseExpiry())
         .thenCompose(_ -> session.callPeer(PeerProtocol.ACTIVATE, true));
   }
@@ -228,6 +267,7 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
         .freezes()
         .freezeCopies(context.metadata().getCurrent().getCurrentState(database), stateVersion)
         .thenCompose(_ -> context.reader().saveUnsavedChanges(database))
+        .thenCompose(_ -> recordPromotion(database))
         .thenCompose(_ -> context.reader().listUnfinishedOrders(database))
         .thenCompose(
             orderIds ->
@@ -237,6 +277,29 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
                 context
                     .metadata()
                     .submit(ServerUuid.createChangeCommand(context.metadata().getCurrent())));
+  }
+
+  /** A former owner of the job could read the heads after the database has begun to serve. */
+  private CompletableFuture<?> recordPromotion(DatabaseInfo database) {
+    return context
+        .reader()
+        .readHeadsOfAllCopies(database)
+        .thenCompose(
+            heads ->
+                context
+                    .metadata()
+                    .readLatest()
+                    .thenCompose(
+                        cluster -> {
+                          DatabaseInfo latest = cluster.getDatabase(database.id());
+                          return latest.lifecycle().equals(database.lifecycle())
+                              ? session
+                                  .openRecords(link.term())
+                                  .storePromotion(Promotion.describeDatabase(latest, heads))
+                              : failedFuture(
+                                  DatabaseException.createConflict(
+                                      "The phase of the database has changed."));
+                        }));
   }
 
   private CompletableFuture<?> resetIncompleteOrder(DatabaseInfo database, String orderId) {

@@ -12,6 +12,9 @@ import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.Timelines;
 import io.purgedb.runtime.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -97,9 +100,13 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
   /**
    * Passes {@code states} to {@code sender}. One with chunks goes by itself, directly after them,
    * because the peer erases the chunks that no leaf uses.
+   *
+   * @param chunkFinder asks the peer which chunks of a state it needs
    */
   CompletableFuture<Void> sendWithChunks(
-      List<Document> states, Function<List<Document>, CompletableFuture<?>> sender) {
+      List<Document> states,
+      Function<Document, CompletableFuture<PeerProtocol.MissingChunks>> chunkFinder,
+      Function<List<Document>, CompletableFuture<?>> sender) {
     List<Document> owners = new ArrayList<>();
     List<Document> others = new ArrayList<>();
     states.forEach(state -> (Chunks.collectIds(state).isEmpty() ? others : owners).add(state));
@@ -115,25 +122,33 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
                             group.stream()
                                 .map(
                                     owner ->
-                                        sendChunks(owner)
+                                        chunkFinder
+                                            .apply(owner)
+                                            .thenCompose(missing -> sendChunks(owner, missing))
                                             .thenCompose(_ -> sender.apply(List.of(owner))))
                                 .toList())));
   }
 
-  private CompletableFuture<Void> sendChunks(Document owner) {
-    return callPeer(PeerProtocol.FIND_MISSING_CHUNKS, owner)
-        .thenCompose(
-            missing ->
-                Futures.runInSequence(
-                    LongArrayList.wrap(missing.chunkIds()),
-                    chunkId ->
-                        context
-                            .readChunk(database, owner, chunkId)
-                            .thenCompose(
-                                bytes ->
-                                    callPeer(
-                                        PeerProtocol.STORE_CHUNK,
-                                        new PeerProtocol.Chunk(
-                                            owner.key(), missing.removalDigest(), bytes)))));
+  private CompletableFuture<Void> sendChunks(Document owner, PeerProtocol.MissingChunks missing) {
+    return Futures.runInSequence(
+        LongArrayList.wrap(missing.chunkIds()),
+        chunkId ->
+            context
+                .readChunk(database, owner, chunkId)
+                .thenCompose(
+                    bytes ->
+                        callPeer(
+                            PeerProtocol.STORE_CHUNK,
+                            new PeerProtocol.Chunk(owner.key(), missing.removalDigest(), bytes))));
+  }
+
+  /** Returns the receipt of {@code orderId} in the form for the peer. */
+  CompletableFuture<Document> readReceipt(RuleId orderId) {
+    return context
+        .writer()
+        .readState(
+            database,
+            database.computeKey(HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId)))
+        .thenApply(this::exportState);
   }
 }

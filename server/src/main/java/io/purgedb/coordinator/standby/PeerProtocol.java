@@ -10,6 +10,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.LinkedOrders;
 import io.purgedb.coordinator.erasure.SavedOrder;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
@@ -17,14 +18,18 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** The messages between two clusters. Each is a {@link Header} and a request, and is idempotent. */
+/**
+ * The messages between two clusters, with those of the {@link HandoverProtocol}. Each is a {@link
+ * Header} and a request, and is idempotent. The method ids 14 and 15 belong to the handover of
+ * release 0.5.0.
+ */
 final class PeerProtocol {
   /** {@code term} is that of the sender. */
   record Header(int methodId, String linkId, long term) {}
@@ -41,7 +46,13 @@ final class PeerProtocol {
   }
 
   /** {@code removalDigest} is that of the receiver's state of the chunks' owner. */
-  record MissingChunks(long removalDigest, long[] chunkIds) {}
+  record MissingChunks(long removalDigest, long[] chunkIds) {
+    static MissingChunks compareStates(Document stored, Document next) {
+      LongSet ids = Chunks.collectIds(next);
+      ids.removeAll(Chunks.collectIds(stored));
+      return new MissingChunks(stored.computeRemovalDigest(), ids.toLongArray());
+    }
+  }
 
   record Chunk(DocumentKey owner, long removalDigest, byte[] bytes) {}
 
@@ -51,6 +62,9 @@ final class PeerProtocol {
 
   /** The error with which a database answers its former primary after a forced promotion. */
   static final String PROMOTED_ERROR = "standby_promoted";
+
+  /** The error with which a standby answers a message that only a serving database accepts. */
+  static final String STANDBY_ERROR = "peer_is_standby";
 
   /** The reason with which a cluster answers a message of a link that it does not have. */
   static final String UNKNOWN_LINK_REASON = "The peer cluster has removed its side of the link.";
@@ -119,29 +133,19 @@ final class PeerProtocol {
   static final PeerMethod<Boolean, Boolean> DEMOTE =
       new PeerMethod<>(13, Codec.BOOLEAN, Codec.BOOLEAN);
 
-  static final PeerMethod<RuleBatch, Boolean> HAND_OVER_RULES =
-      new PeerMethod<>(14, RuleBatch.CODEC, Codec.BOOLEAN);
+  /** Stops the primary before a forced promotion. It then sends its last changes. */
+  static final PeerMethod<Boolean, Boolean> FENCE =
+      new PeerMethod<>(23, Codec.BOOLEAN, Codec.BOOLEAN);
 
-  /** States of a former primary. An unresolved one has no effect, unless it is kept or dropped. */
-  record HandoverBatch(List<Document> states, Resolution resolution) {}
+  /**
+   * Continues the forced promotion of a standby that has the last changes of its fenced primary.
+   */
+  static final PeerMethod<Boolean, Boolean> PROMOTE =
+      new PeerMethod<>(24, Codec.BOOLEAN, Codec.BOOLEAN);
 
-  /** Returns the ids of the documents that remain unresolved. */
-  static final PeerMethod<HandoverBatch, List<String>> HAND_OVER_STATES =
-      new PeerMethod<>(
-          15,
-          new Codec<>(
-              (buffer, batch) -> {
-                StateScan.DOCUMENTS.writer().accept(buffer, batch.states());
-                Encoding.writeList(buffer, batch.resolution().keepIds(), Encoding::writeString);
-                buffer.writeBoolean(batch.resolution().dropsOthers());
-              },
-              buffer ->
-                  new HandoverBatch(
-                      StateScan.DOCUMENTS.reader().apply(buffer),
-                      new Resolution(
-                          Set.copyOf(Encoding.readList(buffer, Encoding::readString)),
-                          buffer.readBoolean()))),
-          Codec.createForList(Encoding::writeString, Encoding::readString));
+  /** Takes the term of a forced promotion, and returns whether the peer is its standby. */
+  static final PeerMethod<Long, Boolean> ANNOUNCE_PROMOTION =
+      new PeerMethod<>(25, Codec.LONG, Codec.BOOLEAN);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -150,10 +154,19 @@ final class PeerProtocol {
 
   private PeerProtocol() {}
 
-  /** Release 0.5.0 identifies this failure only by its reason. */
-  static boolean isLinkUnknown(Throwable failure) {
+  static boolean hasError(Throwable failure, String name) {
     return DatabaseException.unwrap(failure) instanceof DatabaseException error
-        && error.getReason().endsWith(UNKNOWN_LINK_REASON);
+        && error.getError().equals(name);
+  }
+
+  /** Release 0.5.0 identifies some failures only by their reasons. */
+  static boolean hasReason(Throwable failure, String reason) {
+    return DatabaseException.unwrap(failure) instanceof DatabaseException error
+        && error.getReason().endsWith(reason);
+  }
+
+  static String formatUnknownMethodReason(int methodId) {
+    return "The method " + methodId + " is unknown.";
   }
 
   static <Q, R> CompletableFuture<R> callPeer(

@@ -14,7 +14,9 @@ import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.coordinator.backup.BackupContext;
+import io.purgedb.coordinator.erasure.LinkedOrders;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.shard.ShardQuery;
 import java.util.Arrays;
@@ -49,6 +51,13 @@ public final class PeerResponder {
               || PRIMARY.acceptsTerm(link, term)
               || (link.term() == term && link.phase() == LinkPhase.AWAITING_HANDOVER);
 
+  private static final Guard FENCE =
+      (link, term) ->
+          link.term() == term && (link.phase().hasStandby() || link.phase().isFormerPrimary());
+  private static final Guard ANNOUNCEMENT =
+      (link, term) ->
+          link.term() < term || (link.term() == term && link.phase() == LinkPhase.STANDBY);
+
   private final BackupContext context;
   private final MetadataService metadata;
   private final LinkJobs jobs;
@@ -65,14 +74,15 @@ public final class PeerResponder {
     addQuery(PeerProtocol.PREPARE_ACTIVATION, ACTIVATION, this::prepareActivation);
     addCommand(PeerProtocol.ACTIVATE, ACTIVATION, (session, _) -> activateDatabase(session));
     addCommand(PeerProtocol.DEMOTE, PRIMARY, (session, _) -> demoteDatabase(session));
+    addCommand(PeerProtocol.FENCE, FENCE, (session, _) -> fenceDatabase(session));
     addCommand(
-        PeerProtocol.HAND_OVER_RULES,
-        HANDOVER,
-        (session, batch) -> new HandoverReceiver(session).receiveRules(batch));
-    addQuery(
-        PeerProtocol.HAND_OVER_STATES,
-        HANDOVER,
-        (session, batch) -> new HandoverReceiver(session).receiveStates(batch));
+        PeerProtocol.PROMOTE,
+        STREAM,
+        (session, _) ->
+            jobs.startPhase(
+                session.database(), session.getLink().withNextTerm(LinkPhase.PROMOTING)));
+    addQuery(PeerProtocol.ANNOUNCE_PROMOTION, ANNOUNCEMENT, this::followPromotion);
+    addHandoverMethods();
   }
 
   /** Throws status 400 if {@code message} is malformed. */
@@ -83,7 +93,7 @@ public final class PeerResponder {
       var handler = handlersByMethodId.get(header.methodId());
       if (handler == null) {
         throw DatabaseException.createBadRequest(
-            "The method " + header.methodId() + " is unknown.");
+            PeerProtocol.formatUnknownMethodReason(header.methodId()));
       }
       return handler.apply(header, buffer);
     } catch (IndexOutOfBoundsException | IllegalArgumentException | JacksonException malformed) {
@@ -123,20 +133,85 @@ public final class PeerResponder {
         PeerProtocol.MARK_RECEIVED,
         STREAM,
         (session, orders) -> openStreamRecords(session).markReceived(orders.orders()));
+    // Release 0.5.0 starts its handover with this call, which a promoted database thus refuses.
     addQuery(
         PeerProtocol.READ_CHECKPOINT,
-        STREAM_OR_HANDOVER,
+        STREAM,
         (session, _) -> openStreamRecords(session).readCheckpoint());
     addQuery(
         PeerProtocol.FIND_MISSING_CHUNKS,
-        STREAM_OR_HANDOVER,
-        (session, owner) ->
-            new StreamReceiver(session)
-                .findMissingChunks(owner, session.getLink().phase().acceptsHandover()));
+        STREAM,
+        (session, owner) -> new StreamReceiver(session).findMissingChunks(owner));
     addCommand(
         PeerProtocol.STORE_CHUNK,
         STREAM_OR_HANDOVER,
         (session, chunk) -> new StreamReceiver(session).storeChunk(chunk));
+  }
+
+  private void addHandoverMethods() {
+    LinkedOrders orders = context.erasures().getLinkedOrders();
+    addQuery(HandoverProtocol.BEGIN, HANDOVER, this::beginHandover);
+    addQuery(
+        HandoverProtocol.STORE_PHASES,
+        HANDOVER,
+        (session, batch) -> new HandoverReceiver(session).storePhases(batch));
+    addQuery(
+        HandoverProtocol.FIND_MISSING_CHUNKS,
+        HANDOVER,
+        (session, batch) -> new HandoverReceiver(session).findMissingChunks(batch));
+    addQuery(
+        HandoverProtocol.MERGE_STATES,
+        HANDOVER,
+        (session, batch) -> new HandoverReceiver(session).mergeStates(batch));
+    addQuery(
+        HandoverProtocol.REPEAT_RULE,
+        HANDOVER,
+        (session, request) ->
+            orders.repeatRule(
+                session.database(),
+                request.shardIndex(),
+                request.rule(),
+                request.receipt(),
+                request.hasAllStates()));
+    addCommand(
+        HandoverProtocol.MERGE_RECEIPTS,
+        HANDOVER,
+        (session, receipts) -> orders.mergeReceipts(session.database(), receipts));
+  }
+
+  /** The legal holds and settings need no feature level, so they apply while the rest waits. */
+  private CompletableFuture<HandoverProtocol.Start> beginHandover(
+      LinkSession session, HandoverProtocol.Opening opening) {
+    return openStreamRecords(session)
+        .readCheckpoint()
+        .thenCompose(checkpoint -> SettingsMerge.mergeSettings(session, opening, checkpoint))
+        .thenApply(
+            start -> {
+              if (!metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+                throw DatabaseException.createConflict(
+                    "A rejoin needs feature level 6 in the new primary's cluster. Run `purgedb feature-level --raise` there.");
+              }
+              return start;
+            });
+  }
+
+  private CompletableFuture<?> fenceDatabase(LinkSession session) {
+    Linked link = session.getLink();
+    return link.phase().isFormerPrimary()
+        ? completedFuture(null)
+        : jobs.startPhase(session.database(), link.withPhase(LinkPhase.HANDING_OVER));
+  }
+
+  /** A standby of an earlier term has never served, so it has nothing to hand over. */
+  private CompletableFuture<Boolean> followPromotion(LinkSession session, long term) {
+    Linked link = session.getLink();
+    if (!link.phase().acceptsStream()) {
+      return fenceDatabase(session).thenApply(_ -> false);
+    }
+    return link.term() == term
+        ? completedFuture(true)
+        : jobs.startPhase(session.database(), link.withTerm(term, LinkPhase.STANDBY))
+            .thenApply(_ -> true);
   }
 
   /** Returns the records of the last term in which the database was a standby. */
@@ -302,9 +377,13 @@ public final class PeerResponder {
     if (link.term() > header.term()
         && (link.phase() == LinkPhase.PROMOTING || link.phase().acceptsHandover())) {
       throw new DatabaseException(
-          409, PeerProtocol.PROMOTED_ERROR, "The standby was promoted by force.");
+          409,
+          PeerProtocol.PROMOTED_ERROR,
+          "The standby was promoted by force. A rejoin needs release 0.6.0 or later in both clusters.");
     }
-    throw DatabaseException.createUnavailable(
-        "The peer is in the phase %s of term %d.".formatted(link.phase(), link.term()));
+    String reason = "The peer is in the phase %s of term %d.".formatted(link.phase(), link.term());
+    throw STREAM.acceptsTerm(link, header.term())
+        ? new DatabaseException(503, PeerProtocol.STANDBY_ERROR, reason)
+        : DatabaseException.createUnavailable(reason);
   }
 }

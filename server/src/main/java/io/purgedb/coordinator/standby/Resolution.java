@@ -1,12 +1,17 @@
 package io.purgedb.coordinator.standby;
 
+import io.purgedb.model.HandoverMerge;
 import java.util.Set;
 
 /**
- * The operator's decision about the documents that one cluster created and the other purged.
+ * The operator's decision about what a handover has left unresolved.
  *
- * @param keepIds the documents that return under new revisions
+ * @param dropsOthers also drops those of {@code keepIds} that cannot be kept
  */
 public record Resolution(Set<String> keepIds, boolean dropsOthers) {
   public static final Resolution NONE = new Resolution(Set.of(), false);
+
+  HandoverMerge.Decision getDecision(String id) {
+    return new HandoverMerge.Decision(keepIds.contains(id), dropsOthers);
+  }
 }

@@ -35,6 +35,28 @@ record StandbyRecords(StateWriter writer, DatabaseInfo database, String linkId, 
         List.of(createRecord(formatCheckpointName(), checkpoint.computeVersion(), checkpoint)));
   }
 
+  /** The copies refuse it once the database serves. */
+  CompletableFuture<?> storePromotion(Promotion promotion) {
+    return writer.storeStates(
+        database,
+        List.of(createRecord(formatPromotionName(), 1, promotion)),
+        RestoreProtocol.Mode.PROMOTION);
+  }
+
+  CompletableFuture<Promotion> readPromotion() {
+    return readRecord(formatPromotionName(), Promotion.class)
+        .thenApply(stored -> stored.orElseGet(() -> Promotion.createUnknown(database)));
+  }
+
+  /** Returns the name of a hidden document of this term, for a database that accepts edits. */
+  String formatDocumentName(String suffix) {
+    return PREFIX + formatCheckpointName() + "/" + suffix;
+  }
+
+  private String formatPromotionName() {
+    return formatCheckpointName() + "/promotion";
+  }
+
   /** Records that the standby has every cover and rule of {@code orders}. */
   CompletableFuture<?> markReceived(List<SavedOrder> orders) {
     return storeRecords(

@@ -16,11 +16,14 @@ import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.model.DatabaseException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +79,9 @@ public final class StandbyService {
         .thenApply(_ -> database)
         .exceptionallyCompose(
             failure ->
-                PeerProtocol.isLinkUnknown(failure) ? createLink(database) : failedFuture(failure));
+                PeerProtocol.hasReason(failure, PeerProtocol.UNKNOWN_LINK_REASON)
+                    ? createLink(database)
+                    : failedFuture(failure));
   }
 
   private CompletableFuture<DatabaseInfo> createLink(DatabaseInfo database) {
@@ -153,18 +158,44 @@ public final class StandbyService {
                         + " the former primary, and confirm with --confirm-time %s.")
                     .formatted(name, time, time));
           }
-          return jobs.startPhase(
-              session.database(), session.getLink().withNextTerm(LinkPhase.PROMOTING));
+          return fencePrimary(session)
+              .thenCompose(_ -> readDatabase(name))
+              .thenCompose(
+                  database ->
+                      database.getState() instanceof Linked link
+                              && link.term() == session.getLink().term()
+                              && link.phase().acceptsStream()
+                          ? jobs.startPhase(database, link.withNextTerm(LinkPhase.PROMOTING))
+                          : completedFuture(database));
         });
   }
 
-  /** On a former primary: repeats the handover, and returns the ids that remain unresolved. */
-  public CompletableFuture<List<String>> resolveHandover(String name, Resolution resolution) {
+  /** A primary that answers stops, sends its last changes, and then continues the promotion. */
+  private CompletableFuture<Boolean> fencePrimary(LinkSession session) {
+    long databaseId = session.database().id();
+    return session
+        .callPeer(PeerProtocol.FENCE, true)
+        .exceptionally(_ -> false)
+        .thenComposeAsync(
+            isFenced ->
+                pollUntil(
+                    () ->
+                        !isFenced
+                            || !LinkRules.hasPhase(
+                                metadata.getCurrent().getDatabase(databaseId),
+                                LinkPhase::acceptsStream),
+                    LinkJob.DRAIN_TIMEOUT.toNanos() / POLL_PERIOD_NANOS),
+            context.loop());
+  }
+
+  /** On a former primary: repeats the handover, and returns the cause of each unresolved id. */
+  public CompletableFuture<NavigableMap<String, String>> resolveHandover(
+      String name, Resolution resolution) {
     return readDatabase(name)
         .thenCompose(
             database -> {
               if (LinkRules.hasPhase(database, LinkPhase::acceptsStream)) {
-                return completedFuture(List.of());
+                return completedFuture(Collections.emptyNavigableMap());
               }
               LinkSession session =
                   getSession(
@@ -173,12 +204,12 @@ public final class StandbyService {
                       " Run the command on the former primary.");
               return Handover.runHandover(session, resolution)
                   .thenCompose(
-                      ids ->
-                          ids.isEmpty()
+                      causes ->
+                          causes.isEmpty()
                               ? jobs.startPhase(
                                       database, session.getLink().withNextTerm(LinkPhase.DEMOTED))
-                                  .thenApply(_ -> ids)
-                              : completedFuture(ids));
+                                  .thenApply(_ -> causes)
+                              : completedFuture(causes));
             });
   }
 
@@ -205,20 +236,29 @@ public final class StandbyService {
                         return start.apply(session, checkpoint).thenApply(_ -> true);
                       });
             })
-        .thenComposeAsync(_ -> awaitEdits(name, MAX_POLL_COUNT), context.loop());
+        .thenComposeAsync(_ -> pollUntil(() -> acceptsEdits(name), MAX_POLL_COUNT), context.loop())
+        .thenAccept(
+            isPromoted -> {
+              if (!isPromoted) {
+                throw DatabaseException.createUnavailable("The promotion is still running.");
+              }
+            });
   }
 
-  private CompletableFuture<Void> awaitEdits(String name, int remainingPollCount) {
+  private boolean acceptsEdits(String name) {
     DatabaseInfo database = metadata.getCurrent().findServingDatabase(name);
-    if (database != null && LinkRules.hasPhase(database, LinkPhase::acceptsEdits)) {
-      return completedFuture(null);
-    }
-    return remainingPollCount == 0
-        ? failedFuture(DatabaseException.createUnavailable("The promotion is still running."))
+    return database != null && LinkRules.hasPhase(database, LinkPhase::acceptsEdits);
+  }
+
+  /** Returns whether {@code condition} became true. Call it on the loop. */
+  private CompletableFuture<Boolean> pollUntil(BooleanSupplier condition, long remainingPollCount) {
+    boolean isTrue = condition.getAsBoolean();
+    return isTrue || remainingPollCount == 0
+        ? completedFuture(isTrue)
         : context
             .loop()
             .delay(POLL_PERIOD_NANOS)
-            .thenCompose(_ -> awaitEdits(name, remainingPollCount - 1));
+            .thenCompose(_ -> pollUntil(condition, remainingPollCount - 1));
   }
 
   private CompletableFuture<DatabaseInfo> readDatabase(String name) {

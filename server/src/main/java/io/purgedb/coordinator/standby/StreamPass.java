@@ -2,13 +2,10 @@ package io.purgedb.coordinator.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.backup.ChangeStream;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.SavedOrder;
 import io.purgedb.model.Document;
-import io.purgedb.model.HiddenIds;
-import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
 import io.purgedb.rule.Rule;
 import io.purgedb.runtime.EventLoop;
@@ -90,7 +87,9 @@ final class StreamPass implements ChangeStream.Target {
         .thenCompose(
             _ ->
                 session.sendWithChunks(
-                    states, batch -> session.callPeer(PeerProtocol.STORE_STATES, batch)));
+                    states,
+                    owner -> session.callPeer(PeerProtocol.FIND_MISSING_CHUNKS, owner),
+                    batch -> session.callPeer(PeerProtocol.STORE_STATES, batch)));
   }
 
   @Override
@@ -128,19 +127,8 @@ final class StreamPass implements ChangeStream.Target {
     if (newIds.isEmpty()) {
       return completedFuture(null);
     }
-    return Futures.collectAll(newIds.stream().map(this::readReceipt).toList())
+    return Futures.collectAll(newIds.stream().map(session::readReceipt).toList())
         .thenCompose(receipts -> session.callPeer(PeerProtocol.STORE_STATES, receipts))
         .thenRun(() -> sentOrderIds.addAll(newIds));
-  }
-
-  private CompletableFuture<Document> readReceipt(RuleId orderId) {
-    DatabaseInfo database = session.database();
-    return session
-        .context()
-        .writer()
-        .readState(
-            database,
-            database.computeKey(HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId)))
-        .thenApply(session::exportState);
   }
 }

@@ -9,15 +9,12 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.backup.StateWriter;
-import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.HandoverMerge;
 import io.purgedb.model.StreamVersions;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.runtime.Futures;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,27 +52,16 @@ record StreamReceiver(LinkSession session) {
         .thenApply(stored -> StreamVersions.createVersionState(stored, state).stream().toList());
   }
 
-  /**
-   * Omits the chunks of a purged leaf, unless {@code isHandover}: the operator may keep that leaf.
-   */
-  CompletableFuture<PeerProtocol.MissingChunks> findMissingChunks(
-      Document owner, boolean isHandover) {
-
+  /** Omits the chunks of a purged leaf. */
+  CompletableFuture<PeerProtocol.MissingChunks> findMissingChunks(Document owner) {
     return session
         .context()
         .writer()
         .readState(session.database(), owner.key())
         .thenApply(
-            stored -> {
-              LongSet ids =
-                  isHandover
-                      ? HandoverMerge.mergeStates(session.exportState(stored), owner)
-                          .collectChunkIds()
-                      : Chunks.collectIds(stored.merge(session.importState(owner)));
-              ids.removeAll(Chunks.collectIds(stored));
-              return new PeerProtocol.MissingChunks(
-                  stored.computeRemovalDigest(), ids.toLongArray());
-            });
+            stored ->
+                PeerProtocol.MissingChunks.compareStates(
+                    stored, stored.merge(session.importState(owner))));
   }
 
   /** Refuses a chunk that arrives after a purge, which nothing would erase in time. */

@@ -70,7 +70,10 @@ public record StandbyRoutes(StandbyService standbys) {
         request ->
             standbys
                 .resolveHandover(getDatabaseName(request), parseResolution(request))
-                .thenApply(ids -> Response.serializeJson(200, Map.of("unresolved", ids))));
+                .thenApply(
+                    causes ->
+                        Response.serializeJson(
+                            200, Map.of("unresolved", causes.keySet(), "causes", causes))));
   }
 
   private static void addCommand(

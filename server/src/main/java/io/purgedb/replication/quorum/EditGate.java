@@ -12,6 +12,7 @@ import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.copy.Refusals;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Map;
@@ -104,6 +105,12 @@ public final class EditGate {
     if (database == null || !LinkRules.hasPhase(database, isExpected)) {
       throw Refusals.createCopyUnavailable("The database accepts no state of the peer cluster.");
     }
+  }
+
+  /** Returns the legal holds of a database that {@link #checkLinkPhase} accepts. */
+  HoldSet getLinkedHolds(long databaseId) {
+    DatabaseInfo database = linkedDatabasesById.get(databaseId);
+    return database == null ? HoldSet.NONE : database.getHolds();
   }
 
   public void trackEdit(long databaseId, CompletableFuture<?> verdict) {

@@ -9,8 +9,8 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RestoreMerge;
-import io.purgedb.model.RulePhase;
 import io.purgedb.replication.quorum.UnresolvedDocument.Cause;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.RuleSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A state to merge into a copy of a staging database or of a retained registry.
  *
- * @param live the state in the replaced database, if it was read
- * @param isKept whether the operator admits the leaves that are unresolved
+ * @param live the state in the replaced database, if it was read. In a handover, the one from which
+ *     {@code state} was computed, if that adds covers
+ * @param isKept whether the operator admits the leaves that are unresolved. In a handover, whether
+ *     {@code state} was computed for a document under a legal hold
  */
 public record RestoreInput(Document state, @Nullable Document live, boolean isKept) {
   /** The state to store. {@code unresolved} is present even if its leaves were kept. */
@@ -44,15 +46,32 @@ public record RestoreInput(Document state, @Nullable Document live, boolean isKe
       return new Result(merge.state(), null);
     }
     String idText = new String(id, UTF_8);
-    if (isKept
-        && merge.state().covers().orderIds().stream()
-            .anyMatch(orderId -> rules.findPhase(orderId) != RulePhase.RELEASED)) {
+    if (isKept && RestoreMerge.hasStandingOrder(merge.state().covers(), rules::findPhase)) {
       return new Result(merge.state(), new UnresolvedDocument(idText, Cause.STANDING_ORDER));
     }
     Cause cause =
         merge.outcome() == RestoreMerge.Outcome.CONFLICT ? Cause.CONFLICT : Cause.AMBIGUOUS;
     return new Result(
         isKept ? merge.keepDroppedLeaves() : merge.state(), new UnresolvedDocument(idText, cause));
+  }
+
+  /**
+   * Returns whether a handover computed {@code state} before a legal hold or a new tree that its
+   * merge into {@code stored} would change.
+   */
+  boolean isOutdated(Document stored, HoldSet holds) {
+    Document merged = stored.merge(state);
+    List<Leaf> removed =
+        stored.leaves().stream().filter(leaf -> merged.findLeaf(leaf.revision()) == null).toList();
+    boolean changesLeaves = !removed.isEmpty() || merged.leaves().size() != stored.leaves().size();
+    Document base = live;
+    return (!isKept && changesLeaves && holds.coversDocument(stored))
+        || (base != null
+            && removed.stream()
+                .anyMatch(
+                    leaf ->
+                        leaf.version() > base.version()
+                            && base.findBranchPoint(leaf.getPath(Integer.MAX_VALUE)) == null));
   }
 
   static void writeInput(ByteBuf buffer, RestoreInput input) {

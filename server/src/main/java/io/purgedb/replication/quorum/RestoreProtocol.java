@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
@@ -28,6 +30,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +72,8 @@ public final class RestoreProtocol {
 
   private record MergeReply(Vote vote, MergeResult result) {}
 
+  private record FactsReply(Vote vote, HandoverFacts facts) {}
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Merges rules and then states into a copy, which responds after its sync. */
@@ -101,6 +108,19 @@ public final class RestoreProtocol {
                               Encoding.readLongs(buffer)))))
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
 
+  /** Needs feature level 6. */
+  private static final Method<HandoverFacts.Request, FactsReply> READ_HANDOVER_FACTS =
+      new Method<HandoverFacts.Request, FactsReply>(
+              211,
+              new Codec<>(HandoverFacts.Request::writeRequest, HandoverFacts.Request::readRequest),
+              new Codec<>(
+                  (buffer, reply) -> {
+                    Vote.write(buffer, reply.vote());
+                    HandoverFacts.writeFacts(buffer, reply.facts());
+                  },
+                  buffer -> new FactsReply(Vote.read(buffer), HandoverFacts.readFacts(buffer))))
+          .withRouting(WorkerRouting.toOwner(HandoverFacts.Request::shard));
+
   /** Takes an operation id. The sync keeps a restarted node from applying older metadata. */
   private static final Method<Long, Boolean> AWAIT_FROZEN =
       createDatabaseMethod(121).withRouting(WorkerRouting.toAllWorkers());
@@ -121,6 +141,15 @@ public final class RestoreProtocol {
     this.writer = writer;
     this.gate = gate;
     context.rpc().register(MERGE_BATCH, this::mergeBatch);
+    context
+        .rpc()
+        .register(
+            READ_HANDOVER_FACTS,
+            request -> {
+              ShardCopy copy = copies.getServingCopy(request.shard());
+              return completedFuture(
+                  new FactsReply(copy.getVote(), HandoverFacts.readCopy(copy, request)));
+            });
     context
         .rpc()
         .register(
@@ -147,9 +176,53 @@ public final class RestoreProtocol {
     return callCopies(replicaSet, new MergeRequest(replicaSet.getShard(), rules, List.of(), mode));
   }
 
-  /** Waits for every responsive copy, so that a restore leaves none behind. */
+  /**
+   * Returns the facts of a quorum.
+   *
+   * @param getPromotionSequence maps a copy index to its sequence before the database served
+   */
+  public CompletableFuture<HandoverFacts> readHandoverFacts(
+      ReplicaSet replicaSet,
+      List<Document> states,
+      List<RuleId> ruleIds,
+      IntToLongFunction getPromotionSequence) {
+    return callQuorum(
+            replicaSet,
+            READ_HANDOVER_FACTS,
+            copyIndex ->
+                new HandoverFacts.Request(
+                    replicaSet.getShard(),
+                    states,
+                    ruleIds,
+                    getPromotionSequence.applyAsLong(copyIndex)),
+            FactsReply::vote)
+        .thenApply(
+            replies ->
+                HandoverFacts.combineFacts(replies.stream().map(FactsReply::facts).toList()));
+  }
+
   private CompletableFuture<MergeResult> callCopies(ReplicaSet replicaSet, MergeRequest request) {
-    List<MergeReply> replies = new ArrayList<>();
+    return callQuorum(replicaSet, MERGE_BATCH, _ -> request, MergeReply::vote)
+        .thenApply(
+            replies ->
+                new MergeResult(
+                    replies.stream()
+                        .flatMap(reply -> reply.result().unresolved().stream())
+                        .distinct()
+                        .toList(),
+                    replies.stream()
+                        .flatMapToLong(reply -> Arrays.stream(reply.result().chunkIds()))
+                        .distinct()
+                        .toArray()));
+  }
+
+  /** Waits for every responsive copy, so that a restore leaves none behind. */
+  private <Q, R> CompletableFuture<List<R>> callQuorum(
+      ReplicaSet replicaSet,
+      Method<Q, R> method,
+      IntFunction<Q> createRequest,
+      Function<R, Vote> getVote) {
+    List<R> replies = new ArrayList<>();
     List<String> reasons = new ArrayList<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
@@ -159,7 +232,11 @@ public final class RestoreProtocol {
         context.handleOutcome(
             context
                 .rpc()
-                .call(replicaSet.getNodeId(copyIndex), MERGE_BATCH, request, TIMEOUT_NANOS),
+                .call(
+                    replicaSet.getNodeId(copyIndex),
+                    method,
+                    createRequest.apply(copyIndex),
+                    TIMEOUT_NANOS),
             reply -> call.complete(replies.add(reply)),
             error -> call.complete(reasons.add(error.getReason())));
       }
@@ -167,20 +244,15 @@ public final class RestoreProtocol {
     return Futures.awaitAll(calls)
         .thenApply(
             _ -> {
-              List<Vote> votes = replies.stream().map(MergeReply::vote).toList();
+              List<Vote> votes = replies.stream().map(getVote).toList();
               if (votes.stream().noneMatch(vote -> vote.completesQuorum(votes))) {
                 throw DatabaseException.createUnavailable(
-                    "Shard " + request.shard() + " has no quorum. " + String.join(" ", reasons));
+                    "Shard "
+                        + replicaSet.getShard()
+                        + " has no quorum. "
+                        + String.join(" ", reasons));
               }
-              return new MergeResult(
-                  replies.stream()
-                      .flatMap(reply -> reply.result().unresolved().stream())
-                      .distinct()
-                      .toList(),
-                  replies.stream()
-                      .flatMapToLong(reply -> Arrays.stream(reply.result().chunkIds()))
-                      .distinct()
-                      .toArray());
+              return replies;
             });
   }
 
@@ -237,8 +309,9 @@ public final class RestoreProtocol {
   private CompletableFuture<RestoreInput.Result> mergeInput(
       ShardCopy copy, RestoreInput input, Mode mode) {
     if (mode == Mode.STREAM || mode == Mode.PROMOTION || mode == Mode.HANDOVER) {
-      return writer
-          .merge(copy, input.state(), input.state().id(), MergePolicy.RESTORE)
+      return (mode == Mode.HANDOVER ? checkHandover(copy, input) : completedFuture(null))
+          .thenCompose(
+              _ -> writer.merge(copy, input.state(), input.state().id(), MergePolicy.RESTORE))
           .thenApply(_ -> new RestoreInput.Result(input.state(), null));
     }
     return copy.store
@@ -251,6 +324,19 @@ public final class RestoreProtocol {
                       .merge(copy, result.state(), input.state().id(), MergePolicy.RESTORE)
                       .thenApply(_ -> result)
                   : completedFuture(result);
+            });
+  }
+
+  /** A promoted database serves while its coordinator resolves a state. */
+  private CompletableFuture<Void> checkHandover(ShardCopy copy, RestoreInput input) {
+    return copy.store
+        .load(input.state().key(), true)
+        .thenAccept(
+            stored -> {
+              if (input.isOutdated(stored, gate.getLinkedHolds(copy.getShard().databaseId()))) {
+                throw DatabaseException.createUnavailable(
+                    "A document or a legal hold has changed during the handover.");
+              }
             });
   }
 

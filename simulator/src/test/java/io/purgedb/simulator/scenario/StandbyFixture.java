@@ -20,6 +20,7 @@ import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.coordinator.standby.LinkStatus;
 import io.purgedb.coordinator.standby.PeerCluster;
+import io.purgedb.coordinator.standby.Resolution;
 import io.purgedb.coordinator.standby.StandbyService;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -28,6 +29,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.Replication;
+import io.purgedb.rule.LegalHold;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.ClusterConfig;
@@ -42,6 +44,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -121,10 +124,24 @@ final class StandbyFixture {
 
   /** Ends every fault of the link, and waits for a complete standby. */
   void healLink() {
+    endLinkFaults();
+    waitForStandby();
+  }
+
+  /**
+   * Ends every fault of the link, and returns what the rejoin of {@link #east} leaves unresolved.
+   */
+  NavigableMap<String, String> startRejoin() {
+    endLinkFaults();
+    waitUntil(
+        () -> east.hasPhase(phase -> phase == LinkPhase.UNRESOLVED || phase == LinkPhase.STANDBY));
+    return east.resolveHandover(Set.of(), false);
+  }
+
+  private void endLinkFaults() {
     lossRate = 0;
     droppedTexts.clear();
     unansweredTexts.clear();
-    waitForStandby();
   }
 
   /** Returns the text that only the messages of the peer method {@code methodId} have. */
@@ -307,8 +324,51 @@ final class StandbyFixture {
                           "case", "test", "admin", true, List.of(ids), null, null)));
     }
 
+    void placeSelectorHold(String name, String body) {
+      LegalHoldService.HoldRequest request =
+          new LegalHoldService.HoldRequest(
+              name, "test", "admin", false, List.of(), selectBody(body).selector(), null);
+      runRequest(services -> services.openHolds().placeHold(services.getDatabase(), request));
+    }
+
+    List<String> listHoldNames() {
+      return getDatabase().getHolds().listHolds().stream().map(LegalHold::name).toList();
+    }
+
     void releaseHold() {
-      runRequest(services -> services.openHolds().releaseHold(services.getDatabase(), "case"));
+      releaseHold("case");
+    }
+
+    void releaseHold(String name) {
+      runRequest(services -> services.openHolds().releaseHold(services.getDatabase(), name));
+    }
+
+    /** Returns the id of an order once its purges are saved. */
+    String saveOrder(ErasureService.Scope scope, boolean isStanding) {
+      ErasureService.Order order = new ErasureService.Order(scope, "test", "admin", isStanding);
+      String orderId =
+          runRequest(services -> services.erasures().submitOrder(services.getDatabase(), order))
+              .id();
+      pollUntil(() -> readReceipt(orderId).savedAt() != null);
+      return orderId;
+    }
+
+    /** On a former primary: returns the cause of each id that remains unresolved. */
+    NavigableMap<String, String> resolveHandover(Set<String> keepIds, boolean dropsOthers) {
+      Resolution resolution = new Resolution(keepIds, dropsOthers);
+      return runRequest(services -> services.standbys().resolveHandover(NAME, resolution));
+    }
+
+    /** Restarts a node on an empty disk, and waits until it has caught up. */
+    void rebuildNode(int nodeId) {
+      SimulatedNode node = cluster.nodes.get(nodeId);
+      node.eraseDisk();
+      node.start();
+      waitUntil(() -> cluster.nodes.stream().allMatch(SimulatedNode::hasRecovered));
+    }
+
+    DatabaseInfo getDatabase() {
+      return cluster.metadata.getCurrent().findServingDatabase(NAME);
     }
 
     void releaseOrder(String orderId) {
@@ -416,7 +476,12 @@ final class StandbyFixture {
           .thenCompose(
               _ -> {
                 if (random.nextInt(10) == 0) {
-                  createDelay(random.nextInt(8000)).thenCompose(_ -> delivery.get());
+                  createDelay(random.nextInt(8000))
+                      .thenCompose(
+                          _ ->
+                              droppedTexts.stream().anyMatch(text::contains)
+                                  ? response
+                                  : delivery.get());
                 }
                 return delivery.get();
               })

@@ -2,8 +2,10 @@ package io.purgedb.simulator.scenario;
 
 import static io.purgedb.simulator.scenario.StandbyFixture.NAME;
 import static io.purgedb.simulator.scenario.StandbyFixture.formatMethodText;
+import static io.purgedb.simulator.scenario.StandbyFixture.selectBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
@@ -14,14 +16,21 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a link transfers, and the operator's commands after interrupted ones. */
 final class StandbyLinkTest {
   private static final int CREATE = 1;
+  private static final int STORE_RULES = 5;
+  private static final int MERGE_STATES = 20;
 
   private final StandbyFixture fixture = new StandbyFixture(1);
   private final Region east = fixture.east;
@@ -82,7 +91,7 @@ final class StandbyLinkTest {
                     .handle(
                         (unresolved, failure) -> failure == null ? "" + unresolved : "" + failure));
 
-    assertThat(outcome).isEqualTo("[]");
+    assertThat(outcome).isEqualTo("{}");
   }
 
   @Test
@@ -124,6 +133,92 @@ final class StandbyLinkTest {
     assertThat(requestAddition()).contains("Another operation");
 
     assertThat(west.hasPhase(_ -> true)).isFalse();
+  }
+
+  /**
+   * Interrupts a planned promotion at one message, and then promotes by force the clusters that do
+   * not serve: the demoted one, the standby, or both.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "11, false, true, false", "11, false, false, true", "11, false, true, true",
+    "12, false, true, false", "12, false, false, true", "12, false, true, true",
+    "12, true, true, false"
+  })
+  void linkRecoversFromForcedPromotionsAfterALostMessage(
+      int methodId, boolean isDelivered, boolean forcesDemoted, boolean forcesStandby) {
+    east.saveBody("purged", "first");
+    fixture.addStandby();
+    (isDelivered ? fixture.unansweredTexts : fixture.droppedTexts).add(formatMethodText(methodId));
+    west.runRequest(services -> services.standbys().promoteStandby(NAME).handle((_, _) -> true));
+    assertThat(east.hasPhase(LinkPhase.DEMOTED::equals)).isTrue();
+    fixture.lossRate = 1;
+    fixture.scheduler.runFor(Duration.ofSeconds(10));
+    if (forcesDemoted) {
+      east.forcePromotion();
+    }
+    if (forcesStandby) {
+      west.forcePromotion();
+    }
+    List<Region> serving =
+        Stream.of(east, west).filter(region -> region.hasPhase(LinkPhase::isServing)).toList();
+    serving.forEach(region -> region.saveBody("written" + serving.indexOf(region), "second"));
+    serving.getLast().purgeDocument("purged");
+
+    fixture.healLink();
+
+    Region standby = fixture.getPrimary().getPeer();
+    standby.runCommand(standbys -> standbys.promoteStandby(NAME));
+    assertThat(standby.readBodies("purged")).isEmpty();
+    for (int index = 0; index < serving.size(); index++) {
+      assertThat(standby.readBodies("written" + index)).containsExactly("second");
+    }
+  }
+
+  /**
+   * Each message of a forced promotion and of its rejoin is lost for a while, or its response is.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12, 17, 18, 20, 21, 22, 23, 24, 25})
+  void forcedPromotionRecoversFromALostMessage(int methodId) {
+    fixture.addStandby();
+    for (boolean isDelivered : List.of(false, true)) {
+      Region primary = fixture.getPrimary();
+      String body = "secret" + isDelivered;
+      primary.saveBody(body, body);
+      fixture.waitForStandby();
+      fixture.droppedTexts.add(formatMethodText(STORE_RULES));
+      String orderId = primary.saveOrder(selectBody(body), true);
+      (isDelivered ? fixture.unansweredTexts : fixture.droppedTexts)
+          .add(formatMethodText(methodId));
+      primary.getPeer().forcePromotion();
+      fixture.scheduler.runFor(Duration.ofSeconds(6));
+
+      fixture.healLink();
+
+      assertThat(primary.getPeer().readBodies(body)).isEmpty();
+      assertThat(primary.getPeer().readReceipt(orderId).standing()).isTrue();
+      assertThatThrownBy(() -> primary.getPeer().saveBody("later", body))
+          .hasMessageContaining("standing");
+    }
+  }
+
+  @Test
+  void forcedPromotionFirstStopsAPrimaryThatAnswersAndTakesItsChanges() {
+    List.of("purged", "held").forEach(id -> east.saveBody(id, "first"));
+    fixture.addStandby();
+    fixture.lossRate = 1;
+    east.purgeDocument("purged");
+    east.placeHold("held");
+    // The primary's own pass stays lost until its timeout, and no handover can finish.
+    fixture.droppedTexts.add(formatMethodText(MERGE_STATES));
+    fixture.lossRate = 0;
+
+    west.forcePromotion();
+
+    assertThat(east.hasPhase(LinkPhase::isFormerPrimary)).isTrue();
+    assertThat(west.readBodies("purged")).isEmpty();
+    assertThat(west.listHoldNames()).containsExactly("case");
   }
 
   /** Sends one request, and returns the text of its failure. */

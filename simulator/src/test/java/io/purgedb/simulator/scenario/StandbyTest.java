@@ -121,7 +121,7 @@ final class StandbyTest {
 
     assertThat(west.listReceipts())
         .extracting(Receipt::purgedCount)
-        .containsExactlyInAnyOrder(1L, 1L, 2L);
+        .containsExactlyInAnyOrder(1L, 1L, 1L);
     for (Region region : List.of(west, east)) {
       region.runCommand(standbys -> standbys.promoteStandby(NAME));
       assertThat(region.hasText("first-erased")).isFalse();
@@ -144,7 +144,7 @@ final class StandbyTest {
     west.forcePromotion();
     healLink();
 
-    assertThat(west.readBodies("a")).containsExactly("edit20", "streamed");
+    assertThat(west.readBodies("a")).containsExactly("edit20");
   }
 
   @SeededTest
@@ -166,6 +166,8 @@ final class StandbyTest {
     fixture.droppedTexts.clear();
     fixture.pollUntil(() -> west.hasText("unsent"));
     fixture.lossRate = 1;
+    // A delayed repetition must not give a second copy the state while the promotion waits.
+    fixture.droppedTexts.add("unsent");
     SimulatedNode holder =
         west.cluster.nodes.stream()
             .filter(node -> node.disk.containsText("unsent"))
@@ -235,9 +237,8 @@ final class StandbyTest {
 
     assertThat(west.readBodies("other")).isEmpty();
     assertThat(west.readBodies("dropped")).containsExactly("west");
-    List<String> unresolvedIds =
-        east.runRequest(services -> services.standbys().resolveHandover(NAME, Resolution.NONE));
-    assertThat(unresolvedIds).containsExactly("dropped", "fromEast", "kept");
+    assertThat(east.resolveHandover(Set.of(), false).keySet())
+        .containsExactly("dropped", "fromEast", "kept");
 
     east.runCommand(
         standbys ->

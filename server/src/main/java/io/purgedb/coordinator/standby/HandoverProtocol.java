@@ -1,0 +1,109 @@
+package io.purgedb.coordinator.standby;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.erasure.LinkedOrders;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.RuleId;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleCodec;
+import io.purgedb.shard.ShardPosition;
+import io.purgedb.shard.StateScan;
+import io.purgedb.transport.Codec;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The messages of the {@link PeerProtocol} that a {@link Handover} sends, in their order. A cause
+ * is a value of the table in {@code docs/guide/standby.md}.
+ */
+final class HandoverProtocol {
+  record Opening(PeerProtocol.Settings settings, Resolution resolution) {}
+
+  /**
+   * The promoted database has the settings of an {@link Opening}.
+   *
+   * @param positions those through which it has the changes of each shard
+   * @param holdNames its names of the former primary's legal holds that it has not released
+   * @param unsentHoldNames the former primary's names of those that it lacked at its promotion
+   */
+  record Start(
+      List<ShardPosition> positions,
+      Set<String> holdNames,
+      Set<String> unsentHoldNames,
+      Map<String, String> causesById) {}
+
+  /**
+   * States of one shard. An unresolved one has no effect.
+   *
+   * @param unsentRules the selector rules that only the former primary has
+   * @param holdNames see {@link Start}
+   */
+  record StateBatch(
+      List<Document> states, RuleBatch unsentRules, Set<String> holdNames, Resolution resolution) {}
+
+  /** See {@link LinkedOrders#repeatRule}. */
+  record Repetition(int shardIndex, Rule rule, Document receipt, boolean hasAllStates) {}
+
+  private static final Codec<StateBatch> STATE_BATCH =
+      new Codec<>(HandoverProtocol::writeBatch, HandoverProtocol::readBatch);
+
+  static final PeerMethod<Opening, Start> BEGIN =
+      PeerMethod.createForJson(17, Opening.class, Start.class);
+
+  /** Stores the rules without their selectors, and returns the ids of those that lack one. */
+  static final PeerMethod<RuleBatch, List<RuleId>> STORE_PHASES =
+      new PeerMethod<>(18, RuleBatch.CODEC, Codec.createForList(RuleId::writeId, RuleId::readId));
+
+  /** Takes one state. */
+  static final PeerMethod<StateBatch, PeerProtocol.MissingChunks> FIND_MISSING_CHUNKS =
+      new PeerMethod<>(19, STATE_BATCH, AdminJson.createCodec(PeerProtocol.MissingChunks.class));
+
+  /** Returns the cause of each document that remains unresolved, by its id. */
+  static final PeerMethod<StateBatch, Map<String, String>> MERGE_STATES =
+      new PeerMethod<>(
+          20, STATE_BATCH, new Codec<>(Encoding::writeStringMap, Encoding::readStringMap));
+
+  static final PeerMethod<Repetition, LinkedOrders.RepetitionState> REPEAT_RULE =
+      new PeerMethod<>(
+          21,
+          new Codec<>(
+              (buffer, repetition) -> {
+                RuleCodec.writeRule(buffer.writeInt(repetition.shardIndex()), repetition.rule());
+                DocumentCodec.writeKeyedDocument(buffer, repetition.receipt());
+                buffer.writeBoolean(repetition.hasAllStates());
+              },
+              buffer ->
+                  new Repetition(
+                      buffer.readInt(),
+                      RuleCodec.readRule(buffer),
+                      DocumentCodec.readKeyedDocument(buffer),
+                      buffer.readBoolean())),
+          AdminJson.createCodec(LinkedOrders.RepetitionState.class));
+
+  static final PeerMethod<List<Document>, Boolean> MERGE_RECEIPTS =
+      new PeerMethod<>(22, StateScan.DOCUMENTS, Codec.BOOLEAN);
+
+  private HandoverProtocol() {}
+
+  private static void writeBatch(ByteBuf buffer, StateBatch batch) {
+    StateScan.DOCUMENTS.writer().accept(buffer, batch.states());
+    RuleBatch.CODEC.writer().accept(buffer, batch.unsentRules());
+    Encoding.writeList(buffer, batch.holdNames(), Encoding::writeString);
+    Encoding.writeList(buffer, batch.resolution().keepIds(), Encoding::writeString);
+    buffer.writeBoolean(batch.resolution().dropsOthers());
+  }
+
+  private static StateBatch readBatch(ByteBuf buffer) {
+    return new StateBatch(
+        StateScan.DOCUMENTS.reader().apply(buffer),
+        RuleBatch.CODEC.reader().apply(buffer),
+        Set.copyOf(Encoding.readList(buffer, Encoding::readString)),
+        new Resolution(
+            Set.copyOf(Encoding.readList(buffer, Encoding::readString)), buffer.readBoolean()));
+  }
+}

@@ -1,0 +1,38 @@
+package io.purgedb.coordinator.standby;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.shard.ShardPosition;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What a standby had at its forced promotion. It tells the later changes of that database from the
+ * unsent ones of its former primary.
+ *
+ * @param heads for each shard
+ * @param propertyDigests the {@link #digestProperty} of each mirrored property
+ */
+record Promotion(List<ShardPosition> heads, Set<Long> propertyDigests) {
+  static Promotion describeDatabase(DatabaseInfo database, List<ShardPosition> heads) {
+    Set<Long> digests = new TreeSet<>();
+    PeerProtocol.Settings.selectFrom(database, 0)
+        .properties()
+        .forEach((name, value) -> digests.add(digestProperty(database, name, value)));
+    return new Promotion(heads, digests);
+  }
+
+  /** Release 0.5.0 recorded nothing, so every document and property may have changed. */
+  static Promotion createUnknown(DatabaseInfo database) {
+    return new Promotion(
+        Collections.nCopies(database.getShardCount(), ShardPosition.INITIAL), Set.of());
+  }
+
+  static long digestProperty(DatabaseInfo database, String name, String value) {
+    return DocumentKey.compute(database.hashKey(), (name + "=" + value).getBytes(UTF_8)).low();
+  }
+}

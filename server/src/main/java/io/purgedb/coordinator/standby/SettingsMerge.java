@@ -1,0 +1,185 @@
+package io.purgedb.coordinator.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LegalHoldRules;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.job.MonotonicDocument;
+import io.purgedb.model.LeafOutcome;
+import io.purgedb.rule.LegalHold;
+import io.purgedb.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JavaType;
+
+/**
+ * Gives a promoted database the properties that its former primary had not streamed. It removes
+ * none, and merges each only once, so a repeated handover restores no released legal hold.
+ */
+final class SettingsMerge {
+  private static final String SECURITY_ID = "_security";
+  private static final int MAX_RENAMED_PREFIX_LENGTH = 32;
+
+  private static final JavaType DIGESTS_TYPE =
+      AdminJson.MAPPER.getTypeFactory().constructCollectionType(TreeSet.class, Long.class);
+  private static final MonotonicDocument.Format<Set<Long>> DIGESTS_FORMAT =
+      new MonotonicDocument.Format<>(
+          DIGESTS_TYPE,
+          body -> AdminJson.MAPPER.readValue(body, DIGESTS_TYPE),
+          SettingsMerge::uniteDigests);
+
+  private final DatabaseInfo database;
+  private final Promotion promotion;
+  private final Set<Long> mergedDigests;
+  private final Resolution resolution;
+  private final List<MetadataCommand> commands = new ArrayList<>();
+  private final Set<Long> newDigests = new TreeSet<>();
+  private final Set<String> holdNames = new TreeSet<>();
+  private final Set<String> unsentHoldNames = new TreeSet<>();
+  private final Map<String, String> causesById = new TreeMap<>();
+
+  private SettingsMerge(
+      DatabaseInfo database, Promotion promotion, Set<Long> mergedDigests, Resolution resolution) {
+    this.database = database;
+    this.promotion = promotion;
+    this.mergedDigests = mergedDigests;
+    this.resolution = resolution;
+  }
+
+  /** {@code checkpoint} is the last one of the stream. */
+  static CompletableFuture<HandoverProtocol.Start> mergeSettings(
+      LinkSession session, HandoverProtocol.Opening opening, Checkpoint checkpoint) {
+    StandbyRecords records = session.openRecords(session.getLink().term());
+    MonotonicDocument<Set<Long>> merged =
+        new MonotonicDocument<>(
+            session.context().indexes(),
+            session.database(),
+            records.formatDocumentName("merged_properties"),
+            DIGESTS_FORMAT);
+    return records
+        .readPromotion()
+        .thenCompose(
+            promotion ->
+                merged
+                    .readValue()
+                    .thenCompose(
+                        digests ->
+                            session
+                                .context()
+                                .metadata()
+                                .readLatest()
+                                .thenApply(
+                                    cluster ->
+                                        new SettingsMerge(
+                                            cluster.getDatabase(session.database().id()),
+                                            promotion,
+                                            digests.orElse(Set.of()),
+                                            opening.resolution()))))
+        .thenCompose(
+            merge -> {
+              opening
+                  .settings()
+                  .properties()
+                  .forEach(
+                      (name, value) -> merge.addProperty(name, value, session.getLink().term()));
+              return Futures.runInSequence(merge.commands, session.context().metadata()::submit)
+                  .thenCompose(
+                      _ ->
+                          merge.newDigests.isEmpty()
+                              ? completedFuture(merge.newDigests)
+                              : merged.updateValue(
+                                  stored ->
+                                      uniteDigests(stored.orElse(Set.of()), merge.newDigests)))
+                  .thenApply(
+                      _ ->
+                          new HandoverProtocol.Start(
+                              checkpoint.positions(),
+                              merge.holdNames,
+                              merge.unsentHoldNames,
+                              merge.causesById));
+            });
+  }
+
+  private static Set<Long> uniteDigests(Set<Long> first, Set<Long> second) {
+    Set<Long> union = new TreeSet<>(first);
+    union.addAll(second);
+    return union;
+  }
+
+  private void addProperty(String name, String value, long term) {
+    long digest = Promotion.digestProperty(database, name, value);
+    boolean isUnsent = !promotion.propertyDigests().contains(digest);
+    boolean isNew = isUnsent && !mergedDigests.contains(digest);
+    if (name.startsWith(LegalHoldRules.PROPERTY_PREFIX)) {
+      addHold(LegalHold.parseJson(value), value, term, isUnsent, isNew);
+    } else if (isNew && !addSetting(name, value)) {
+      return;
+    }
+    if (isNew) {
+      newDigests.add(digest);
+    }
+  }
+
+  /** If another hold has the name of {@code hold}, that gets a name with {@code term}. */
+  private void addHold(LegalHold hold, String json, long term, boolean isUnsent, boolean isNew) {
+    String otherName =
+        hold.name().substring(0, Math.min(hold.name().length(), MAX_RENAMED_PREFIX_LENGTH))
+            + "-handover-"
+            + Integer.toHexString((hold.name() + term).hashCode());
+    String presentJson = database.properties().get(LegalHoldRules.PROPERTY_PREFIX + hold.name());
+    boolean isRenamed =
+        database.getHolds().findHold(otherName) != null
+            || (presentJson != null && !json.equals(presentJson));
+    String name = isRenamed ? otherName : hold.name();
+    String value =
+        isRenamed
+            ? new LegalHold(
+                    name,
+                    hold.reference(),
+                    hold.user(),
+                    hold.createdAt(),
+                    hold.blocksReads(),
+                    hold.matchedCount(),
+                    hold.scope())
+                .formatJson()
+            : json;
+    if (isNew) {
+      // The command also waits until a hold of an interrupted attempt is in effect.
+      commands.add(
+          new MetadataCommand.SetDatabaseProperty(
+              database.id(), LegalHoldRules.PROPERTY_PREFIX + name, value));
+    }
+    if (isNew || database.getHolds().findHold(name) != null) {
+      holdNames.add(name);
+      if (isUnsent) {
+        unsentHoldNames.add(hold.name());
+      }
+    }
+  }
+
+  /** Returns false if both databases have changed {@code _security}, and no decision exists. */
+  private boolean addSetting(String name, String value) {
+    String present = database.properties().get(name);
+    boolean isApplied = present == null || present.equals(value);
+    if (present != null && !isApplied && name.equals(DatabaseInfo.SECURITY_PROPERTY)) {
+      isApplied =
+          promotion.propertyDigests().contains(Promotion.digestProperty(database, name, present))
+              || resolution.keepIds().contains(SECURITY_ID);
+      if (!isApplied && !resolution.dropsOthers()) {
+        causesById.put(SECURITY_ID, AdminJson.formatConstant(LeafOutcome.Unresolved.CONFLICT));
+        return false;
+      }
+    }
+    if (isApplied) {
+      commands.add(new MetadataCommand.SetDatabaseProperty(database.id(), name, value));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,378 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.StandbyFixture.NAME;
+import static io.purgedb.simulator.scenario.StandbyFixture.createContent;
+import static io.purgedb.simulator.scenario.StandbyFixture.formatMethodText;
+import static io.purgedb.simulator.scenario.StandbyFixture.selectBody;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.FeatureLevelCommands;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.OrderCounter;
+import io.purgedb.coordinator.erasure.OrderPosition;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.FeatureLevels;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One case each of two histories that a cut link and a forced promotion have separated. */
+final class HandoverTest {
+  private final StandbyFixture fixture = new StandbyFixture(1);
+  private final Region east = fixture.east;
+  private final Region west = fixture.west;
+
+  @Test
+  void unsentOrderSparesADocumentThatWasCorrectedBeforeIt() {
+    List.of("own", "misfiled", "edited").forEach(id -> east.saveBody(id, "p1"));
+    cutLink();
+    List.of("misfiled", "edited").forEach(id -> east.saveBody(id, "p2"));
+    east.saveOrder(selectBody("p1"), true);
+    west.forcePromotion();
+    west.saveBody("edited", "p3");
+    west.saveBody("edited", "p1");
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("own")).isEmpty();
+    assertThat(west.readBodies("misfiled")).containsExactly("p2");
+    assertThat(west.readBodies("edited")).containsExactly("p2");
+    assertThatThrownBy(() -> west.saveBody("new", "p1")).hasMessageContaining("standing");
+  }
+
+  @Test
+  void correctionOfATargetOfTheNewPrimaryWaitsForTheOperator() {
+    east.saveBody("misfiled", "p1");
+    cutLink();
+    east.saveBody("misfiled", "p2");
+    west.forcePromotion();
+    String orderId = west.saveOrder(selectBody("p1"), true);
+
+    assertThat(fixture.startRejoin()).containsExactly(entry("misfiled", "standing_order"));
+    west.releaseOrder(orderId);
+    assertThat(east.resolveHandover(Set.of(), false))
+        .containsExactly(entry("misfiled", "corrected"));
+    assertThat(east.resolveHandover(Set.of("misfiled"), false)).isEmpty();
+
+    assertThat(west.readBodies("misfiled")).containsExactly("p2");
+  }
+
+  @Test
+  void releasedOrderSparesTheLaterWritesOfBothClusters() {
+    List.of("target", "old").forEach(id -> east.saveBody(id, "p1"));
+    east.purgeDocument("reused");
+    east.saveBody("corrected", "p1");
+    Leaf superseded = east.readState("corrected").getWinner();
+    east.saveBody("corrected", "p2");
+    cutLink();
+    east.saveOrder(selectBody("p1"), false);
+    List.of("target", "reused").forEach(id -> east.saveBody(id, "p1"));
+    west.forcePromotion();
+    west.saveBody("promoted", "p1");
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    fixture.pollUntil(
+        () ->
+            west.listReceipts().stream()
+                .allMatch(receipt -> receipt.state() == Receipt.State.ERASED));
+    assertThat(west.readBodies("old")).isEmpty();
+    assertThat(Stream.of("target", "reused", "promoted").map(west::readBodies))
+        .containsOnly(List.of("p1"));
+    Edit branch =
+        new Edit.Replicate(
+            "corrected".getBytes(UTF_8),
+            List.of(new Revision(2, 1, 1), superseded.revision()),
+            createContent("p1"));
+    assertThatThrownBy(() -> west.saveEdit(branch)).hasMessageContaining("released erasure order");
+  }
+
+  @Test
+  void ruleThatTheStandbyHasIsNotRepeated() {
+    east.saveBody("old", "p1");
+    fixture.addStandby();
+    fixture.droppedTexts.add(formatMethodText(6));
+    String orderId = east.saveOrder(selectBody("p1"), true);
+    east.releaseOrder(orderId);
+    east.saveBody("later", "p1");
+    fixture.scheduler.runFor(Duration.ofSeconds(20));
+    fixture.lossRate = 1;
+    IntStream.range(0, 3).forEach(east::rebuildNode);
+    west.forcePromotion();
+    assertThat(west.readBodies("later")).containsExactly("p1");
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("later")).containsExactly("p1");
+    assertThat(west.listReceipts()).extracting(Receipt::id).containsExactly(orderId);
+  }
+
+  @Test
+  void matchOfAReleasedOrderOfTheNewPrimaryWaitsForTheOperator() {
+    cutLink();
+    List.of("kept", "dropped").forEach(id -> east.saveBody(id, "p1"));
+    east.saveBody("standing", "p2");
+    west.forcePromotion();
+    west.saveOrder(selectBody("p1"), false);
+    west.saveOrder(selectBody("p2"), true);
+
+    assertThat(fixture.startRejoin())
+        .containsExactly(entry("dropped", "released_order"), entry("kept", "released_order"));
+    assertThat(Stream.of("kept", "dropped").map(west::readBodies)).allMatch(List::isEmpty);
+    assertThat(east.resolveHandover(Set.of("kept"), true)).isEmpty();
+
+    assertThat(west.readBodies("kept")).containsExactly("p1");
+    assertThat(Stream.of("dropped", "standing").map(west::readBodies)).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void holdOfBothClustersRetainsEveryUnsentLeaf() {
+    replicateLeaf(east, "conflict", "p9", 1);
+    east.placeSelectorHold("case", "p1");
+    cutLink();
+    east.saveBody("target", "p1");
+    String orderId = east.saveOrder(new ErasureService.IdScope(List.of("target")), true);
+    replicateLeaf(east, "conflict", "p9", 1, 2);
+    replicateLeaf(east, "conflict", "p1", 1, 3);
+    west.forcePromotion();
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("conflict")).containsExactly("p1", "p9");
+    assertThat(west.waitForState(orderId, Receipt.State.HELD).retainedCount()).isEqualTo(1);
+    assertThat(west.readBodies("target")).containsExactly("p1");
+    west.releaseHold();
+    west.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(west.readBodies("target")).isEmpty();
+  }
+
+  @Test
+  void documentUnderAHoldOfTheNewPrimaryGainsNoLeaf() {
+    replicateLeaf(east, "a", "purged", 1);
+    replicateLeaf(east, "a", "held", 2);
+    purgeRevision(east, "a", new Revision(1, 1, 1));
+    cutLink();
+    replicateLeaf(east, "a", "unsent", 3, 4, 5);
+    west.forcePromotion();
+    west.placeHold("a");
+
+    assertThat(fixture.startRejoin()).containsExactly(entry("a", "legal_hold"));
+    assertThat(east.resolveHandover(Set.of("a"), false)).containsOnlyKeys("a");
+    assertThat(east.resolveHandover(Set.of(), true)).isEmpty();
+
+    assertThat(west.readBodies("a")).containsExactly("held");
+  }
+
+  @Test
+  void unsentHoldAppliesAndKeepsWhatTheNewPrimaryHasRemoved() {
+    List.of("purged", "edited", "purgedBefore").forEach(id -> east.saveBody(id, "p1"));
+    cutLink();
+    east.purgeDocument("purgedBefore");
+    east.placeSelectorHold("case", "p1");
+    east.placeSelectorHold("released", "p7");
+    west.forcePromotion();
+    west.placeSelectorHold("case", "p8");
+    west.purgeDocument("purged");
+    west.saveBody("edited", "p2");
+
+    assertThat(fixture.startRejoin())
+        .containsExactly(entry("edited", "legal_hold"), entry("purged", "legal_hold"));
+    west.releaseHold("released");
+    assertThat(east.resolveHandover(Set.of(), true)).containsOnlyKeys("edited", "purged");
+    assertThat(east.resolveHandover(Set.of("edited", "purged"), false)).isEmpty();
+
+    assertThat(west.listHoldNames()).hasSize(2).allMatch(name -> name.startsWith("case"));
+    assertThat(west.readBodies("purgedBefore")).isEmpty();
+    assertThat(west.readBodies("edited")).containsExactly("p2", "p1");
+    assertThatThrownBy(() -> west.purgeDocument("purged")).hasMessageContaining("case-handover");
+  }
+
+  @Test
+  void siblingOfAPurgedConflictIsStored() {
+    replicateLeaf(east, "a", "purged", 1, 2, 3);
+    replicateLeaf(east, "a", "other", 1, 5);
+    cutLink();
+    replicateLeaf(east, "a", "sibling", 1, 2, 4);
+    purgeRevision(east, "a", new Revision(3, 3, 3));
+    west.forcePromotion();
+    replicateLeaf(west, "a", "edit", 1, 5, 6, 7);
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("a")).containsExactly("edit", "sibling");
+  }
+
+  @Test
+  void stemmedEditOfAPurgedRevisionWaitsForTheOperator() {
+    replicateLeaf(east, "a", "purged", 2);
+    replicateLeaf(east, "a", "other", 1);
+    cutLink();
+    saveEdits(east, "a");
+    west.forcePromotion();
+    purgeRevision(west, "a", new Revision(1, 2, 2));
+
+    assertThat(fixture.startRejoin()).containsExactly(entry("a", "ambiguous"));
+    assertThat(east.resolveHandover(Set.of(), true)).isEmpty();
+
+    assertThat(west.readBodies("a")).containsExactly("other");
+  }
+
+  @Test
+  void leafThatMayBeAStemmedAncestorWaitsForTheOperator() {
+    List.of("kept", "dropped").forEach(id -> east.saveBody(id, "first"));
+    cutLink();
+    List.of("kept", "dropped").forEach(id -> saveEdits(east, id));
+    west.forcePromotion();
+    List.of("kept", "dropped").forEach(id -> west.saveBody(id, "west"));
+
+    assertThat(fixture.startRejoin())
+        .containsExactly(entry("dropped", "stemmed"), entry("kept", "stemmed"));
+    assertThat(east.resolveHandover(Set.of("kept"), true)).isEmpty();
+
+    assertThat(west.readBodies("kept")).containsExactly("edit20", "west");
+    assertThat(west.readBodies("dropped")).containsExactly("edit20");
+  }
+
+  @Test
+  void localDocumentKeepsItsLastWrite() {
+    List.of("_local/both", "_local/east", "_local/deleted")
+        .forEach(id -> east.saveBody(id, "first"));
+    cutLink();
+    Stream.of("east1", "east2")
+        .forEach(
+            body ->
+                List.of("_local/both", "_local/deleted").forEach(id -> east.saveBody(id, body)));
+    saveEdits(east, "_local/east");
+    west.forcePromotion();
+    west.saveBody("_local/both", "west");
+    west.saveEdit(
+        new Edit.Update(
+            "_local/deleted".getBytes(UTF_8),
+            west.readState("_local/deleted").getWinner().revision(),
+            Document.FINAL_TOMBSTONE));
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("_local/both")).containsExactly("west");
+    assertThat(west.readBodies("_local/east")).containsExactly("edit20");
+    assertThat(west.readState("_local/deleted").leaves()).allMatch(Leaf::isDeleted);
+  }
+
+  @Test
+  void handedOverReceiptExcludesAnEarlierCheckOfADevice() {
+    east.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
+    east.cluster.metadata.submit(new MetadataCommand.CreateDatabase(NAME, 2, true)).join();
+    east.saveBody("clinic:a", "p1");
+    cutLink();
+    String orderId = east.saveOrder(new ErasureService.IdScope(List.of("clinic:a")), true);
+    west.forcePromotion();
+    OrderPosition earlier = readPosition();
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    OrderPosition order = west.waitForState(orderId, Receipt.State.ERASED).position();
+    assertThat(earlier.includesOrder(order, earlier.databaseInstance())).isFalse();
+    assertThat(readPosition().includesOrder(order, earlier.databaseInstance())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unsentSettingsApplyUnlessBothClustersChangedTheSecurity(boolean changesBoth) {
+    setProperty(east, DatabaseInfo.SECURITY_PROPERTY, "{\"members\":{\"names\":[\"first\"]}}");
+    cutLink();
+    setProperty(east, DatabaseInfo.SECURITY_PROPERTY, "{\"members\":{\"names\":[\"east\"]}}");
+    setProperty(east, DatabaseInfo.ACCESS_LOG_PROPERTY, "true");
+    west.forcePromotion();
+    if (changesBoth) {
+      setProperty(west, DatabaseInfo.SECURITY_PROPERTY, "{\"members\":{\"names\":[\"west\"]}}");
+    }
+
+    assertThat(fixture.startRejoin())
+        .isEqualTo(changesBoth ? Map.of("_security", "conflict") : Map.of());
+    assertThat(east.resolveHandover(Set.of(), true)).isEmpty();
+
+    assertThat(west.getDatabase().properties()).containsKey(DatabaseInfo.ACCESS_LOG_PROPERTY);
+    assertThat(west.getDatabase().properties().get(DatabaseInfo.SECURITY_PROPERTY))
+        .contains(changesBoth ? "west" : "east");
+  }
+
+  @Test
+  void rejoinWaitsForFeatureLevel6OfTheNewPrimary() {
+    setFeatureLevel(east, FeatureLevels.FIRST_LEVEL);
+    setFeatureLevel(west, FeatureLevels.FIRST_LEVEL);
+    cutLink();
+    east.saveBody("a", "unsent");
+    west.forcePromotion();
+    fixture.lossRate = 0;
+    fixture.waitUntil(() -> east.hasPhase(LinkPhase.HANDING_OVER::equals));
+
+    assertThatThrownBy(() -> east.resolveHandover(Set.of(), true))
+        .hasMessageContaining("feature-level --raise");
+    setFeatureLevel(west, FeatureLevels.LEVEL_6);
+
+    assertThat(fixture.startRejoin()).isEmpty();
+    assertThat(west.readBodies("a")).containsExactly("unsent");
+  }
+
+  private void cutLink() {
+    fixture.addStandby();
+    fixture.lossRate = 1;
+  }
+
+  private OrderPosition readPosition() {
+    return west.runRequest(
+        services ->
+            new OrderCounter(services.getDatabase(), services.node().getQueries()).readPosition());
+  }
+
+  /** Makes more edits than the history retains. */
+  private static void saveEdits(Region region, String id) {
+    IntStream.rangeClosed(1, 20).forEach(index -> region.saveBody(id, "edit" + index));
+  }
+
+  /** {@code hashes} names the revisions of the history, from its root on. */
+  private static void replicateLeaf(Region region, String id, String body, int... hashes) {
+    List<Revision> path =
+        IntStream.range(0, hashes.length)
+            .mapToObj(index -> new Revision(index + 1, hashes[index], hashes[index]))
+            .toList();
+    region.saveEdit(new Edit.Replicate(id.getBytes(UTF_8), path.reversed(), createContent(body)));
+  }
+
+  private static void purgeRevision(Region region, String id, Revision revision) {
+    region.saveEdit(new Edit.Purge(id.getBytes(UTF_8), List.of(revision)));
+  }
+
+  private static void setProperty(Region region, String name, String value) {
+    region
+        .cluster
+        .metadata
+        .submit(new MetadataCommand.SetDatabaseProperty(region.getDatabase().id(), name, value))
+        .join();
+  }
+
+  private static void setFeatureLevel(Region region, int level) {
+    region
+        .cluster
+        .metadata
+        .submit(FeatureLevelCommands.createLevelChange(region.cluster.metadata.getCurrent(), level))
+        .join();
+  }
+}

@@ -1,0 +1,34 @@
+package io.purgedb.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.erasure.LegalHoldService;
+import io.purgedb.model.Revision;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RestoredHoldTest extends RestoreTestBase {
+  @Test
+  void restoreAddsNoBranchToAHeldDocument() {
+    startCluster(1);
+    Revision root = saveDocument("a", null, "{}");
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    saveDocument("a", saveDocument("a", root, "{\"edit\":1}"), "{\"edit\":2}");
+    RestoreFixture.Backup later = restores.takeBackup();
+    restores.restoreBackup(earlier);
+    Revision held = saveDocument("a", root, "{\"evidence\":1}");
+    LegalHoldService.HoldRequest request =
+        new LegalHoldService.HoldRequest("case", "", "admin", false, List.of("a"), null, null);
+    fixture.callAnyNode(
+        node ->
+            new LegalHoldService(
+                    node.getWorkers().getFirst().getLoop(),
+                    node.metadata,
+                    fixture.getErasures(node))
+                .placeHold(cluster.getDatabase(), request));
+
+    restores.restoreBackup(later);
+
+    assertThat(readRevisions("a")).containsExactly(held);
+  }
+}
