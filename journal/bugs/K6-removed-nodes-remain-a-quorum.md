@@ -41,3 +41,15 @@ One slow report of a node ended the waiting command with 409 on a busy machine, 
 
 **A regression.** The periodic read exposed a livelock in `SlowVoterTest`, in 6 of 12 seeds. With a leader that received messages 900 ms late, a read behind another one exceeded the attempt timeout of 3 s,
 and each repetition then queued behind its predecessor. With 4 s, all 12 seeds pass.
+
+## Revocations in 0.6.0
+
+**Found by** reading the code, by a model. A revocation ignored holders that were removed as lost, and succeeded after one second although a pair of them kept its lease for ten minutes.
+
+**Fix.** From feature level 6 on, the removal records such pairs in the metadata (`LostQuorums`), because the moves soon erase them from the placement. Until `accept-loss` or the timer ends the record,
+each revocation of that database gets 503. `--confirm-stopped` is refused while one of the nodes answers the metadata protocol, which is the only one that is not fenced.
+
+**Still open.** Writes and purges that the pair acknowledges after its removal are lost. It cannot learn of the removal, and the members must not merge the state of a disk that was declared lost.
+A pair that was declared lost and replaced by empty directories under the same ids is not recorded.
+
+**Tests.** `FenceTest.revocationFailsWhileThePairMayHaveALease`, `LostQuorumCheckTest.confirmationIsRefusedWhileALostNodeAnswers`.

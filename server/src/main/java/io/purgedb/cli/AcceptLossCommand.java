@@ -1,11 +1,9 @@
 package io.purgedb.cli;
 
 import io.purgedb.coordinator.admin.AcceptedLoss;
-import io.purgedb.coordinator.admin.LostQuorumCheck;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +20,6 @@ import tools.jackson.databind.JsonNode;
       "Without --confirm, the command names the shards, changes nothing and exits with status 1."
     })
 final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
-  private static final Duration FENCE_POLL_PERIOD = Duration.ofSeconds(30);
 
   @Option(names = "--confirm", description = "Confirm that the lost changes will never return.")
   boolean isConfirmed;
@@ -56,20 +53,7 @@ final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
     String path =
         "/_cluster/accept_loss?dry_run=%s&confirm_stopped=%s%s%s"
             .formatted(!isConfirmed, areLostNodesStopped, filter, source);
-    // Once the wait has begun, one slow node or an election does not end it.
-    for (boolean isWaiting = false; ; isWaiting = true) {
-      try {
-        return client.sendJson("POST", path, Map.of());
-      } catch (ApiException failure) {
-        boolean isTransient =
-            isWaiting && (failure.getStatus() == 409 || failure.getStatus() == 503);
-        if (!isTransient && !failure.getError().equals(LostQuorumCheck.FENCE_PENDING)) {
-          throw failure;
-        }
-        System.err.println("Waiting. " + failure.getMessage());
-      }
-      Thread.sleep(FENCE_POLL_PERIOD);
-    }
+    return FenceRetries.callUntilFenced(() -> client.sendJson("POST", path, Map.of()));
   }
 
   @Override

@@ -45,6 +45,11 @@ final class RestoreUpload {
       description = "Omit the conflicts and ambiguous revisions that --keep does not list.")
   boolean dropsUnresolved;
 
+  @Option(
+      names = "--confirm-stopped",
+      description = "Confirm that the lost nodes of the deleted database are stopped.")
+  boolean areLostNodesStopped;
+
   /** Identifies this restore, even if the response to its first request is lost. */
   private final String instanceId = UUID.randomUUID().toString();
 
@@ -64,12 +69,11 @@ final class RestoreUpload {
       NodeVersion.checkVersion(client);
       byte[] beginBody = BackupProtocol.encodeBody(BackupProtocol.HEADER, header);
       if (!replacesDatabase) {
-        Retries.callWithRetries(
-            () ->
-                client.sendBytes(
-                    "PUT",
-                    "/_restores/deletion?name=" + ApiClient.encodeComponent(targetName),
-                    beginBody));
+        String path =
+            "/_restores/deletion?name=%s&confirm_stopped=%b"
+                .formatted(ApiClient.encodeComponent(targetName), areLostNodesStopped);
+        FenceRetries.callUntilFenced(
+            () -> Retries.callWithRetries(() -> client.sendBytes("PUT", path, beginBody)));
       }
       Thread abortHook = new Thread(() -> abortRestore(client, targetName));
       Runtime.getRuntime().addShutdownHook(abortHook);

@@ -69,6 +69,11 @@ public interface MetadataService {
     return CompletableFuture.completedFuture(Duration.ZERO);
   }
 
+  /** Returns whether {@code nodeId} answers this node, also if it is fenced. Never fails. */
+  default CompletableFuture<Boolean> probeNode(int nodeId) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /**
    * Applies {@code command} at most once, and returns a state that includes it. On success every
    * reachable node has that state; the wait for other nodes is bounded. Fails with a {@link

@@ -39,6 +39,7 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   private static final Duration VALIDATION_PERIOD = Duration.ofSeconds(10);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_PENDING_READ_COUNT = 16_384;
   private static final int MAX_PENDING_COMMAND_COUNT = 256;
   private static final int CLUSTER_ID_BYTES = 16;
@@ -194,6 +195,13 @@ public final class RaftMetadataService implements MetadataService {
       DatabaseInfo database, Set<Integer> lostIds) {
     return CompletableFuture.completedFuture(fenceTimers)
         .thenComposeAsync(timers -> timers.computeDelay(database, lostIds), loop);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeNode(int nodeId) {
+    return CompletableFuture.completedFuture(nodeId)
+        .thenComposeAsync(_ -> distributor.pollNode(nodeId, PROBE_TIMEOUT.toNanos()), loop)
+        .handle((_, failure) -> failure == null);
   }
 
   /** A revocation waits only for the members, so other nodes get no lease. */
@@ -446,6 +454,10 @@ public final class RaftMetadataService implements MetadataService {
                     .thenCompose(
                         confirmedIds ->
                             revocations.awaitEffect(loop, command, latest, state, confirmedIds))
+                    .thenCompose(
+                        _ ->
+                            LostQuorums.checkLeasesExpired(
+                                this, Revocations.listAffectedDatabases(latest, command)))
                     .thenApply(_ -> state));
   }
 
@@ -459,7 +471,8 @@ public final class RaftMetadataService implements MetadataService {
             .thenCompose(
                 confirmedIds ->
                     revocations.awaitLeaseExpiry(
-                        loop, List.of(closed), latest, getCurrent(), confirmedIds));
+                        loop, List.of(closed), latest, getCurrent(), confirmedIds))
+            .thenCompose(_ -> LostQuorums.checkLeasesExpired(this, List.of(closed)));
   }
 
   /** Returns a state that includes {@code proposal}, once the cache is at least as new. */

@@ -103,8 +103,7 @@ public final class Revocations {
         && set.name().startsWith(ADMIN_LOGOUT_PREFIX);
   }
 
-  private static List<DatabaseInfo> listAffectedDatabases(
-      ClusterMetadata state, MetadataCommand command) {
+  static List<DatabaseInfo> listAffectedDatabases(ClusterMetadata state, MetadataCommand command) {
     return isAdminLogout(command)
         ? List.copyOf(state.databases().values())
         : Stream.ofNullable(findTarget(state, command))

@@ -6,6 +6,7 @@ import io.purgedb.cluster.MetadataCommand.SetVoters;
 import io.purgedb.cluster.MovePlanner.PlannedMove;
 import io.purgedb.cluster.NodeInfo.State;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -68,6 +69,9 @@ final class TopologyRules {
       throw DatabaseException.createConflict(
           "The change leaves %d active nodes, but each shard needs %d."
               .formatted(activeCount, copyCount));
+    }
+    if (command.isLost() && previous.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      properties = LostQuorums.addRecords(previous, this::isLost);
     }
     for (DatabaseInfo database : List.copyOf(databases.values())) {
       if (database.placement().stream().anyMatch(ids -> ids.stream().allMatch(this::isLost))) {

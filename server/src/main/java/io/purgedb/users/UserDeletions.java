@@ -48,7 +48,9 @@ public final class UserDeletions {
       return false;
     }
     Revision survivor = findSurvivor(leaf.content());
+    // An ancestor is no survivor: the tombstone has copied the member from its parent.
     return survivor == null
+        || leaf.contains(survivor)
         || document.leaves().stream()
             .noneMatch(other -> !other.isDeleted() && other.contains(survivor));
   }
@@ -73,6 +75,14 @@ public final class UserDeletions {
         survivor == null
             ? body.put(DELETION_MEMBER, true)
             : body.put(SURVIVOR_MEMBER, survivor.toString()));
+  }
+
+  /** A client that deletes the user would copy these members from a live revision. */
+  private static Content removeMarks(Content content) {
+    ObjectNode body = UserDocuments.parseBody(content);
+    return body.has(SURVIVOR_MEMBER) || body.has(DELETION_MEMBER)
+        ? UserDocuments.replaceBody(content, body.remove(List.of(SURVIVOR_MEMBER, DELETION_MEMBER)))
+        : content;
   }
 
   /**
@@ -183,7 +193,7 @@ public final class UserDeletions {
    */
   private CompletableFuture<EditResult> saveTombstone(Document document, Edit.Update update) {
     Leaf parent = update.parent() == null ? null : document.findLeaf(update.parent());
-    Revision named = findSurvivor(update.content());
+    Revision named = findNamedSurvivor(update.content(), parent);
     Leaf survivor = named == null ? document.getWinner() : document.findLeaf(named);
     if (parent == null
         || survivor == null
@@ -204,6 +214,16 @@ public final class UserDeletions {
         update.withContent(markTombstone(update.content(), survivor.revision())));
   }
 
+  /** Ignores the member if {@code tombstone} has only copied it from a live {@code parent}. */
+  private static @Nullable Revision findNamedSurvivor(Content tombstone, @Nullable Leaf parent) {
+    Revision named = findSurvivor(tombstone);
+    return parent != null
+            && !parent.isDeleted()
+            && Objects.equals(named, findSurvivor(parent.content()))
+        ? null
+        : named;
+  }
+
   private CompletableFuture<EditResult> saveUser(Document document, Edit.Update update) {
     List<Leaf> tombstones =
         document.leaves().stream().filter(leaf -> isFinalTombstone(document, leaf)).toList();
@@ -215,7 +235,7 @@ public final class UserDeletions {
       throw DatabaseException.createConflict(
           "The user was deleted. To create it again, write it without `_rev`.");
     }
-    Content content = SessionOrigin.recordParent(update.content(), parent);
+    Content content = SessionOrigin.recordParent(removeMarks(update.content()), parent);
     if (parent == null) {
       return documents.edit(database, update.withContent(content));
     }

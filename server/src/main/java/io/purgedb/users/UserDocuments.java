@@ -31,6 +31,11 @@ public final class UserDocuments {
   /** A node parses the document of each active user twice a second. */
   private static final int MAX_BODY_BYTES = 64 << 10;
 
+  /**
+   * An administrator's client must be able to write back any user, also with escapes for all text.
+   */
+  private static final int MAX_REWRITTEN_BODY_BYTES = 8 * MAX_BODY_BYTES;
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
@@ -40,11 +45,16 @@ public final class UserDocuments {
     return (ID_PREFIX + name).getBytes(UTF_8);
   }
 
-  /** Throws status 413 for a submitted user. A stored one may be larger by its password hash. */
-  static void checkSize(Content content) {
-    if (content.body().length > MAX_BODY_BYTES) {
+  /**
+   * Throws status 413 for a submitted user. A stored one may be larger by its password hash.
+   *
+   * @param isRewrittenByAdmin whether the administrator changes or deletes an existing user
+   */
+  public static void checkSize(Content content, boolean isRewrittenByAdmin) {
+    int maxBytes = isRewrittenByAdmin ? MAX_REWRITTEN_BODY_BYTES : MAX_BODY_BYTES;
+    if (content.body().length > maxBytes) {
       throw new DatabaseException(
-          413, "document_too_large", "A user exceeds the limit of " + MAX_BODY_BYTES + " bytes.");
+          413, "document_too_large", "A user exceeds the limit of " + maxBytes + " bytes.");
     }
   }
 

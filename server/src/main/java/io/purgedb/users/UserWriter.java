@@ -69,20 +69,24 @@ public final class UserWriter implements EditStage {
 
   private CompletableFuture<Edit> prepareEdit(Edit edit) {
     if (edit instanceof Edit.Update update) {
-      return removePassword(parseUser(update.id(), update.content()), update.content())
+      return removePassword(
+              parseUser(update.id(), update.content(), update.parent() != null), update.content())
           .thenApply(update::withContent);
     }
     // Hashing would give one revision different bodies in different databases.
     if (edit instanceof Edit.Replicate replicate
-        && parseUser(replicate.id(), replicate.content()).has(UserDocuments.PASSWORD_MEMBER)) {
+        && parseUser(
+                replicate.id(), replicate.content(), replicate.path().getFirst().generation() > 1)
+            .has(UserDocuments.PASSWORD_MEMBER)) {
       throw DatabaseException.createForbidden(
           "With `new_edits=false`, a user must have a password hash instead of `password`.");
     }
     return completedFuture(edit);
   }
 
-  private static ObjectNode parseUser(byte[] id, Content content) {
-    UserDocuments.checkSize(content);
+  /** The route for a user's own document applies the lower size limit itself. */
+  private static ObjectNode parseUser(byte[] id, Content content, boolean hasParent) {
+    UserDocuments.checkSize(content, hasParent);
     ObjectNode body = UserDocuments.parseBody(content);
     if (!content.isDeleted()) {
       UserDocuments.validate(new String(id, UTF_8), body);

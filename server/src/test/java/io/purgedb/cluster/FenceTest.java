@@ -60,6 +60,33 @@ final class FenceTest {
   }
 
   @Test
+  void revocationFailsWhileThePairMayHaveALease() {
+    isolateNodes(lostIds);
+    removeLostNodes();
+    MetadataCommand revocation =
+        new MetadataCommand.SetDatabaseProperty(
+            database.id(), DatabaseInfo.SECURITY_PROPERTY, "{}");
+
+    assertUnavailable(() -> group.submit(0, revocation));
+    assertThat(takeLease(lostIds.getFirst()).getDatabase(database.id()).properties()).isEmpty();
+
+    group.scheduler.runFor(computeFenceDelay());
+    group.submit(0, revocation);
+    assertThat(LostQuorums.listNodeIds(group.readLatest(1), database)).isEmpty();
+  }
+
+  @Test
+  void probeReachesALostNodeUntilItIsStopped() {
+    removeLostNodes();
+    int nodeId = lostIds.getFirst();
+    assertThat(group.scheduler.await(group.services[0].probeNode(nodeId))).isTrue();
+
+    group.killNode(nodeId);
+
+    assertThat(group.scheduler.await(group.services[0].probeNode(nodeId))).isFalse();
+  }
+
+  @Test
   void noDelayFencesAMajorityOfTheVoters() {
     assertThatThrownBy(
             () ->

@@ -43,6 +43,15 @@ final class LegacyLifecycleTest {
   }
 
   @Test
+  void restoreOfAnEarlierReleaseChangesTheUuid() {
+    String uuid = ServerUuid.computeUuid(metadata.getCurrent());
+
+    metadata.submit(new MetadataCommand.FinishRestore(beginFrozenRestore())).join();
+
+    assertThat(ServerUuid.computeUuid(metadata.getCurrent())).isNotEqualTo(uuid);
+  }
+
+  @Test
   void replayOfAFinishedRestoreEqualsItsCachedState() {
     long id = beginFrozenRestore();
 

@@ -46,6 +46,14 @@ public final class LegacyLifecycles {
     return properties.getOrDefault(INSTANCE, "");
   }
 
+  /**
+   * Returns whether the last restore was one of such a release, whose instance ids are JSON
+   * strings.
+   */
+  public static boolean hasLegacyRestore(DatabaseLifecycle lifecycle) {
+    return lifecycle.instanceId().startsWith("\"");
+  }
+
   /** Returns {@code lifecycle} after a logged command has set {@code properties}. */
   public static DatabaseLifecycle applyProperties(
       DatabaseLifecycle lifecycle, Map<String, String> properties) {

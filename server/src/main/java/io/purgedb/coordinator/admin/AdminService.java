@@ -2,8 +2,10 @@ package io.purgedb.coordinator.admin;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LostQuorums;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
@@ -27,6 +29,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs an operator's request on every worker of every node in the cached metadata. A node counts as
@@ -40,6 +44,7 @@ public final class AdminService {
     }
   }
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminService.class);
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long VERIFY_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
   private static final long REPORT_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -310,13 +315,36 @@ public final class AdminService {
                         + ShardLoss.formatShards(ambiguous)
                         + ". Start its node, or declare it lost.");
               }
-              return LostQuorumCheck.checkLeasesExpired(
-                      metadata, isDryRun || areLostNodesStopped ? List.of() : losses)
-                  .thenCompose(_ -> sendAcceptance(isDryRun ? List.of() : losses))
+              return (isDryRun
+                      ? CompletableFuture.completedFuture(0)
+                      : fenceLostNodes(database, losses, areLostNodesStopped)
+                          .thenCompose(_ -> sendAcceptance(losses)))
                   .thenApply(
                       copyCount ->
                           new AcceptedLoss(copyCount, losses, ShardLoss.formatWarning(losses)));
             });
+  }
+
+  /**
+   * Completes once no lost node can serve {@code losses} or the databases that {@code name}
+   * selects.
+   */
+  private CompletableFuture<Void> fenceLostNodes(
+      @Nullable String name, List<ShardLoss> losses, boolean areStopped) {
+    ClusterMetadata state = metadata.getCurrent();
+    List<DatabaseInfo> databases =
+        state.databases().values().stream()
+            .filter(database -> name == null || name.equals(database.name()))
+            .toList();
+    Map<String, Set<Integer>> lostIdsByDatabase =
+        LostQuorumCheck.listLostQuorums(metadata, losses, databases);
+    return (areStopped
+            ? LostQuorumCheck.checkStopped(metadata, lostIdsByDatabase)
+            : LostQuorumCheck.checkLeasesExpired(metadata, lostIdsByDatabase))
+        .thenCompose(
+            _ ->
+                Futures.runInSequence(
+                    databases, database -> LostQuorums.removeRecord(metadata, state, database)));
   }
 
   /**
@@ -369,6 +397,21 @@ public final class AdminService {
 
   /** Completes with the number of copies whose loss is now accepted. */
   private CompletableFuture<Integer> sendAcceptance(List<ShardLoss> losses) {
+    if (!losses.isEmpty()) {
+      // A checkpoint in another shard would keep a device from resending the lost writes. The
+      // shards must not wait for the voters.
+      metadata
+          .readLatest()
+          .thenCompose(state -> metadata.submit(ServerUuid.createChangeCommand(state)))
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null && !DatabaseException.hasStatus(failure, 409)) {
+                  LOGGER.warn(
+                      "The uuid did not change, so PouchDB may not resend the lost writes",
+                      failure);
+                }
+              });
+    }
     Map<Integer, Set<ShardId>> shardsByNode = new TreeMap<>();
     for (ShardLoss loss : losses) {
       DatabaseInfo database = metadata.getCurrent().databases().get(loss.database());

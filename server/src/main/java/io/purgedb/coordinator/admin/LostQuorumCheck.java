@@ -3,6 +3,7 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.FormerDisks;
+import io.purgedb.cluster.LostQuorums;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
 import io.purgedb.model.DatabaseException;
@@ -21,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
  * the clients that reach them. The shard must not serve elsewhere until their leases have expired.
  */
 public final class LostQuorumCheck {
-  /** The name of the error that only time resolves. */
-  public static final String FENCE_PENDING = "fence_pending";
 
   private LostQuorumCheck() {}
 
@@ -43,19 +42,57 @@ public final class LostQuorumCheck {
     return lostIds.size() > 1 ? lostIds : Set.of();
   }
 
-  /** Fails with status 503 until the leases have expired, or with 409 if they never will. */
-  static CompletableFuture<Void> checkLeasesExpired(
-      MetadataService metadata, List<ShardLoss> losses) {
+  /**
+   * Returns the lost nodes that may still serve a shard of {@code losses} or one of {@code
+   * databases}, by database name.
+   */
+  static Map<String, Set<Integer>> listLostQuorums(
+      MetadataService metadata, List<ShardLoss> losses, List<DatabaseInfo> databases) {
     ClusterMetadata state = metadata.getCurrent();
     Map<String, Set<Integer>> lostIdsByDatabase = new TreeMap<>();
+    databases.forEach(
+        database ->
+            lostIdsByDatabase.put(database.name(), LostQuorums.listNodeIds(state, database)));
+
     for (ShardLoss loss : losses) {
       Set<Integer> lostIds = listLostQuorum(metadata, loss);
-      if (!lostIds.isEmpty() && state.databases().containsKey(loss.database())) {
-        lostIdsByDatabase.computeIfAbsent(loss.database(), _ -> new TreeSet<>()).addAll(lostIds);
-      }
+      lostIdsByDatabase.computeIfAbsent(loss.database(), _ -> new TreeSet<>()).addAll(lostIds);
     }
+    lostIdsByDatabase.values().removeIf(Set::isEmpty);
+    return lostIdsByDatabase;
+  }
+
+  /** Fails with status 409 if a lost node answers. One with a new directory is no longer fenced. */
+  static CompletableFuture<Void> checkStopped(
+      MetadataService metadata, Map<String, Set<Integer>> lostIdsByDatabase) {
+    return Futures.awaitAll(
+        lostIdsByDatabase.values().stream()
+            .flatMap(Set::stream)
+            .distinct()
+            .filter(metadata.listFencedNodeIds()::contains)
+            .map(
+                nodeId ->
+                    metadata
+                        .probeNode(nodeId)
+                        .thenAccept(
+                            isRunning -> {
+                              if (isRunning) {
+                                throw DatabaseException.createConflict(
+                                    "No loss was accepted: the lost node "
+                                        + nodeId
+                                        + " still responds. Stop it.");
+                              }
+                            }))
+            .toList());
+  }
+
+  /** Fails with status 503 until the leases have expired, or with 409 if they never will. */
+  static CompletableFuture<Void> checkLeasesExpired(
+      MetadataService metadata, Map<String, Set<Integer>> lostIdsByDatabase) {
+    ClusterMetadata state = metadata.getCurrent();
     return Futures.collectAll(
             lostIdsByDatabase.entrySet().stream()
+                .filter(entry -> state.databases().containsKey(entry.getKey()))
                 .map(
                     entry ->
                         metadata.computeFenceDelay(
@@ -68,7 +105,7 @@ public final class LostQuorumCheck {
               if (delay.isPositive()) {
                 throw new DatabaseException(
                     503,
-                    FENCE_PENDING,
+                    LostQuorums.FENCE_PENDING,
                     ("No loss was accepted: if the lost nodes still run, they can serve %s for another %d s."
                             + " Repeat the request on this node after that time, or stop them and add"
                             + " --confirm-stopped (`confirm_stopped=true`).")

@@ -216,7 +216,7 @@ public final class BackupRoutes {
    */
   private CompletableFuture<Response> finishDeletions(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
-
+    boolean areLostNodesStopped = request.getParameters().getBoolean("confirm_stopped", false);
     return acknowledgeStep(
         metadata
             .readLatest()
@@ -226,13 +226,14 @@ public final class BackupRoutes {
                       state, createBeginCommand(state, request, header));
                   return Futures.awaitAll(
                           DeletionRules.listRetained(state, header.hashKey()).stream()
-                              .map(this::acceptLoss)
+                              .map(retained -> acceptLoss(retained, areLostNodesStopped))
                               .toList())
                       .thenCompose(
                           _ ->
                               Futures.awaitAll(
                                   DeletionRules.listDeleting(state, header.hashKey()).stream()
-                                      .map(this::finishDeletion)
+                                      .map(
+                                          deleting -> finishDeletion(deleting, areLostNodesStopped))
                                       .toList()));
                 }));
   }
@@ -256,8 +257,9 @@ public final class BackupRoutes {
             0));
   }
 
-  private CompletableFuture<Void> finishDeletion(DatabaseInfo deleting) {
-    return acceptLoss(deleting)
+  private CompletableFuture<Void> finishDeletion(
+      DatabaseInfo deleting, boolean areLostNodesStopped) {
+    return acceptLoss(deleting, areLostNodesStopped)
         .thenCompose(_ -> backups.finishDeletion(deleting))
         .thenRun(() -> {})
         .exceptionally(
@@ -268,7 +270,8 @@ public final class BackupRoutes {
             });
   }
 
-  private CompletableFuture<AcceptedLoss> acceptLoss(DatabaseInfo hidden) {
+  private CompletableFuture<AcceptedLoss> acceptLoss(
+      DatabaseInfo hidden, boolean areLostNodesStopped) {
     return admin
         .acceptLoss(hidden.name(), true)
         .thenCompose(
@@ -277,7 +280,8 @@ public final class BackupRoutes {
                     ? completedFuture(dryRun)
                     : backups
                         .markRegistryIncomplete(hidden)
-                        .thenCompose(_ -> admin.acceptLoss(hidden.name(), false)));
+                        .thenCompose(
+                            _ -> admin.acceptLoss(hidden.name(), false, areLostNodesStopped)));
   }
 
   private CompletableFuture<Response> beginRestore(Request request) {

@@ -15,6 +15,7 @@ import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.UserDirectory;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
@@ -144,8 +145,9 @@ final class OwnUserRoutes {
   private CompletableFuture<Response> saveUser(
       EditCaller caller, DatabaseInfo database, Account account, Leaf parent, ObjectNode body) {
     byte[] id = UserDocuments.encodeId(account.name());
-    Edit edit =
-        new Edit.Update(id, parent.revision(), UserDocuments.replaceBody(parent.content(), body));
+    Content content = UserDocuments.replaceBody(parent.content(), body);
+    UserDocuments.checkSize(content, /* isRewrittenByAdmin= */ false);
+    Edit edit = new Edit.Update(id, parent.revision(), content);
     return pipeline
         .bindCaller(caller)
         .edit(database, edit)

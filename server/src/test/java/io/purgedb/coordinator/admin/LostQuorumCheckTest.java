@@ -10,6 +10,8 @@ import io.purgedb.model.DatabaseException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -23,9 +25,13 @@ final class LostQuorumCheckTest {
               MetadataService.class.getClassLoader(),
               new Class<?>[] {MetadataService.class},
               (_, method, arguments) ->
-                  method.getName().equals("computeFenceDelay")
-                      ? CompletableFuture.completedFuture(fenceDelay)
-                      : method.invoke(cluster, arguments));
+                  switch (method.getName()) {
+                    case "computeFenceDelay" -> CompletableFuture.completedFuture(fenceDelay);
+                    case "probeNode" ->
+                        CompletableFuture.completedFuture(
+                            arguments[0].equals(holderIds.getFirst()));
+                    default -> method.invoke(cluster, arguments);
+                  });
 
   @Test
   void lossOfTwoRemovedHoldersWaitsForTheirLeases() {
@@ -42,6 +48,21 @@ final class LostQuorumCheckTest {
   }
 
   @Test
+  void confirmationIsRefusedWhileALostNodeAnswers() {
+    cluster
+        .submit(new MetadataCommand.ChangeNodes(List.of(), holderIds.subList(0, 2), true))
+        .join();
+
+    assertThatThrownBy(
+            LostQuorumCheck.checkStopped(
+                    metadata, Map.of("db", Set.copyOf(holderIds.subList(0, 2))))
+                ::join)
+        .matches(failure -> DatabaseException.hasStatus(failure, 409));
+    assertThat(LostQuorumCheck.checkStopped(metadata, Map.of("db", Set.of(holderIds.get(1)))))
+        .isCompleted();
+  }
+
+  @Test
   void oneRemovedHolderIsNoQuorum() {
     cluster
         .submit(new MetadataCommand.ChangeNodes(List.of(), holderIds.subList(0, 1), true))
@@ -52,6 +73,10 @@ final class LostQuorumCheckTest {
 
   private CompletableFuture<Void> checkLossOfTwoHolders() {
     return LostQuorumCheck.checkLeasesExpired(
-        metadata, List.of(new ShardLoss("db", 0, holderIds.subList(0, 2), List.of())));
+        metadata,
+        LostQuorumCheck.listLostQuorums(
+            metadata,
+            List.of(new ShardLoss("db", 0, holderIds.subList(0, 2), List.of())),
+            List.of()));
   }
 }

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LostQuorums;
 import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.ServerUuid;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
@@ -208,6 +210,27 @@ class MoveTest {
     scenario.startNode(target);
     lostNodes.forEach(SimulatedNode::start);
     scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void acceptedLossEndsTheLostQuorumAndChangesTheUuid(long seed) {
+    createScenario(seed, 2);
+    SimulatedCluster cluster = scenario.simulation.cluster;
+    List.of(scenario.first, scenario.third).forEach(SimulatedNode::crashProcess);
+    List<NodeInfo> added =
+        List.of(new NodeInfo(3, "", "n3", 1, false), new NodeInfo(4, "", "n4", 1, false));
+    cluster
+        .metadata
+        .submit(new ChangeNodes(added, List.of(scenario.first.id, scenario.third.id), true))
+        .join();
+    assertThat(LostQuorums.listNodeIds(cluster.metadata.getCurrent(), cluster.getDatabase()))
+        .hasSize(2);
+    String uuid = ServerUuid.computeUuid(cluster.metadata.getCurrent());
+
+    acceptLossOfTwoNodes();
+    assertThat(LostQuorums.listNodeIds(cluster.metadata.getCurrent(), cluster.getDatabase()))
+        .isEmpty();
+    assertThat(ServerUuid.computeUuid(cluster.metadata.getCurrent())).isNotEqualTo(uuid);
   }
 
   @SeededTest
