@@ -40,7 +40,9 @@ final class FormatCompatibilityTest {
           "0.3.0.zip",
           List.of("17000", "18000"),
           "0.4.0.zip",
-          List.of("21000"));
+          List.of("21000"),
+          "0.5.0.zip",
+          List.of("23000"));
 
   private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
 
@@ -102,7 +104,8 @@ final class FormatCompatibilityTest {
       sample.checkAll();
       sample.checkEdits();
       if (!isFirstRelease) {
-        sample.checkSecondRelease(listReleasedArchives().contains(archive));
+        sample.checkSecondRelease(
+            Stream.of("0.2.0.zip", "0.3.0.zip", "0.4.0.zip").anyMatch(archive::endsWith));
       }
       if (!isFirstRelease && !archive.endsWith("0.2.0.zip")) {
         new ThirdReleaseData(cluster)
