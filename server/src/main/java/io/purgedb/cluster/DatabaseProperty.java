@@ -16,6 +16,8 @@ public enum DatabaseProperty {
   LEGAL_HOLDS_VERSION(LegalHoldRules.VERSION_PROPERTY),
   REPOSITORY(RepositoryProperties.PREFIX),
   DETACHED_PEER(LinkRules.DETACHED_PEER_PROPERTY),
+  /** See {@link AcceptedLosses}. */
+  ACCEPTED_LOSS("_accepted_loss"),
   /** A field that erasure orders have used. It only makes later orders faster. */
   ERASURE_FIELD("erasure_field/"),
   /** The epoch second at which the last finished backup started. */

@@ -84,6 +84,13 @@ public enum PropertyTransfer {
             case BACKUP, REPLACEMENT, LEVEL_5_REPLACEMENT, RESHARD, STANDBY -> Policy.SOURCE;
             case NEWER_FILE, DELETION -> Policy.UNION;
           };
+      // It goes with the records of unfinished orders. A standby has its own copies.
+      case ACCEPTED_LOSS ->
+          switch (this) {
+            case BACKUP, RESHARD -> Policy.SOURCE;
+            case NEWER_FILE, REPLACEMENT, DELETION -> Policy.UNION;
+            case LEVEL_5_REPLACEMENT, STANDBY -> Policy.TARGET;
+          };
       case PURGED_INFOS_LIMIT ->
           switch (this) {
             case BACKUP, RESHARD, STANDBY -> Policy.SOURCE;

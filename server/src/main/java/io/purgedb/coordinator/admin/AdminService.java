@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.admin;
 
+import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LostQuorums;
@@ -377,6 +378,13 @@ public final class AdminService {
                             .filter(
                                 loss -> LostQuorumCheck.listLostQuorum(metadata, loss).isEmpty())
                             .toList())
+                    // Without the metadata group, the shards wait for `accept-loss`, as status
+                    // says.
+                    .exceptionally(
+                        failure -> {
+                          DatabaseException.requireStatus(failure, 503);
+                          return 0;
+                        })
                     .thenApply(_ -> answers))
         .thenApply(
             answers ->
@@ -424,6 +432,12 @@ public final class AdminService {
       }
     }
     shardsByNode.keySet().removeAll(metadata.listFencedNodeIds());
+    return AcceptedLosses.recordLosses(
+            metadata, losses.stream().map(ShardLoss::database).distinct().toList())
+        .thenCompose(_ -> acceptLossOfCopies(shardsByNode));
+  }
+
+  private CompletableFuture<Integer> acceptLossOfCopies(Map<Integer, Set<ShardId>> shardsByNode) {
     List<CompletableFuture<List<Integer>>> calls = new ArrayList<>();
     shardsByNode.forEach(
         (nodeId, shards) ->

@@ -130,6 +130,7 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
   private CompletableFuture<?> applyDecisions(List<Decision> decisions) {
     Map<String, Decision> decisionsByOrderId = new LinkedHashMap<>();
     Map<String, OrderRecord.Retention> retentionsByOrderId = new HashMap<>();
+    String lossMarker = records.getLossMarker();
 
     return resources
         .mapRecords(decisions, records::saveDecision)
@@ -163,7 +164,7 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
                     decision ->
                         recordSavedOutcome(
                             decision,
-                            position,
+                            records.createSavedPhase(loop, position, lossMarker),
                             retentionsByOrderId.getOrDefault(
                                 decision.orderId(), OrderRecord.Retention.NONE))));
   }
@@ -183,8 +184,7 @@ final class BatchJob implements Job<BatchState, BatchJob.Effect, BatchJob.Event>
   }
 
   private CompletableFuture<OrderRecord> recordSavedOutcome(
-      Decision decision, Optional<OrderPosition> position, OrderRecord.Retention retention) {
-    OrderRecord.Saved phase = records.createSavedPhase(loop, position);
+      Decision decision, OrderRecord.Saved phase, OrderRecord.Retention retention) {
     return records.updateRecord(
         decision.orderId(),
         order ->

@@ -281,7 +281,9 @@ public final class ErasureService {
 
   /** Fails with status 404 if the order does not exist. */
   public CompletableFuture<Receipt> readReceipt(DatabaseInfo database, String orderId) {
-    return readRecord(openRecords(database), orderId)
+    OrderRecords records = openRecords(database);
+    return readRecord(records, orderId)
+        .thenApply(order -> order.applyLossMarker(records.getLossMarker()))
         .thenCompose(order -> createReceipts(database, List.of(order)))
         .thenApply(List::getFirst);
   }

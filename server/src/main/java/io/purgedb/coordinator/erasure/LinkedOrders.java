@@ -127,13 +127,7 @@ public final class LinkedOrders {
                               .withShardCount(database.getShardCount());
                       return records.mergeRecord(
                           order.phase() instanceof OrderRecord.Saved saved && position.isPresent()
-                              ? order.withPhase(
-                                  new OrderRecord.Saved(
-                                      saved.savedAt(),
-                                      position.get(),
-                                      saved.databaseInstance(),
-                                      saved.owed(),
-                                      saved.unerasedDisks()))
+                              ? order.withPhase(saved.withPosition(position.get()))
                               : order);
                     }));
   }

@@ -23,6 +23,9 @@ final class OrderFailures {
   static final String MATCHES_RESTORED =
       "The database was restored before this `leaves_only` order was erased, so it may have matches again. Submit the order again.";
 
+  static final String LOSS_ACCEPTED =
+      "A loss of saved changes was accepted before the order was erased, so its documents may be back. Submit the order again.";
+
   private OrderFailures() {}
 
   static DatabaseException createMatchLimitError(int maxMatchCount) {

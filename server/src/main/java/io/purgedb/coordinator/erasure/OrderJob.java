@@ -39,7 +39,7 @@ final class OrderJob
       OrderRecord.Outcome outcome, OrderRecord.Saved phase, OrderRecord.Retention retention)
       implements Event {}
 
-  /** A batch or another owner may have advanced the record to {@code order}. */
+  /** A batch, another owner or an accepted loss may have advanced the record to {@code order}. */
   record Reloaded(OrderRecord order) implements Event {}
 
   record Audited(List<UnerasedDisk> unerasedDisks, String time) implements Event {}
@@ -70,6 +70,9 @@ final class OrderJob
 
   /** Present on the accepting node until the first attempt has used it. */
   private OrderPlanner.@Nullable Plan plan;
+
+  /** From before the current attempt to purge the documents. */
+  private volatile @Nullable String lossMarker;
 
   OrderJob(
       OrderScheduler scheduler,
@@ -163,12 +166,18 @@ final class OrderJob
               .mergeSelector(records.database(), order, new RuleSelector.Erased())
               .thenApply(_ -> Result.SELECTOR_ERASED);
       case AWAIT_COPIES ->
-          scheduler.getAudit(records).awaitCopies(order).thenApply(_ -> Result.COPIES_AVAILABLE);
+          scheduler
+              .getAudit(records)
+              .awaitCopies(order)
+              .thenCompose(_ -> failIfLossAccepted(order, Result.COPIES_AVAILABLE));
       case AUDIT_FILES ->
           scheduler
               .getAudit(records)
               .awaitErasure(order)
-              .thenApply(disks -> new Audited(disks, OrderRecord.formatTime(resources.loop())));
+              .thenCompose(
+                  disks ->
+                      failIfLossAccepted(
+                          order, new Audited(disks, OrderRecord.formatTime(resources.loop()))));
       case AWAIT_HOLDS -> {
         // A hold may last for years, and is no backlog.
         scheduler.cancelReservation(orderId);
@@ -199,6 +208,22 @@ final class OrderJob
     return resources.recordSteps().submitStep(() -> records.mergeRecord(order));
   }
 
+  /**
+   * Returns {@code event} unless a loss was accepted. Call it after an audit, which has read the
+   * latest metadata. A shard that lost the rule gets one, so that the order can end and be
+   * released.
+   */
+  private CompletableFuture<Event> failIfLossAccepted(OrderRecord order, Event event) {
+    String marker = records.getLossMarker();
+    if (order.applyLossMarker(marker).equals(order)) {
+      return completedFuture(event);
+    }
+    return resources
+        .mergeSelector(records.database(), order, new RuleSelector.None())
+        .thenCompose(_ -> records.updateRecord(orderId, stored -> stored.applyLossMarker(marker)))
+        .thenApply(Reloaded::new);
+  }
+
   private CompletableFuture<Void> startRetention(OrderRecord order) {
     return order.retainsTargets()
         ? records.openRetention(orderId).thenRun(() -> scheduler.runRetention(records, orderId))
@@ -217,6 +242,7 @@ final class OrderJob
   private CompletableFuture<Event> purgeDocuments(OrderRecord order) {
     OrderPlanner.Plan accepted = plan;
     plan = null;
+    lossMarker = records.getLossMarker();
     return accepted != null
         ? runRequest(order, accepted.request(), accepted.feedIdsByKey())
         : records
@@ -248,9 +274,9 @@ final class OrderJob
         request.targets().size() <= MAX_SMALL_TARGET_COUNT
             ? resources.smallPurges()
             : resources.largePurges();
-    // A backup may have read the record after purges whose covers it lacks.
+    // A backup may have read the record after purges whose covers it lacks, and a loss undoes some.
     long purgedCount =
-        records.computeDatabaseInstance().equals(request.databaseInstance())
+        lossMarker == null && records.computeDatabaseInstance().equals(request.databaseInstance())
             ? order.outcome().purgedCount() - request.order().outcome().purgedCount()
             : 0;
     int startIndex = Math.clamp(purgedCount, 0, request.targets().size());
@@ -289,7 +315,9 @@ final class OrderJob
         .thenApplyAsync(
             position ->
                 new Purged(
-                    outcome, records.createSavedPhase(resources.loop(), position), retention),
+                    outcome,
+                    records.createSavedPhase(resources.loop(), position, lossMarker),
+                    retention),
             resources.loop());
   }
 

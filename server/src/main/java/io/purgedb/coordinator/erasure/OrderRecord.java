@@ -168,20 +168,31 @@ record OrderRecord(
    *
    * @param databaseInstance identifies the database that saved the order; null if that is unknown
    * @param position null unless the database is partitioned
+   * @param lossMarker the {@link io.purgedb.cluster.AcceptedLosses#getMarker marker} from before
+   *     the purges
    */
   record Saved(
       String savedAt,
       @Nullable OrderPosition position,
       @Nullable String databaseInstance,
       List<Obligation> owed,
-      @Nullable List<UnerasedDisk> unerasedDisks)
+      @Nullable List<UnerasedDisk> unerasedDisks,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String lossMarker)
       implements Phase {
     Saved withFindings(List<Obligation> newOwed, @Nullable List<UnerasedDisk> newDisks) {
-      return new Saved(savedAt, position, databaseInstance, newOwed, newDisks);
+      return new Saved(savedAt, position, databaseInstance, newOwed, newDisks, lossMarker);
     }
 
     Saved withDatabaseInstance(String instance) {
-      return new Saved(savedAt, position, instance, owed, unerasedDisks);
+      return new Saved(savedAt, position, instance, owed, unerasedDisks, lossMarker);
+    }
+
+    Saved withPosition(OrderPosition newPosition) {
+      return new Saved(savedAt, newPosition, databaseInstance, owed, unerasedDisks, lossMarker);
+    }
+
+    Saved withLossMarker(@Nullable String marker) {
+      return new Saved(savedAt, position, databaseInstance, owed, unerasedDisks, marker);
     }
   }
 
@@ -285,14 +296,37 @@ record OrderRecord(
         .withRetention(getRetention().withHeldAt(time));
   }
 
-  /** Records an attempt to purge the retained targets, and the {@code position} of its purges. */
-  OrderRecord withPurgedTargets(Retention remaining, @Nullable OrderPosition position) {
+  /**
+   * Records an attempt to purge the retained targets.
+   *
+   * @param position that of its purges, if it made any in a partitioned database
+   * @param lossMarker the marker from before the attempt. It covers all purges of a held order,
+   *     because every copy has the others
+   */
+  OrderRecord withPurgedTargets(
+      Retention remaining, @Nullable OrderPosition position, @Nullable String lossMarker) {
     OrderRecord updated = withRetention(remaining.mergeRetention(getRetention()));
-    return position != null && phase instanceof Saved saved
-        ? updated.withPhase(
-            new Saved(
-                saved.savedAt, position, saved.databaseInstance, saved.owed, saved.unerasedDisks))
-        : updated;
+    if (!(phase instanceof Saved saved)) {
+      return updated;
+    }
+    Saved marked = isHeld() ? saved.withLossMarker(lossMarker) : saved;
+    return updated.withPhase(position == null ? marked : marked.withPosition(position));
+  }
+
+  /**
+   * Returns the record as failed if a loss was accepted between its purges and their audit, which
+   * relies on a saved purge being on some copy. Otherwise returns this instance.
+   */
+  OrderRecord applyLossMarker(@Nullable String marker) {
+    if (marker == null
+        || !(phase instanceof Saved saved)
+        || marker.equals(saved.lossMarker)
+        || isHeld()
+        || outcome.hasNoRule) {
+      return this;
+    }
+    return withPhase(saved.withLossMarker(marker))
+        .withOutcome(outcome.withError(OrderFailures.LOSS_ACCEPTED, false));
   }
 
   /** An order that is not standing must have been released, which this records. */

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
@@ -96,13 +97,21 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return queries.computeInstanceStartTime(database);
   }
 
-  OrderRecord.Saved createSavedPhase(EventLoop loop, Optional<OrderPosition> position) {
+  /** Read it before the purges that it is to precede. */
+  @Nullable String getLossMarker() {
+    return AcceptedLosses.getMarker(
+        queries.getMetadata().getCurrent().findDatabase(database.id()).orElse(database));
+  }
+
+  OrderRecord.Saved createSavedPhase(
+      EventLoop loop, Optional<OrderPosition> position, @Nullable String lossMarker) {
     return new OrderRecord.Saved(
         OrderRecord.formatTime(loop),
         position.orElse(null),
         computeDatabaseInstance(),
         List.of(),
-        List.of());
+        List.of(),
+        lossMarker);
   }
 
   /** Call it once the purges of an order are saved. */
@@ -319,6 +328,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return pageRead.thenCompose(
         page -> {
           page.orders().stream()
+              .map(order -> order.applyLossMarker(getLossMarker()))
               .filter(order -> filter.acceptsReceipt(Receipt.describeOrder(order)))
               .limit((long) limit - matches.size())
               .forEach(matches::add);

@@ -131,12 +131,17 @@ final class OrderScheduler implements JobSource {
   @Override
   public CompletableFuture<List<String>> listUnfinishedJobs(
       DatabaseInfo database, @Nullable String beforeName, int limit) {
-    return RestoreRules.findReadOnlyIds(clusterAudit.metadata().getCurrent())
-            .contains(database.id())
-        ? completedFuture(List.of())
-        : recordsFactory
-            .apply(database)
-            .listUnfinishedJobs(beforeName == null ? null : OrderIds.getPrefix(beforeName), limit);
+    if (RestoreRules.findReadOnlyIds(clusterAudit.metadata().getCurrent())
+        .contains(database.id())) {
+      return completedFuture(List.of());
+    }
+    OrderRecords records = recordsFactory.apply(database);
+    return new LostJobSearch(resources, records)
+        .restoreLostJobs()
+        .thenCompose(
+            _ ->
+                records.listUnfinishedJobs(
+                    beforeName == null ? null : OrderIds.getPrefix(beforeName), limit));
   }
 
   @Override

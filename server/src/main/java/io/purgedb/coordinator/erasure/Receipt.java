@@ -107,7 +107,7 @@ public record Receipt(
           case OrderRecord.Saved phase -> phase;
           case OrderRecord.Erased phase ->
               new OrderRecord.Saved(
-                  phase.savedAt(), phase.position(), null, List.of(), phase.unerasedDisks());
+                  phase.savedAt(), phase.position(), null, List.of(), phase.unerasedDisks(), null);
         };
     String erasedAt = order.phase() instanceof OrderRecord.Erased phase ? phase.erasedAt() : null;
     OrderRecord.Retention retention = order.getRetention();

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
@@ -91,18 +92,21 @@ record RetentionJob(
                     .queries()
                     .getMetadata()
                     .readFromQuorum(records.getCurrentDatabase())
-                    .thenApplyAsync(_ -> records.getCurrentDatabase().getHolds(), resources.loop())
+                    .thenApplyAsync(_ -> records.getCurrentDatabase(), resources.loop())
                     .thenCompose(
-                        holds ->
+                        database ->
                             new TargetPurger(resources, records, order)
                                 .purgeDeferredTargets()
-                                .thenCompose(retention -> saveRetention(order, retention))
-                                .thenApply(updated -> new Purged(updated, holds))));
+                                .thenCompose(
+                                    retention ->
+                                        saveRetention(
+                                            order, retention, AcceptedLosses.getMarker(database)))
+                                .thenApply(updated -> new Purged(updated, database.getHolds()))));
   }
 
   /** A device that confirmed the earlier purges of {@code order} must also confirm the new ones. */
   private CompletableFuture<OrderRecord> saveRetention(
-      OrderRecord order, OrderRecord.Retention retention) {
+      OrderRecord order, OrderRecord.Retention retention, @Nullable String lossMarker) {
     CompletableFuture<Optional<OrderPosition>> raised =
         retention.retainedCount() < order.getRetention().retainedCount()
             ? records.raisePosition()
@@ -110,7 +114,8 @@ record RetentionJob(
     return raised.thenCompose(
         position ->
             records.updateRecord(
-                orderId, stored -> stored.withPurgedTargets(retention, position.orElse(null))));
+                orderId,
+                stored -> stored.withPurgedTargets(retention, position.orElse(null), lossMarker)));
   }
 
   private void pollHolds(AwaitRelease release, CompletableFuture<Event> event) {

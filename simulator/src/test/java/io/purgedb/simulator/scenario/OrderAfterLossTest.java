@@ -1,0 +1,99 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Of two shards on distinct nodes, one returns to a copy that missed the purges of saved orders.
+ */
+class OrderAfterLossTest extends RestoreTestBase {
+  private static final int ORDER_COUNT = 8;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedLossFailsTheSavedOrdersAndNoLaterOne(boolean hasSelector) {
+    startSixNodes();
+    DatabaseInfo database = cluster.getDatabase();
+    List<SimulatedNode> holders =
+        database.placement().getFirst().stream().map(cluster.nodes::get).toList();
+    List<String> ids =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "patient" + index)
+            .filter(id -> database.getShard(database.computeKey(id.getBytes(UTF_8))).index() == 0)
+            .limit(ORDER_COUNT)
+            .toList();
+    ids.forEach(id -> saveDocument(id, null, formatBody(id)));
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    holders.getFirst().crashProcess();
+    ids.forEach(id -> saveOrder(createScope(id, hasSelector)));
+    for (SimulatedNode node : holders.subList(1, 3)) {
+      node.crashProcess();
+      node.eraseDisk();
+    }
+    holders.forEach(SimulatedNode::start);
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    fixture.callAnyNode(node -> node.callAdmin(admin -> admin.acceptLoss(null, false)));
+    cluster.nodes.forEach(node -> node.execute(() -> fixture.getErasures(node)));
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(ids).allMatch(id -> !readRevisions(id).isEmpty());
+    assertThat(listReceipts())
+        .isNotEmpty()
+        .allMatch(receipt -> receipt.state() == Receipt.State.FAILED && receipt.erasedAt() != null);
+    fixture.waitUntilErased(saveOrder(createScope(ids.getFirst(), hasSelector)));
+    assertThat(readRevisions(ids.getFirst())).isEmpty();
+  }
+
+  private void startSixNodes() {
+    scheduler = new Scheduler(1);
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            new ClusterConfig(
+                6,
+                1,
+                2,
+                4,
+                WriteRouting.LOCAL_COPY,
+                ClusterConfig.createSingleShard(scheduler.createRandom()).worker()),
+            null);
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    fixture = new SuppressionFixture(cluster);
+    cluster.nodes.forEach(node -> node.execute(() -> fixture.getErasures(node)));
+  }
+
+  private List<Receipt> listReceipts() {
+    return fixture.callAnyNode(
+        node ->
+            fixture
+                .getErasures(node)
+                .listReceipts(cluster.getDatabase(), null, ReceiptFilter.NONE, 100));
+  }
+
+  private static String formatBody(String id) {
+    return "{\"patient\":\"" + id + "\"}";
+  }
+
+  private static ErasureService.Scope createScope(String id, boolean hasSelector) {
+    return hasSelector
+        ? new ErasureService.SelectorScope(Selector.parseExact(formatBody(id).getBytes(UTF_8)))
+        : new ErasureService.IdScope(List.of(id));
+  }
+}
