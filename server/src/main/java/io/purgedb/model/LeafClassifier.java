@@ -266,7 +266,8 @@ final class LeafClassifier {
         && hasCounterpart(
             entry,
             leaf ->
-                leaf.isDeleted() == content.isDeleted()
+                leaf.getAncestorCount() == 0
+                    && leaf.isDeleted() == content.isDeleted()
                     && Arrays.equals(leaf.content().body(), content.body())
                     && Arrays.equals(leaf.content().attachments(), content.attachments()));
   }

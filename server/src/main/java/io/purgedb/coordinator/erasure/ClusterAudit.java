@@ -179,13 +179,29 @@ record ClusterAudit(
         .toList();
   }
 
-  private CompletableFuture<List<List<Obligation>>> auditWorker(
-      Round round, int nodeId, int workerIndex, List<ErasureAuditor.AuditedShard> shards) {
+  /**
+   * As {@link #listUnerasedDisks}, after a report of each node. Fails with status 503 unless all
+   * answer.
+   */
+  CompletableFuture<List<UnerasedDisk>> readUnerasedDisks() {
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
-            new ErasureAuditor.Session(round.sessionId(), round.database().id()),
-            round.groups(),
-            shards);
+            new ErasureAuditor.Session(0, 0),
+            List.of(),
+            List.of(new ErasureAuditor.AuditedShard(0, 0, false)));
+    return metadata
+        .readLatest()
+        .thenCompose(
+            cluster ->
+                Futures.awaitAll(
+                    cluster.listRemainingNodeIds().stream()
+                        .map(nodeId -> requestReport(nodeId, 0, request))
+                        .toList()))
+        .thenApply(_ -> listUnerasedDisks(false));
+  }
+
+  private CompletableFuture<ErasureAuditor.Report> requestReport(
+      int nodeId, int workerIndex, ErasureAuditor.Request request) {
     return workers
         .get(workerIndex)
         .call(nodeId, ErasureAuditor.AUDIT, request, CALL_TIMEOUT_NANOS)
@@ -198,8 +214,19 @@ record ClusterAudit(
               if (report.hasReplacedDirectory()) {
                 reportedDisks.add(new UnerasedDisk(nodeId, UnerasedDisk.Cause.DIRECTORY_REPLACED));
               }
-              return report.obligationsByGroup();
-            })
+              return report;
+            });
+  }
+
+  private CompletableFuture<List<List<Obligation>>> auditWorker(
+      Round round, int nodeId, int workerIndex, List<ErasureAuditor.AuditedShard> shards) {
+    ErasureAuditor.Request request =
+        new ErasureAuditor.Request(
+            new ErasureAuditor.Session(round.sessionId(), round.database().id()),
+            round.groups(),
+            shards);
+    return requestReport(nodeId, workerIndex, request)
+        .thenApply(ErasureAuditor.Report::obligationsByGroup)
         .exceptionally(
             _ ->
                 round.repeatForGroups(

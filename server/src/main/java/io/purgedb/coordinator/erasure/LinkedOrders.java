@@ -12,11 +12,14 @@ import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -55,6 +58,32 @@ public final class LinkedOrders {
   /** Until this call, no order of a database with a standby becomes erased. */
   public void setStandbyAudit(StandbyAudit audit) {
     scheduler.standbyAudit.complete(audit);
+  }
+
+  /** Returns whether this cluster has used a disk that it cannot erase. */
+  public CompletableFuture<Boolean> hasUnerasedDisks() {
+    return scheduler.clusterAudit.readUnerasedDisks().thenApply(disks -> !disks.isEmpty());
+  }
+
+  /**
+   * Returns, by shard index, the released rules of the saved orders whose receipts among {@code
+   * states} record a release.
+   */
+  public static Map<Integer, List<Rule>> listReleases(
+      DatabaseInfo database, List<Document> states) {
+    Map<Integer, List<Rule>> rulesByShard = new TreeMap<>();
+    states.stream()
+        .filter(RegistryRecords::isReceipt)
+        .map(state -> OrderRecords.parseRecord(state).withShardCount(database.getShardCount()))
+        .filter(order -> order.release() != null && !order.isRunning())
+        .forEach(
+            order -> {
+              Rule rule = new Rule(order.getRuleId(), RulePhase.RELEASED, new RuleSelector.None());
+              for (int index : order.submission().listRuleShards()) {
+                rulesByShard.computeIfAbsent(index, _ -> new ArrayList<>()).add(rule);
+              }
+            });
+    return rulesByShard;
   }
 
   /** Completes once no file of {@code standby} holds what the order has purged there. */

@@ -33,7 +33,7 @@ final class OrderScheduler implements JobSource {
   final RuleEnforcer enforcer;
   final CompletableFuture<LinkedOrders.StandbyAudit> standbyAudit = new CompletableFuture<>();
   private final JobRunner jobs;
-  private final ClusterAudit clusterAudit;
+  final ClusterAudit clusterAudit;
   private final Function<DatabaseInfo, OrderRecords> recordsFactory;
 
   /** The orders that are being submitted or purged. A resumed order counts as a selector order. */

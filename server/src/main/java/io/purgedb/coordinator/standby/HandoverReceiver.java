@@ -30,7 +30,12 @@ import java.util.stream.Stream;
 /** Applies the rules and states of a {@link Handover} to a database that serves. */
 record HandoverReceiver(LinkSession session) {
   /** {@code stored} is in the form of this database, and {@code merge} in the exported one. */
-  private record Result(Document stored, Document incoming, HandoverMerge merge, boolean isHeld) {}
+  private record Result(
+      Document stored,
+      Document incoming,
+      HandoverMerge merge,
+      boolean isHeld,
+      boolean isUnchanged) {}
 
   /** A foreign selector would drop documents that no receipt counts, so it runs as a new order. */
   CompletableFuture<List<RuleId>> storePhases(RuleBatch batch) {
@@ -123,7 +128,7 @@ record HandoverReceiver(LinkSession session) {
   private Document endPurgedAccount(Result result) {
     DatabaseInfo database = session.database();
     Document next = result.merge.state();
-    if (database.getPublicName().equals(DatabaseInfo.USER_DATABASE_NAME)) {
+    if (!result.isUnchanged && database.getPublicName().equals(DatabaseInfo.USER_DATABASE_NAME)) {
       for (Document side : List.of(result.stored, result.incoming)) {
         next =
             result.merge.applyToSurvivors(
@@ -204,7 +209,7 @@ record HandoverReceiver(LinkSession session) {
               incoming,
               new MergeConstraints(isUnchanged, rules, holds, batch.holdNames()),
               batch.resolution().getDecision(new String(id, UTF_8)));
-      results.add(new Result(stored, incoming, merge, holds.coversDocument(stored)));
+      results.add(new Result(stored, incoming, merge, holds.coversDocument(stored), isUnchanged));
     }
     return results;
   }

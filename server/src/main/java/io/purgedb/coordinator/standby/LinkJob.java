@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.cluster.ServerUuid;
 import io.purgedb.cluster.lifecycle.DatabaseState.Linked;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.backup.BackupContext;
@@ -19,7 +18,6 @@ import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleSelector;
-import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.shard.StateScan;
 import java.time.Duration;
@@ -144,7 +142,9 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
       case DRAINING -> drainChanges(database).thenApply(_ -> link.withNextTerm(LinkPhase.DEMOTED));
       case DEMOTED -> activatePeer().thenApply(_ -> link.withPhase(LinkPhase.STANDBY));
       case PROMOTING ->
-          preparePromotion(database).thenApply(_ -> link.withPhase(LinkPhase.RESUMING_ORDERS));
+          new PromotionPreparer(session)
+              .preparePromotion()
+              .thenApply(_ -> link.withPhase(LinkPhase.RESUMING_ORDERS));
       case RESUMING_ORDERS ->
           context
               .resumeOrders(database)
@@ -260,61 +260,5 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
   /** A node that has missed the demotion serves reads until its lease expires. */
   private CompletableFuture<?> awaitLeaseExpiry() {
     return context.metadata().submit(new MetadataCommand.RevokeLeases(session.database().id()));
-  }
-
-  private CompletableFuture<?> preparePromotion(DatabaseInfo database) {
-    return context
-        .freezes()
-        .freezeCopies(context.metadata().getCurrent().getCurrentState(database), stateVersion)
-        .thenCompose(_ -> context.reader().saveUnsavedChanges(database))
-        .thenCompose(_ -> recordPromotion(database))
-        .thenCompose(_ -> context.reader().listUnfinishedOrders(database))
-        .thenCompose(
-            orderIds ->
-                Futures.runInSequence(orderIds, orderId -> resetIncompleteOrder(database, orderId)))
-        .thenCompose(
-            _ ->
-                context
-                    .metadata()
-                    .submit(ServerUuid.createChangeCommand(context.metadata().getCurrent())));
-  }
-
-  /** A former owner of the job could read the heads after the database has begun to serve. */
-  private CompletableFuture<?> recordPromotion(DatabaseInfo database) {
-    return context
-        .reader()
-        .readHeadsOfAllCopies(database)
-        .thenCompose(
-            heads ->
-                context
-                    .metadata()
-                    .readLatest()
-                    .thenCompose(
-                        cluster -> {
-                          DatabaseInfo latest = cluster.getDatabase(database.id());
-                          return latest.lifecycle().equals(database.lifecycle())
-                              ? session
-                                  .openRecords(link.term())
-                                  .storePromotion(Promotion.describeDatabase(latest, heads))
-                              : failedFuture(
-                                  DatabaseException.createConflict(
-                                      "The phase of the database has changed."));
-                        }));
-  }
-
-  private CompletableFuture<?> resetIncompleteOrder(DatabaseInfo database, String orderId) {
-    return session
-        .openRecords(link.term())
-        .findReceivedOrder(orderId)
-        .thenCompose(
-            received ->
-                context
-                    .erasures()
-                    .getLinkedOrders()
-                    .createResetStates(database, orderId, received.orElse(null)))
-        .thenCompose(
-            // A former owner must not reset an order that has continued since.
-            states ->
-                context.writer().storeStates(database, states, RestoreProtocol.Mode.PROMOTION));
   }
 }

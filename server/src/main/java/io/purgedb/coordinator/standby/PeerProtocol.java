@@ -147,6 +147,10 @@ final class PeerProtocol {
   static final PeerMethod<Long, Boolean> ANNOUNCE_PROMOTION =
       new PeerMethod<>(25, Codec.LONG, Codec.BOOLEAN);
 
+  /** Returns whether the peer cluster has used a disk that it cannot erase. It needs no link. */
+  static final PeerMethod<Boolean, Boolean> HAS_UNERASED_DISKS =
+      new PeerMethod<>(26, Codec.BOOLEAN, Codec.BOOLEAN);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** The messages of many shards share the link. */

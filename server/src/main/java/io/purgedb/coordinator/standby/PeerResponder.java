@@ -70,6 +70,9 @@ public final class PeerResponder {
     metadata = context.metadata();
     addMethod(PeerProtocol.CREATE, this::createStandby);
     addMethod(PeerProtocol.DROP, (header, _) -> dropStandby(header));
+    addMethod(
+        PeerProtocol.HAS_UNERASED_DISKS,
+        (_, _) -> context.erasures().getLinkedOrders().hasUnerasedDisks());
     addStreamMethods();
     addQuery(PeerProtocol.PREPARE_ACTIVATION, ACTIVATION, this::prepareActivation);
     addCommand(PeerProtocol.ACTIVATE, ACTIVATION, (session, _) -> activateDatabase(session));

@@ -115,8 +115,32 @@ public final class StandbyService {
                       " Run the command on the primary, or use --force.");
               return session
                   .callPeer(PeerProtocol.DROP, true)
-                  .thenCompose(_ -> session.changeState(new DatabaseState.Serving(), null));
+                  .thenCompose(_ -> askForUnerasedDisks(session))
+                  .thenCompose(hasDisks -> endLink(session, hasDisks));
             });
+  }
+
+  /** A peer of release 0.5.0 cannot tell. */
+  private static CompletableFuture<Boolean> askForUnerasedDisks(LinkSession session) {
+    String unknownReason =
+        PeerProtocol.formatUnknownMethodReason(PeerProtocol.HAS_UNERASED_DISKS.id());
+    return session
+        .callPeer(PeerProtocol.HAS_UNERASED_DISKS, true)
+        .exceptionallyCompose(
+            failure ->
+                PeerProtocol.hasReason(failure, unknownReason)
+                    ? completedFuture(false)
+                    : failedFuture(failure));
+  }
+
+  /** If {@code isDetached}, every later receipt says that the peer may hold its documents. */
+  private static CompletableFuture<DatabaseInfo> endLink(LinkSession session, boolean isDetached) {
+    return session.changeState(
+        new DatabaseState.Serving(),
+        isDetached
+            ? new MetadataCommand.SetDatabaseProperty(
+                session.database().id(), LinkRules.DETACHED_PEER_PROPERTY, "true")
+            : null);
   }
 
   /** Ends the link without the peer. It erases a database that does not serve. */
@@ -130,11 +154,7 @@ public final class StandbyService {
       return completedFuture(null);
     }
     return link.isServing()
-        ? jobs.openSession(database)
-            .changeState(
-                new DatabaseState.Serving(),
-                new MetadataCommand.SetDatabaseProperty(
-                    database.id(), LinkRules.DETACHED_PEER_PROPERTY, "true"))
+        ? endLink(jobs.openSession(database), true)
         : RestoreRules.dropDatabase(metadata, database);
   }
 

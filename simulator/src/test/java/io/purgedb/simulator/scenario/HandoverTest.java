@@ -13,10 +13,15 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.OrderCounter;
 import io.purgedb.coordinator.erasure.OrderPosition;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.FeatureLevels;
@@ -251,6 +256,32 @@ final class HandoverTest {
   }
 
   @Test
+  void attachmentsFollowTheLeavesThatAreStoredOrKept() {
+    cutLink();
+    List.of("stored", "kept", "erased").forEach(this::saveAttachment);
+    west.forcePromotion();
+    west.purgeDocument("kept");
+    west.saveOrder(selectBody("erased"), true);
+
+    assertThat(fixture.startRejoin()).containsOnlyKeys("kept");
+    assertThat(east.resolveHandover(Set.of("kept"), false)).isEmpty();
+
+    assertThat(west.hasText("<erased:")).isFalse();
+    for (String id : List.of("stored", "kept")) {
+      Document owner = west.readState(id);
+      long chunkId = Chunks.collectIds(owner).iterator().nextLong();
+      byte[] bytes =
+          west.runRequest(
+              services ->
+                  services
+                      .backups()
+                      .getContext()
+                      .readChunk(services.getDatabase(), owner, chunkId));
+      assertThat(bytes).isEqualTo(AttachmentTestBase.createBytes(id));
+    }
+  }
+
+  @Test
   void localDocumentKeepsItsLastWrite() {
     List.of("_local/both", "_local/east", "_local/deleted")
         .forEach(id -> east.saveBody(id, "first"));
@@ -334,6 +365,30 @@ final class HandoverTest {
   private void cutLink() {
     fixture.addStandby();
     fixture.lossRate = 1;
+  }
+
+  /** The body and the bytes of the attachment follow from {@code id}. */
+  private void saveAttachment(String id) {
+    Document owner = east.readState(id);
+    Attachment attachment =
+        east.runRequest(
+            services -> {
+              AttachmentUpload upload =
+                  services
+                      .node()
+                      .getAttachments()
+                      .startUpload(
+                          services.getDatabase(),
+                          owner,
+                          new DeferredChunks(null),
+                          AttachmentTestBase.createData(id));
+              return upload
+                  .appendChunk(AttachmentTestBase.createBytes(id))
+                  .thenCompose(_ -> upload.finishUpload());
+            });
+    Content content =
+        new Content(false, createContent(id).body(), Attachment.encodeAll(List.of(attachment)));
+    east.saveEdit(new Edit.Update(id.getBytes(UTF_8), null, content));
   }
 
   private OrderPosition readPosition() {

@@ -11,6 +11,9 @@ import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.UnerasedDisk;
 import io.purgedb.coordinator.standby.Resolution;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
@@ -219,6 +222,65 @@ final class StandbyLinkTest {
     assertThat(east.hasPhase(LinkPhase::isFormerPrimary)).isTrue();
     assertThat(west.readBodies("purged")).isEmpty();
     assertThat(west.listHoldNames()).containsExactly("case");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiptListsThePeerAfterItsRemovalIfThatHasReplacedADisk(boolean replacesDisk) {
+    east.saveBody("a", "first");
+    fixture.addStandby();
+    if (replacesDisk) {
+      west.cluster.nodes.get(2).eraseDisk();
+      west.cluster.nodes.get(2).start();
+      fixture.scheduler.runFor(Duration.ofSeconds(5));
+    }
+    east.runCommand(standbys -> standbys.removeStandby(NAME));
+
+    String orderId = east.saveOrder(selectBody("first"), true);
+
+    assertThat(east.waitForState(orderId, Receipt.State.ERASED).unerasedDisks())
+        .extracting(UnerasedDisk::cause)
+        .isEqualTo(replacesDisk ? List.of(UnerasedDisk.Cause.PEER_DETACHED) : List.of());
+  }
+
+  @Test
+  void forcedPromotionAppliesAReleaseThatOnlyTheReceiptHas() {
+    east.saveBody("a", "first");
+    fixture.addStandby();
+    String orderId = east.saveOrder(selectBody("first"), true);
+    east.waitForState(orderId, Receipt.State.ERASED);
+    fixture.droppedTexts.add(formatMethodText(STORE_RULES));
+    east.releaseOrder(orderId);
+    fixture.scheduler.runFor(Duration.ofSeconds(20));
+    fixture.lossRate = 1;
+
+    west.forcePromotion();
+
+    assertThat(west.readReceipt(orderId).standing()).isFalse();
+    west.saveBody("a", "first");
+  }
+
+  @Test
+  void failbackToAReshardedDatabaseKeepsAHeldLeavesOnlyOrder() {
+    east.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
+    east.cluster.metadata.submit(new MetadataCommand.CreateDatabase(NAME, 1, false)).join();
+    east.saveBody("a", "first");
+    east.runRequest(
+        services -> services.backups().getRestores().beginReshard(services.getDatabase(), 2, "i"));
+    fixture.waitUntil(() -> east.getDatabase().getShardCount() == 2);
+    fixture.addStandby();
+    west.runCommand(standbys -> standbys.promoteStandby(NAME));
+    west.placeHold("a");
+    String orderId =
+        west.saveOrder(
+            new ErasureService.SelectorScope(selectBody("first").selector(), 10, true), true);
+    west.waitForState(orderId, Receipt.State.HELD);
+    east.runCommand(standbys -> standbys.promoteStandby(NAME));
+
+    east.releaseHold();
+
+    fixture.pollUntil(() -> east.readReceipt(orderId).erasedAt() != null);
+    assertThat(east.readReceipt(orderId).error()).isNull();
   }
 
   /** Sends one request, and returns the text of its failure. */
