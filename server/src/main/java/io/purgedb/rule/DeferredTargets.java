@@ -11,15 +11,50 @@ import java.util.stream.Stream;
  * Each is purged by an edit instead, which the copies refuse until its holds are released.
  *
  * @param keys distinct, and ordered by {@link Routing#hashId}
+ * @param outlastsRelease whether each target refuses writes until its purge, even if the rule is
+ *     RELEASED. The purge covers every revision that the target has by then
  */
-public record DeferredTargets(List<DocumentKey> keys) {
-  public static final DeferredTargets NONE = new DeferredTargets(List.of());
+public record DeferredTargets(List<DocumentKey> keys, boolean outlastsRelease) {
+  public static final DeferredTargets NONE = new DeferredTargets(List.of(), false);
+
+  /** Encodes {@code outlastsRelease}. Release 0.5.0 takes it for a target without a document. */
+  private static final DocumentKey OUTLASTS_RELEASE_KEY = new DocumentKey(0, 0);
+
   private static final Comparator<DocumentKey> ID_HASH_ORDER =
       Comparator.comparingLong(DocumentKey::low);
 
   public static DeferredTargets fromKeys(Stream<DocumentKey> keys) {
-    return new DeferredTargets(
-        keys.distinct().sorted(ID_HASH_ORDER.thenComparing(Comparator.naturalOrder())).toList());
+    return NONE.withKeys(keys);
+  }
+
+  /** {@code keys} is a result of {@link #listEncodedKeys}. */
+  static DeferredTargets decodeKeys(List<DocumentKey> keys) {
+    return new DeferredTargets(List.of(), keys.contains(OUTLASTS_RELEASE_KEY))
+        .withKeys(keys.stream().filter(key -> !key.equals(OUTLASTS_RELEASE_KEY)));
+  }
+
+  List<DocumentKey> listEncodedKeys() {
+    return outlastsRelease
+        ? sortKeys(Stream.concat(keys.stream(), Stream.of(OUTLASTS_RELEASE_KEY)))
+        : keys;
+  }
+
+  int countEncodedKeys() {
+    return keys.size() + (outlastsRelease ? 1 : 0);
+  }
+
+  public DeferredTargets withKeys(Stream<DocumentKey> newKeys) {
+    List<DocumentKey> sortedKeys = sortKeys(newKeys);
+    return sortedKeys.isEmpty() ? NONE : new DeferredTargets(sortedKeys, outlastsRelease);
+  }
+
+  /** Returns the targets that belong to one of {@code shardCount} shards. */
+  public DeferredTargets selectShard(int shardIndex, int shardCount) {
+    return withKeys(keys.stream().filter(key -> key.getShardIndex(shardCount) == shardIndex));
+  }
+
+  private static List<DocumentKey> sortKeys(Stream<DocumentKey> keys) {
+    return keys.distinct().sorted(ID_HASH_ORDER.thenComparing(Comparator.naturalOrder())).toList();
   }
 
   public boolean isEmpty() {
@@ -33,6 +68,8 @@ public record DeferredTargets(List<DocumentKey> keys) {
   DeferredTargets mergeTargets(DeferredTargets other) {
     return other.isEmpty() || equals(other)
         ? this
-        : fromKeys(Stream.concat(keys.stream(), other.keys.stream()));
+        : new DeferredTargets(
+            sortKeys(Stream.concat(keys.stream(), other.keys.stream())),
+            outlastsRelease || other.outlastsRelease);
   }
 }

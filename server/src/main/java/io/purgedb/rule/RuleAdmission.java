@@ -39,6 +39,9 @@ public record RuleAdmission(RuleSet rules) {
       return null;
     }
     Forbidden byTarget = findStandingOrder(document);
+    if (byTarget == null && rules.awaitsDeferredPurge(document)) {
+      return new Blocked();
+    }
     return byTarget != null || !rules.hasSelector() ? byTarget : findViolation(write);
   }
 

@@ -36,7 +36,7 @@ public final class RuleCodec {
       buffer.writeLong(rule.partitionHash());
     }
     if (!rule.deferredTargets().isEmpty()) {
-      Encoding.writeList(buffer, rule.deferredTargets().keys(), DocumentCodec::writeKey);
+      Encoding.writeList(buffer, rule.deferredTargets().listEncodedKeys(), DocumentCodec::writeKey);
     }
   }
 
@@ -53,7 +53,7 @@ public final class RuleCodec {
             Encoding.readBytes(buffer)),
         (kindByte & HAS_PARTITION) != 0 ? buffer.readLong() : Rule.ALL_PARTITIONS,
         (kindByte & HAS_DEFERRED_TARGETS) != 0
-            ? DeferredTargets.fromKeys(Encoding.readList(buffer, DocumentCodec::readKey).stream())
+            ? DeferredTargets.decodeKeys(Encoding.readList(buffer, DocumentCodec::readKey))
             : DeferredTargets.NONE);
   }
 
@@ -62,7 +62,7 @@ public final class RuleCodec {
     ByteBuf buffer = Unpooled.buffer();
     writeRule(buffer, rule);
     int stateCode =
-        (rule.deferredTargets().keys().size() << (Byte.SIZE + 2)
+        (rule.deferredTargets().countEncodedKeys() << (Byte.SIZE + 2)
                 | rule.selector().getKind().ordinal() << Byte.SIZE
                 | rule.phase().ordinal())
             + 1;

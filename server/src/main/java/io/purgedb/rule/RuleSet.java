@@ -112,7 +112,7 @@ public final class RuleSet {
 
   private void updateTotals(Rule rule, int sign) {
     Kind kind = rule.selector().getKind();
-    long deferredCount = rule.deferredTargets().keys().size();
+    long deferredCount = rule.deferredTargets().countEncodedKeys();
     stateDigest += sign * rule.id().mixInto(deferredCount << Byte.SIZE | encodeState(rule));
     hashedCount += kind == Kind.HASHED ? sign : 0;
     erasedCount += kind == Kind.ERASED ? sign : 0;
@@ -190,6 +190,18 @@ public final class RuleSet {
                     && getDeferredTargets(id).containsIdHash(key.low()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether an order has yet to purge {@code document}, even if it is released. */
+  boolean awaitsDeferredPurge(Document document) {
+    long idHash = document.key().low();
+    return !deferredTargetsById.isEmpty()
+        && index.findDeferringIds(idHash).stream()
+            .anyMatch(
+                id ->
+                    getDeferredTargets(id).outlastsRelease()
+                        && getDeferredTargets(id).containsIdHash(idHash)
+                        && !document.covers().orderIds().contains(id));
   }
 
   /** Returns a hash of the ids of the ENFORCED and RELEASED selector rules, or 0 for none. */

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -105,15 +107,27 @@ class StatusPageTest extends ThreeNodeTestBase {
 
   @Test
   void asksForThePasswordOnANodeThatCannotConfirmTheSession() {
+    browser.executeScript(
+        """
+        window.stalenessTexts = [];
+        new MutationObserver(() => stalenessTexts.push(staleness.textContent))
+          .observe(staleness, {childList: true, characterData: true, subtree: true});
+        """);
     cluster.getNode(1).killProcess();
     cluster.getNode(2).killProcess();
     waitForText("#session-error", "cannot confirm the session");
+    assertThat((String) browser.executeScript("return stalenessTexts.join()"))
+        .doesNotContainPattern(":[0-9]+ does not answer");
     browser.navigate().refresh();
     waitForText("#session-error", "cannot confirm the session");
+    submitPassword("mistyped");
+    waitForText("#session-error", "incorrect");
 
     submitPassword(Launcher.PASSWORD);
 
-    waitForText("#summary", "cannot be reached");
+    waitForText("#summary", "Nodes 1 and 2 cannot be reached");
+    waitForText("#holds-staleness", "No current data.");
+    waitForText("#backups-staleness", "No current data.");
     assertThat(browser.findElement(By.id("shards")).isDisplayed()).isTrue();
     waitForText("#checkpoints", "Nodes 1 and 2 reported no checkpoints.");
     assertThat(getText("#checkpoints")).doesNotContain("Every consumer");
@@ -203,6 +217,7 @@ class StatusPageTest extends ThreeNodeTestBase {
     browser.findElement(By.name("targets")).sendKeys("visit0\nvisit1\n");
     browser.findElement(By.id("preview-order")).click();
     waitForText("#order-result", "Matching documents: 2 (visit0, visit1)");
+    assertThat(getText("#order-result")).contains("erased only after its release: 1");
     browser.findElement(By.name("targets")).sendKeys("\n");
     assertThat(browser.findElement(By.id("submit-order")).isDisplayed()).isFalse();
     browser.findElement(By.id("preview-order")).click();
@@ -223,7 +238,10 @@ class StatusPageTest extends ThreeNodeTestBase {
 
     browser.executeScript("getSelection().selectAllChildren(receipts.querySelector('code'))");
     browser.findElement(By.className("release")).click();
+    String question = browser.switchTo().alert().getText();
     browser.switchTo().alert().accept();
+    assertThat(question)
+        .contains(getText("#receipts code"), database.getName(), "court-17 still refuses");
     waitForText("#receipts", "Released by admin");
     assertThat(browser.executeScript("return String(getSelection())"))
         .isEqualTo(getText("#receipts code"));
@@ -235,6 +253,87 @@ class StatusPageTest extends ThreeNodeTestBase {
         .isEqualTo(0L);
     assertThat(browser.findElement(By.cssSelector("#receipts .text")).getSize().width)
         .isGreaterThan(200);
+  }
+
+  @Test
+  void erasesNothingButThePreviewedDocumentsOfThePreviewedDatabase() {
+    String path = "/previews";
+    node.sendUntilDefinite("PUT", path + "?q=1", null);
+    fillOrderForm("previews", "selector", "{\"patient\":1}");
+    previewOrder("Erase 0 documents in previews irreversibly");
+    node.sendUntilDefinite("PUT", path + "/first", Map.of("patient", 1)).expectStatus(201);
+    assertOrderRefused(path + "/first");
+
+    previewOrder("Erase 1 document in");
+    node.sendUntilDefinite("POST", path + "/_purge", Map.of("first", List.of("*")));
+    node.sendUntilDefinite("PUT", path + "/second", Map.of("patient", 1)).expectStatus(201);
+    assertOrderRefused(path + "/second");
+
+    previewOrder("Erase 1 document in");
+    node.sendUntilDefinite("DELETE", path, null);
+    node.sendUntilDefinite("PUT", path + "?q=1", null);
+    node.sendUntilDefinite("PUT", path + "/second", Map.of("patient", 1)).expectStatus(201);
+    assertOrderRefused(path + "/second");
+
+    node.sendUntilDefinite("DELETE", path + "?erase_registry=true", null);
+  }
+
+  @Test
+  void reportsTrueCountsAndErrorsAndKeepsTypedInput() {
+    database.purgeAllRevisions(node, database.createDocuments(node, "visit", 3).subList(0, 2));
+    browser.findElement(By.name("search")).sendKeys("x\n");
+    waitForText("#receipts", "No order has exactly this reference.");
+    browser.findElement(By.name("search")).sendKeys(Keys.BACK_SPACE);
+    fillOrderForm(database.getName(), "ids", "visit0\nvisit1\nvisit2");
+    browser.executeScript(
+        """
+        const fetchFromNode = window.fetch;
+        let postCount = 0;
+        window.fetch = async (url, options) => {
+          if (options.method && ++postCount === 1) {
+            return new Response('<html>Bad Gateway</html>', {status: 502});
+          }
+          if (options.method && postCount === 3) {
+            await new Promise((resolve) => window.resumeSubmission = resolve);
+          }
+          return fetchFromNode(url, options);
+        };
+        """);
+
+    browser.findElement(By.id("preview-order")).click();
+    waitForText("#order-result", "answered with status 502");
+    previewOrder("Erase 1 document in");
+    assertThat(getText("#order-result")).contains("Ids that are already purged: 2");
+    WebElement button = browser.findElement(By.id("submit-order"));
+    assertThat(List.of(button.getCssValue("color"), button.getCssValue("background-color")))
+        .containsExactly("rgba(255, 255, 255, 1)", "rgba(179, 38, 30, 1)");
+    button.click();
+    browser.findElement(By.name("partition")).sendKeys("next");
+    browser.executeScript("resumeSubmission()");
+
+    waitForText("#order-result", "is accepted");
+    assertThat(browser.findElement(By.name("partition")).getDomProperty("value")).isEqualTo("next");
+    waitForText("#receipts", database.getName() + " case 46");
+  }
+
+  private void fillOrderForm(String databaseName, String kind, String targets) {
+    waitForText("#order-database", databaseName);
+    browser.findElement(By.cssSelector("option[value='" + kind + "']")).click();
+    browser.findElement(By.name("reference")).sendKeys("case 46");
+    browser.findElement(By.name("targets")).sendKeys(targets);
+    browser.findElement(By.cssSelector("option[value='" + databaseName + "']")).click();
+  }
+
+  private void previewOrder(String expectedLabel) {
+    browser.findElement(By.id("preview-order")).click();
+    waitForText("#order-result", "Matching documents");
+    assertThat(getText("#submit-order")).contains(expectedLabel);
+  }
+
+  private void assertOrderRefused(String documentPath) {
+    browser.findElement(By.id("submit-order")).click();
+    waitForText("#order-result", "so nothing was erased");
+    node.sendUntilDefinite("GET", documentPath, null).expectStatus(200);
   }
 
   @Test
@@ -308,6 +407,7 @@ class StatusPageTest extends ThreeNodeTestBase {
 
   private void submitPassword(String password) {
     waitForText("body", "Sign in as");
+    browser.executeScript("document.getElementById('sign-in').reset()");
     browser.findElement(By.name("name")).sendKeys(Launcher.USER);
     browser.findElement(By.name("password")).sendKeys(password + "\n");
   }

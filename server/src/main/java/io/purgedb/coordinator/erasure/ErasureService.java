@@ -39,8 +39,18 @@ public final class ErasureService {
    * An order to submit.
    *
    * @param isStanding whether it refuses writes until {@link #releaseOrder}
+   * @param previewToken if not null, the order fails unless this is its {@link DryRun#previewToken}
    */
-  public record Order(Scope scope, String reference, String user, boolean isStanding) {}
+  public record Order(
+      Scope scope,
+      String reference,
+      String user,
+      boolean isStanding,
+      @Nullable String previewToken) {
+    public Order(Scope scope, String reference, String user, boolean isStanding) {
+      this(scope, reference, user, isStanding, null);
+    }
+  }
 
   /** The documents that an order applies to. */
   public sealed interface Scope {
@@ -103,10 +113,17 @@ public final class ErasureService {
   /**
    * What an order would do. The counts are those of {@link Receipt}.
    *
+   * @param retainedCount null if the matches exceed the order's bound
    * @param unknownIds the ids that have no revision and were never purged
+   * @param previewToken identifies the database and the matches; null like {@code retainedCount}
    */
   public record DryRun(
-      long targetCount, long matchedCount, List<String> sampleIds, List<String> unknownIds) {}
+      long targetCount,
+      long matchedCount,
+      @Nullable Long retainedCount,
+      List<String> sampleIds,
+      List<String> unknownIds,
+      @Nullable String previewToken) {}
 
   public static final long DEFAULT_MAX_MATCH_COUNT = 1000;
 

@@ -84,7 +84,9 @@ public final class LegalHoldService {
   private static ErasureService.Scope createCountScope(HoldRequest request) {
     return request.ids.isEmpty()
         ? new ErasureService.SelectorScope(
-                Objects.requireNonNullElse(request.selector, ALL_DOCUMENTS), Long.MAX_VALUE, true)
+                Objects.requireNonNullElse(request.selector, ALL_DOCUMENTS),
+                /* maxMatchCount= */ 0,
+                true)
             .withPartition(request.partition)
         : new ErasureService.IdScope(request.ids);
   }

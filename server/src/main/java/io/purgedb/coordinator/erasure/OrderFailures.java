@@ -26,6 +26,9 @@ final class OrderFailures {
   static final String LOSS_ACCEPTED =
       "A loss of saved changes was accepted before the order was erased, so its documents may be back. Submit the order again.";
 
+  static final String PREVIEW_OUTDATED =
+      "The matches or the database differ from those of `preview_token`, so nothing was erased. Preview the order again.";
+
   private OrderFailures() {}
 
   static DatabaseException createMatchLimitError(int maxMatchCount) {

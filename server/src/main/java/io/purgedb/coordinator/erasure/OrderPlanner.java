@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.ReadWindow;
+import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -50,6 +51,13 @@ record OrderPlanner(
     }
   }
 
+  /** The number of a selector's matches, and some or all of them. */
+  private record MatchCount(long count, List<RulePreparer.Match> matches) {
+    boolean isComplete() {
+      return matches.size() == count;
+    }
+  }
+
   private static final int SAMPLE_COUNT = 100;
 
   /** Returns {@link OrderRequest#selector}. Throws status 400 if hashes cannot express it. */
@@ -88,18 +96,10 @@ record OrderPlanner(
     return switch (scope) {
       case ErasureService.IdScope(List<String> ids, _) ->
           readCandidates(ids)
-              .thenApply(
-                  candidates -> {
-                    List<String> matchedIds = listIds(candidates, Candidate::isMatch);
-                    return new ErasureService.DryRun(
-                        ids.size(),
-                        matchedIds.size(),
-                        matchedIds.stream().limit(SAMPLE_COUNT).toList(),
-                        listIds(candidates, Candidate::isUnknown));
-                  });
+              .thenCompose(candidates -> offloadTask(() -> describeCandidates(candidates)));
       case ErasureService.SelectorScope selection ->
           offloadTask(() -> formatRuleSelector(selection))
-              .thenCompose(_ -> countMatches(previewId, selection));
+              .thenCompose(_ -> previewSelector(previewId, selection));
     };
   }
 
@@ -113,6 +113,9 @@ record OrderPlanner(
       String orderId, ErasureService.Order order, List<Candidate> candidates) {
     List<String> unknownIds = listIds(candidates, Candidate::isUnknown);
     unknownIds.forEach(OrderPlanner::requireNoPadding);
+    if (order.previewToken() != null) {
+      checkPreview(order, describeCandidates(candidates));
+    }
     List<String> ids = listIds(candidates, _ -> true);
     SortedSet<Integer> shards = new TreeSet<>(List.of(records.getRequestShard(orderId)));
     candidates.forEach(each -> shards.add(records.database().getShard(each.target.key()).index()));
@@ -150,7 +153,12 @@ record OrderPlanner(
 
   private CompletableFuture<Plan> planSelectorOrder(
       String orderId, ErasureService.Order order, ErasureService.SelectorScope scope) {
-    return offloadTask(() -> createSelectorRequest(orderId, order, scope))
+    CompletableFuture<Void> previewCheck =
+        order.previewToken() == null
+            ? completedFuture(null)
+            : previewOrder(orderId, scope).thenAccept(preview -> checkPreview(order, preview));
+    return previewCheck
+        .thenCompose(_ -> offloadTask(() -> createSelectorRequest(orderId, order, scope)))
         .thenCompose(
             request -> checkMatches(request, scope).thenApply(_ -> new Plan(request, Map.of())));
   }
@@ -210,21 +218,82 @@ record OrderPlanner(
               // The scan knows only the hashes of the path. A count fails with its names.
               CompletableFuture<?> count =
                   OrderFailures.isArrayPathError(failure.get())
-                      ? countMatches(request.order().getId(), scope)
+                      ? countMatches(request.order().getId(), scope, 0)
                       : completedFuture(null);
               return count.thenCompose(_ -> CompletableFuture.failedFuture(failure.get()));
             });
   }
 
-  private CompletableFuture<ErasureService.DryRun> countMatches(
+  /** Scans a second time if the first scan lacks matches of an order within its bound. */
+  private CompletableFuture<ErasureService.DryRun> previewSelector(
       String id, ErasureService.SelectorScope scope) {
+    long maxCount = Math.min(scope.maxMatchCount(), ErasureService.MAX_TARGET_COUNT);
+    return countMatches(id, scope, SAMPLE_COUNT)
+        .thenCompose(
+            first ->
+                first.isComplete() || first.count > maxCount
+                    ? completedFuture(first)
+                    : countMatches(id, scope, (int) maxCount))
+        .thenCompose(
+            found ->
+                offloadTask(
+                    () -> describeMatches(found, found.isComplete() && found.count <= maxCount)));
+  }
+
+  private ErasureService.DryRun describeMatches(MatchCount found, boolean isWithinBound) {
+    List<String> ids = found.matches.stream().map(RulePreparer.Match::id).toList();
+    return new ErasureService.DryRun(
+        found.count,
+        found.count,
+        isWithinBound
+            ? found.matches.stream().filter(each -> each.unheldVersion() < 0).count()
+            : null,
+        ids.stream().limit(SAMPLE_COUNT).toList(),
+        List.of(),
+        isWithinBound ? computePreviewToken(ids) : null);
+  }
+
+  private ErasureService.DryRun describeCandidates(List<Candidate> candidates) {
+    List<String> matchedIds = listIds(candidates, Candidate::isMatch);
+    return new ErasureService.DryRun(
+        candidates.size(),
+        matchedIds.size(),
+        candidates.stream().filter(each -> each.state.legalHolds() != null).count(),
+        matchedIds.stream().limit(SAMPLE_COUNT).toList(),
+        listIds(candidates, Candidate::isUnknown),
+        computePreviewToken(matchedIds));
+  }
+
+  private String computePreviewToken(List<String> matchedIds) {
+    return computePreviewToken(records.database(), records.computeDatabaseInstance(), matchedIds);
+  }
+
+  /** Returns a value that identifies {@code databaseInstance} and the set {@code matchedIds}. */
+  static String computePreviewToken(
+      DatabaseInfo database, @Nullable String databaseInstance, List<String> matchedIds) {
+    return DigestKey.deriveForOrder(database.hashKey(), "preview of " + databaseInstance)
+        .digestIdSet(matchedIds);
+  }
+
+  /**
+   * Fails with status 409 if {@code order} has a token that differs from that of {@code preview}.
+   */
+  private static void checkPreview(ErasureService.Order order, ErasureService.DryRun preview) {
+    if (order.previewToken() != null && !order.previewToken().equals(preview.previewToken())) {
+      throw DatabaseException.createConflict(OrderFailures.PREVIEW_OUTDATED);
+    }
+  }
+
+  /** Each shard returns up to {@code maxMatchCount + 1} of its matches. */
+  private CompletableFuture<MatchCount> countMatches(
+      String id, ErasureService.SelectorScope scope, int maxMatchCount) {
     DatabaseInfo database = records.database();
     ScanRequest request =
         new ScanRequest(
             id,
             formatRuleSelector(database, scope.selector(), true),
             true,
-            SAMPLE_COUNT,
+            maxMatchCount,
             hashPartition(scope),
             database.getHolds().getVersion());
     List<RulePreparer.Candidate> candidates = List.of(request.createCandidate());
@@ -237,7 +306,7 @@ record OrderPlanner(
         .thenApply(OrderPlanner::summarizeCounts);
   }
 
-  private static ErasureService.DryRun summarizeCounts(List<RulePreparer.Result> results) {
+  private static MatchCount summarizeCounts(List<RulePreparer.Result> results) {
     long matchCount = 0;
     for (RulePreparer.Result result : results) {
       if (!result.failures().isEmpty()) {
@@ -245,13 +314,8 @@ record OrderPlanner(
       }
       matchCount += result.matchCounts().values().iterator().next();
     }
-    List<String> sampleIds =
-        results.stream()
-            .flatMap(result -> result.matches().stream())
-            .limit(SAMPLE_COUNT)
-            .map(RulePreparer.Match::id)
-            .toList();
-    return new ErasureService.DryRun(matchCount, matchCount, sampleIds, List.of());
+    return new MatchCount(
+        matchCount, results.stream().flatMap(result -> result.matches().stream()).toList());
   }
 
   private @Nullable HashedPartition hashPartition(ErasureService.Scope scope) {

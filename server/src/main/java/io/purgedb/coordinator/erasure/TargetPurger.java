@@ -31,6 +31,8 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
   /** A target that the holds {@code holdNames} cover. */
   private record HeldTarget(DocumentKey key, List<String> holdNames) {}
 
+  private static final int MAX_CONCURRENT_SHARD_COUNT = 4;
+
   /** Throws status 503 if this node lacks a hold that preceded {@code request}. */
   static TargetPurger createForRequest(
       OrderResources resources, OrderRecords records, OrderRequest request) {
@@ -52,11 +54,16 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
         .thenCompose(held -> deferTargets(held).thenApply(_ -> !held.isEmpty()));
   }
 
-  /** Purges the deferred targets that no hold covers, and counts the others. */
+  /**
+   * Purges the deferred targets that no hold covers, and counts the others, which then refuse
+   * writes until their purge. A shard that fails keeps no other from its purges.
+   */
   CompletableFuture<OrderRecord.Retention> purgeDeferredTargets() {
+    StepLimiter limiter = new StepLimiter(resources.loop(), MAX_CONCURRENT_SHARD_COUNT);
     return Futures.concatenateAll(
-            order.submission().listRuleShards().stream().map(this::readDeferredTargets).toList())
-        .thenCompose(targets -> purgeTargets(targets, Map.of()))
+            order.submission().listRuleShards().stream()
+                .map(index -> limiter.submitStep(() -> purgeDeferredTargets(index)))
+                .toList())
         .thenApply(this::createRetention);
   }
 
@@ -73,7 +80,7 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
     return new OrderRecord.Retention(held.size(), names, null, hasOnlyHashedHolds ? true : null);
   }
 
-  private CompletableFuture<List<Target>> readDeferredTargets(int shardIndex) {
+  private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(int shardIndex) {
     ShardId shard = new ShardId(records.database().id(), shardIndex);
     return resources
         .rules()
@@ -81,10 +88,29 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
         .thenApply(
             rules ->
                 rules.stream()
-                    .flatMap(rule -> rule.deferredTargets().keys().stream())
-                    .filter(key -> records.database().getShard(key).equals(shard))
-                    .map(key -> new Target(key, null, null))
-                    .toList());
+                    .reduce(Rule::mergeRule)
+                    .map(Rule::deferredTargets)
+                    .orElse(DeferredTargets.NONE)
+                    .selectShard(shardIndex, records.database().getShardCount()))
+        .thenCompose(
+            deferred ->
+                (deferred.isEmpty() || deferred.outlastsRelease()
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : saveDeferredTargets(shard, new DeferredTargets(deferred.keys(), true)))
+                    .thenCompose(
+                        _ ->
+                            purgeTargets(
+                                deferred.keys().stream()
+                                    .map(key -> new Target(key, null, null))
+                                    .toList(),
+                                Map.of())));
+  }
+
+  private CompletableFuture<Void> saveDeferredTargets(ShardId shard, DeferredTargets targets) {
+    Rule rule = new Rule(order.getRuleId(), RulePhase.ENFORCED, new RuleSelector.None());
+    return resources
+        .rules()
+        .applyRules(shard, List.of(), List.of(rule.withDeferredTargets(targets)));
   }
 
   private CompletableFuture<Void> deferTargets(List<HeldTarget> held) {
@@ -94,19 +120,12 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
             .collect(
                 Collectors.groupingBy(
                     records.database()::getShard, LinkedHashMap::new, Collectors.toList()));
-    Rule rule = new Rule(order.getRuleId(), RulePhase.ENFORCED, new RuleSelector.None());
     return Futures.awaitAll(
         keysByShard.entrySet().stream()
             .map(
                 entry ->
-                    resources
-                        .rules()
-                        .applyRules(
-                            entry.getKey(),
-                            List.of(),
-                            List.of(
-                                rule.withDeferredTargets(
-                                    DeferredTargets.fromKeys(entry.getValue().stream())))))
+                    saveDeferredTargets(
+                        entry.getKey(), DeferredTargets.fromKeys(entry.getValue().stream())))
             .toList());
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Selector;
 import java.math.BigInteger;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.TreeSet;
@@ -64,6 +65,13 @@ public final class DigestKey {
 
   public String digestTargets(BigInteger product) {
     return HexFormat.of().formatHex(hashText("targets:" + product.toString(16), SIZE_BYTES));
+  }
+
+  /** Returns a digest of the set {@code ids}. It is faster than {@link #multiplyIds}. */
+  public String digestIdSet(Collection<String> ids) {
+    ArrayNode array = JsonNodeFactory.instance.arrayNode();
+    new TreeSet<>(ids).forEach(array::add);
+    return HexFormat.of().formatHex(hashText("ids:" + array, SIZE_BYTES));
   }
 
   public String digestPartition(String name) {

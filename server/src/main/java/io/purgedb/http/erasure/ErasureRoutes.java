@@ -33,7 +33,15 @@ public final class ErasureRoutes {
 
   private static final int MAX_REFERENCE_LENGTH = 1024;
   private static final Set<String> MEMBER_NAMES =
-      Set.of("ids", "selector", "max_matches", "leaves_only", "standing", "reference", "dry_run");
+      Set.of(
+          "ids",
+          "selector",
+          "max_matches",
+          "leaves_only",
+          "standing",
+          "reference",
+          "preview_token",
+          "dry_run");
 
   private final ErasureService erasures;
   private final ReceiptExporter exporter;
@@ -86,7 +94,7 @@ public final class ErasureRoutes {
     if (!MEMBER_NAMES.containsAll(body.propertyNames())
         || !Set.of("dry_run").containsAll(request.getParameters().getNames())) {
       throw DatabaseException.createBadRequest(
-          "An order has only the members `ids`, `selector`, `max_matches`, `leaves_only`, `standing`, `reference` and `dry_run`, and the parameter `dry_run`.");
+          "An order has only the members `ids`, `selector`, `max_matches`, `leaves_only`, `standing`, `reference`, `preview_token` and `dry_run`, and the parameter `dry_run`.");
     }
     boolean isDryRun = parseFlag(body, "dry_run", false);
     boolean isStanding = parseFlag(body, "standing", true);
@@ -103,7 +111,8 @@ public final class ErasureRoutes {
                 scope,
                 parseReference(body.path("reference")),
                 AuditLog.getUserName(request),
-                isStanding))
+                isStanding,
+                parsePreviewToken(body.path("preview_token"))))
         .whenComplete(
             (receipt, failure) ->
                 AuditLog.logEvent(
@@ -207,6 +216,14 @@ public final class ErasureRoutes {
       throw DatabaseException.createBadRequest("`" + name + "` must be true or false.");
     }
     return value.asBoolean(defaultValue);
+  }
+
+  private static @Nullable String parsePreviewToken(JsonNode value) {
+    if (!value.isMissingNode() && !value.isString()) {
+      throw DatabaseException.createBadRequest(
+          "`preview_token` must be the string that a `dry_run` returned.");
+    }
+    return value.stringValue(null);
   }
 
   private static long parseMaxMatchCount(JsonNode value) {

@@ -4,13 +4,21 @@ import {createElement, formatCount, setContent} from './elements.js';
 import {describeError, fetchJson, ResponseError} from './session.js';
 
 const MAX_LISTED_ID_COUNT = 20;
+/** The limit of the server. */
+const MAX_MATCH_COUNT = 200_000;
 
 const form = /** @type {HTMLFormElement} */ (document.getElementById('new-order'));
 const submitButton = /** @type {HTMLButtonElement} */ (document.getElementById('submit-order'));
 
-/** @typedef {{path: string, body: Record<string, unknown>}} Order */
+/**
+ * @typedef {{database: string, path: string, body: Record<string, unknown>}} Order
+ * @typedef {{target_count: number, matched_count: number, retained_count: number | null, sample_ids: string[],
+ *   unknown_ids: string[], preview_token: string | null}} Preview
+ */
+
 /** The latest order to be previewed, until an input changes. @type {Order | null} */
 let previewedOrder = null;
+let inputEventCount = 0;
 
 /** Keeps the selected database if it still exists. @type {(names: string[]) => void} */
 export function setDatabaseNames(names) {
@@ -22,7 +30,10 @@ export function setDatabaseNames(names) {
 
 /** @type {(onSubmission: () => void) => void} */
 export function initializeOrderForm(onSubmission) {
-  form.addEventListener('input', () => discardPreview(''));
+  form.addEventListener('input', () => {
+    inputEventCount++;
+    discardPreview('');
+  });
   form.addEventListener('submit', (event) => {
     event.preventDefault();
     previewOrder().catch((error) => showError(
@@ -50,8 +61,8 @@ function parseForm() {
   const partitionPath = partition ? `/_partition/${encodeURIComponent(partition)}` : '';
   const scope = kind === 'ids'
     ? {ids: targets.split(/\r?\n/).filter((line) => line.trim() !== '')}
-    : {selector: parseWithExactNumbers(targets), leaves_only: kind === 'leaves_only'};
-  return {path: `/${encodeURIComponent(database)}${partitionPath}/_erasures`, body: {...scope, reference}};
+    : {selector: parseWithExactNumbers(targets), leaves_only: kind === 'leaves_only', max_matches: MAX_MATCH_COUNT};
+  return {database, path: `/${encodeURIComponent(database)}${partitionPath}/_erasures`, body: {...scope, reference}};
 }
 
 /** A rounded number could select another patient. @type {(json: string) => unknown} */
@@ -64,21 +75,33 @@ function parseWithExactNumbers(json) {
 async function previewOrder() {
   discardPreview('Counting the matches…');
   const order = previewedOrder = parseForm();
-  /** @type {{target_count: number, matched_count: number, sample_ids: string[], unknown_ids: string[]}} */
+  /** @type {Preview} */
   const result = await fetchJson(order.path, {...order.body, dry_run: true});
   if (order !== previewedOrder) {
     return;
   }
-  if ('selector' in order.body) {
-    order.body.max_matches = Math.max(1, result.target_count);
+  if (!result.preview_token) {
+    showError(`The selector matches ${formatDocuments(result.matched_count)}, and an order permits `
+      + `${formatCount(MAX_MATCH_COUNT)}. Divide it by a further condition.`);
+    return;
   }
+  order.body.preview_token = result.preview_token;
+  const retainedCount = result.retained_count ?? 0;
+  const purgedCount = result.target_count - result.matched_count - result.unknown_ids.length;
   setContent('order-result',
     createElement('p', '', `Matching documents: ${formatIds(result.sample_ids, result.matched_count)}`),
+    createElement('p', '', retainedCount === 0 ? ''
+      : `Under a legal hold, and erased only after its release: ${formatCount(retainedCount)}`),
+    createElement('p', '', purgedCount === 0 ? '' : `Ids that are already purged: ${formatCount(purgedCount)}`),
     createElement('p', 'error', result.unknown_ids.length === 0 ? ''
       : `Ids that never existed: ${formatIds(result.unknown_ids, result.unknown_ids.length)}`));
-  submitButton.textContent =
-    `Erase ${formatCount(result.target_count)} ${result.target_count === 1 ? 'document' : 'documents'} irreversibly`;
+  submitButton.textContent = `Erase ${formatDocuments(result.matched_count)} in ${order.database} irreversibly`;
   submitButton.hidden = false;
+}
+
+/** @type {(count: number) => string} */
+function formatDocuments(count) {
+  return `${formatCount(count)} ${count === 1 ? 'document' : 'documents'}`;
 }
 
 /** @type {(ids: string[], totalCount: number) => string} */
@@ -90,9 +113,12 @@ function formatIds(ids, totalCount) {
 /** @type {(order: Order) => Promise<void>} */
 async function submitOrder({path, body}) {
   discardPreview('Submitting the order…');
+  const submittedInputCount = inputEventCount;
   try {
     const {id} = await fetchJson(path, body);
-    form.reset();
+    if (inputEventCount === submittedInputCount) {
+      form.reset();
+    }
     discardPreview(`Order ${id} is accepted.`);
   } catch (error) {
     const isRefused = error instanceof ResponseError && error.status < 500;

@@ -41,12 +41,20 @@ let searchText = '';
 /** @type {(refresh: () => void) => void} */
 export function initializeReceipts(refresh) {
   const form = /** @type {HTMLFormElement} */ (document.getElementById('order-search'));
-  form.addEventListener('submit', (event) => {
-    event.preventDefault();
+  const applySearch = () => {
     searchText = String(new FormData(form).get('search'));
     maxRowCount = PAGE_ROW_COUNT;
     setContent('receipts', createElement('p', 'note', 'Loading…'));
     refresh();
+  };
+  form.addEventListener('submit', (event) => {
+    event.preventDefault();
+    applySearch();
+  });
+  form.addEventListener('input', () => {
+    if (searchText && !new FormData(form).get('search')) {
+      applySearch();
+    }
   });
   document.getElementById('older-receipts')?.addEventListener('click', () => {
     maxRowCount += PAGE_ROW_COUNT;
@@ -54,19 +62,27 @@ export function initializeReceipts(refresh) {
   });
   document.getElementById('receipts')?.addEventListener('click', ({target}) => {
     if (target instanceof HTMLButtonElement) {
-      const {path = '', reference = ''} = target.dataset;
+      const {path = '', reference = '', question = ''} = target.dataset;
       setContent('receipt-error');
-      (target.className === 'release' ? releaseOrder(path, reference).then(refresh) : downloadReceipt(path))
+      (target.className === 'release' ? releaseOrder(path, question).then(refresh) : downloadReceipt(path))
         .catch((error) => setContent('receipt-error', `${reference}: ${describeError(error)}`));
     }
   });
 }
 
-/** @type {(path: string, reference: string) => Promise<void>} */
-async function releaseOrder(path, reference) {
-  if (confirm(`Release "${reference}"? Devices and applications can then write its documents again.`)) {
+/** @type {(path: string, question: string) => Promise<void>} */
+async function releaseOrder(path, question) {
+  if (confirm(question)) {
     await fetchJson(`${path}/release`, {});
   }
+}
+
+/** @type {(receipt: Receipt) => string} */
+function formatReleaseQuestion({id, database, reference, retained_count: retainedCount, legal_holds: holdNames}) {
+  return `Release the order ${id} ("${reference}") in ${database}? `
+    + 'Devices and applications can then write the documents that it purged again.'
+    + (retainedCount ? ` The erasure of ${formatCount(retainedCount)} of its targets is still pending: the legal hold `
+      + `${holdNames.join(', ')} still refuses their writes, and they are purged once it is released.` : '');
 }
 
 /** A plain link would lack the credentials that replace an unconfirmed session. @type {(path: string) => Promise<void>} */
@@ -156,9 +172,11 @@ function renderRow(receipt) {
 }
 
 /** @type {(receipt: Receipt, className: string, label: string) => HTMLElement} */
-function createButton({database, id, reference}, className, label) {
+function createButton(receipt, className, label) {
+  const {database, id, reference} = receipt;
   const button = createElement('button', className, label);
-  Object.assign(button.dataset, {path: `/${encodeURIComponent(database)}/_erasures/${id}`, reference});
+  Object.assign(button.dataset, {path: `/${encodeURIComponent(database)}/_erasures/${id}`, reference},
+    className === 'release' && {question: formatReleaseQuestion(receipt)});
   return button;
 }
 

@@ -9,6 +9,8 @@ const COMMAND_TIMEOUT_MILLIS = 300_000;
 const BASE_URL = location.origin + new URL('..', import.meta.url).pathname.slice(0, -1);
 /** The key in `sessionStorage` of a warning that must outlive the reload. */
 const WARNING_KEY = 'signOutWarning';
+/** A node delays its response while it waits for a peer, so a timeout does not identify the silent node. */
+export const TIMEOUT_MESSAGE = `The response of ${location.host} is late: that node or one of its peers does not answer.`;
 
 /** The Basic credentials that replace the cookie until the page is reloaded. @type {{Authorization?: string}} */
 let passwordHeaders = {};
@@ -20,15 +22,30 @@ export class ResponseError extends Error {
   /**
    * @param {number} status
    * @param {string} reason
+   * @param {boolean} isSessionEnded whether the node refused the cookie
    */
-  constructor(status, reason) {
+  constructor(status, reason, isSessionEnded) {
     super(reason);
     this.status = status;
+    this.isSessionEnded = isSessionEnded;
   }
+}
+
+/** A response that is not JSON, such as the error page of a proxy. The node may have got the request. */
+class ProxyError extends Error {}
+
+/** @type {(response: Response) => Promise<any>} */
+function readJson(response) {
+  return response.json().catch((error) => {
+    throw error instanceof SyntaxError
+      ? new ProxyError(`${location.host} answered with status ${response.status} and without JSON. Check its proxy.`)
+      : error;
+  });
 }
 
 /** @type {(path: string, options?: RequestInit) => Promise<Response>} */
 export async function fetchResponse(path, options = {}) {
+  const sentPasswordHeaders = passwordHeaders;
   const response = await fetch(BASE_URL + path, {
     cache: 'no-store',
     signal: AbortSignal.timeout(options.method ? COMMAND_TIMEOUT_MILLIS : REQUEST_TIMEOUT_MILLIS),
@@ -36,11 +53,16 @@ export async function fetchResponse(path, options = {}) {
     headers: {'X-Requested-With': 'fetch', ...passwordHeaders, ...options.headers},
   });
   if (!response.ok) {
-    const {error, reason} = await response.json();
-    if (error === 'session_unconfirmed' && !passwordHeaders.Authorization && !isSigningOut) {
+    const {error, reason} = await readJson(response);
+    if (error === 'session_unconfirmed' && !passwordHeaders.Authorization && !isSessionUnconfirmed && !isSigningOut) {
       setSessionUnconfirmed(true);
     }
-    throw new ResponseError(response.status, reason);
+    if (response.status === 401 && passwordHeaders.Authorization && sentPasswordHeaders === passwordHeaders) {
+      passwordHeaders = {};
+      setSessionUnconfirmed(true);
+      showSessionError(reason);
+    }
+    throw new ResponseError(response.status, reason, response.status === 401 && !sentPasswordHeaders.Authorization);
   }
   if (isSessionUnconfirmed && path === '/_cluster/status') {
     setSessionUnconfirmed(false);
@@ -51,14 +73,14 @@ export async function fetchResponse(path, options = {}) {
 /** Sends a POST request if there is a `body`. @type {(path: string, body?: object) => Promise<any>} */
 export async function fetchJson(path, body) {
   const options = body && {method: 'POST', headers: {'Content-Type': 'application/json'}, body: JSON.stringify(body)};
-  return (await fetchResponse(path, options)).json();
+  return readJson(await fetchResponse(path, options));
 }
 
 /** @type {(isUnconfirmed: boolean) => void} */
 function setSessionUnconfirmed(isUnconfirmed) {
   isSessionUnconfirmed = isUnconfirmed;
   document.body.dataset.session = isUnconfirmed ? 'refused' : 'active';
-  showSessionError(isUnconfirmed ? 'This node reaches no metadata leader, and cannot confirm the session. Enter the password to see its status.' : '');
+  showSessionError(isUnconfirmed ? 'This node reaches no quorum of the metadata, and cannot confirm the session. Enter the password to see which nodes are silent.' : '');
 }
 
 /** @type {(fields: FormData) => void} */
@@ -76,7 +98,10 @@ function submitCredentials(fields) {
 
 /** @type {(error: unknown) => string} */
 export function describeError(error) {
-  return error instanceof ResponseError ? error.message : `${location.host} does not answer.`;
+  if (error instanceof ResponseError || error instanceof ProxyError) {
+    return error.message;
+  }
+  return error instanceof DOMException && error.name === 'TimeoutError' ? TIMEOUT_MESSAGE : `${location.host} does not answer.`;
 }
 
 /** Shows the sign-in form or the status, and returns whether to poll the status. @type {() => Promise<boolean>} */

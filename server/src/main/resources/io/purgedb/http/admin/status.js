@@ -7,7 +7,7 @@ import {
 import {resetLatencies, updateLatencies} from './latency.js';
 import {initializeOrderForm, setDatabaseNames} from './orders.js';
 import {initializeReceipts, renderReceipts} from './receipts.js';
-import {describeError, fetchJson, fetchResponse, handleEndedSession, ResponseError, restoreSession} from './session.js';
+import {describeError, fetchJson, fetchResponse, handleEndedSession, ResponseError, restoreSession, TIMEOUT_MESSAGE} from './session.js';
 
 /**
  * @typedef {{elapsed_seconds: number | null, pending_count: number, rate: number,
@@ -197,19 +197,23 @@ async function updateCompliance() {
 
 /**
  * Runs `update` now, and again after each period while the page is visible. While it is late or
- * has failed, the elements `elementIds` are marked as stale.
+ * has failed, the elements `elementIds` are marked as stale, and their `data-staleness` elements give the reason.
  *
- * @type {(update: () => Promise<void>, elementIds: string[], periodMillis?: number) => Promise<void>}
+ * @type {(update: () => Promise<void>, elementIds: string[], periodMillis?: number, lateReason?: string) => Promise<void>}
  */
-async function startPolling(update, elementIds, periodMillis = POLL_PERIOD_MILLIS) {
+async function startPolling(update, elementIds, periodMillis = POLL_PERIOD_MILLIS, lateReason = TIMEOUT_MESSAGE) {
   /** @type {(reason: string | null) => void} */
   const setStaleness = (reason) => {
-    elementIds.forEach((id) => document.getElementById(id)?.classList.toggle('stale', reason !== null));
-    if (elementIds.includes('summary')) {
-      setContent('staleness', reason === null ? '' : `No current data. ${reason}`);
+    for (const id of elementIds) {
+      document.getElementById(id)?.classList.toggle('stale', reason !== null);
+      const reasonElement = document.querySelector(`[data-staleness="${id}"]`);
+      if (reasonElement) {
+        setContent(reasonElement.id, reason === null ? '' : `No current data. ${reason}`);
+      }
     }
   };
-  const staleTimer = setTimeout(() => setStaleness(describeError(null)), STALE_AFTER_PERIOD_COUNT * periodMillis);
+  const staleTimer = setTimeout(() => setStaleness(lateReason), STALE_AFTER_PERIOD_COUNT * periodMillis);
+  let nextLateReason = TIMEOUT_MESSAGE;
   try {
     if (document.hidden) {
       setStaleness('The page was hidden.');
@@ -218,13 +222,14 @@ async function startPolling(update, elementIds, periodMillis = POLL_PERIOD_MILLI
       setStaleness(null);
     }
   } catch (error) {
-    setStaleness(describeError(error));
-    if (error instanceof ResponseError && error.status === 401) {
+    nextLateReason = describeError(error);
+    setStaleness(nextLateReason);
+    if (error instanceof ResponseError && error.isSessionEnded) {
       handleEndedSession();
     }
   }
   clearTimeout(staleTimer);
-  setTimeout(() => startPolling(update, elementIds, periodMillis), periodMillis);
+  setTimeout(() => startPolling(update, elementIds, periodMillis, nextLateReason), periodMillis);
 }
 
 if (await restoreSession()) {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LegalHoldRules;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
@@ -125,6 +128,27 @@ class LegalHoldTest extends RestoreTestBase {
     assertThat(readRevisions("a")).isEmpty();
     cluster.network.heal();
     assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).purgedCount()).isEqualTo(1);
+  }
+
+  @SeededTest
+  void targetOfAReleasedOrderAcceptsNoWriteBeforeItsPurge(long seed) {
+    startCluster(seed);
+    Revision revision = saveDocument("a", null, MATCH);
+    placeHold("case", "a");
+    String orderId = seed % 2 == 0 ? saveIdOrder("a") : saveSelectorOrder();
+    releaseOrder(orderId);
+    assertThatThrownBy(() -> saveDocument("a", revision, "{}")).hasMessageContaining("`case`");
+
+    // The order polls the holds once a second, so the edit usually precedes its purge.
+    cluster.metadata.submit(
+        new MetadataCommand.SetDatabaseProperty(
+            cluster.getDatabase().id(), LegalHoldRules.PROPERTY_PREFIX + "case", null));
+    assertThatThrownBy(() -> saveDocument("a", revision, "{}"))
+        .matches(failure -> DatabaseException.hasStatus(failure, 409));
+    Revision created = saveDocument("a", null, "{}");
+
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(readRevisions("a")).containsExactly(created);
   }
 
   @SeededTest
