@@ -265,7 +265,7 @@ class StatusPageTest extends ThreeNodeTestBase {
     assertOrderRefused(path + "/first");
 
     previewOrder("Erase 1 document in");
-    node.sendUntilDefinite("POST", path + "/_purge", Map.of("first", List.of("*")));
+    node.sendUntilDefinite("POST", path + "/_purge", Map.of("first", "*")).expectStatus(201);
     node.sendUntilDefinite("PUT", path + "/second", Map.of("patient", 1)).expectStatus(201);
     assertOrderRefused(path + "/second");
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
+import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
@@ -116,6 +117,8 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
         decisions.add(decision);
       } else if (findings.failure != null) {
         decisions.add(decision.withError(OrderFailures.formatForReceipt(findings.failure), true));
+      } else if (differsFromPreview(entry, findings)) {
+        decisions.add(decision.withError(OrderFailures.PREVIEW_OUTDATED, true));
       } else if (matchCount + findings.matches.size() > MAX_MATCH_COUNT) {
         decisions.add(decision.withError(OrderFailures.BATCH_TOO_LARGE, true));
       } else {
@@ -128,6 +131,18 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
       }
     }
     return decisions;
+  }
+
+  /** An order that a former database has decided may have purged its targets, so it continues. */
+  private boolean differsFromPreview(Entry entry, DatabaseScan.Findings findings) {
+    String token = entry.request.previewToken();
+    return token != null
+        && entry.decision.targets().isEmpty()
+        && !token.equals(
+            OrderPlanner.computePreviewToken(
+                records.database(),
+                entry.request.databaseInstance(),
+                findings.matches.stream().map(RulePreparer.Match::id).toList()));
   }
 
   /**

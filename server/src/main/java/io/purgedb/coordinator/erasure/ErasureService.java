@@ -232,7 +232,10 @@ public final class ErasureService {
                       .requestRelease(
                           orderId, new OrderRecord.Release(user, OrderRecord.formatTime(loop)))
                       .thenCompose(_ -> scheduler.runRelease(records, orderId))
-                  : completedFuture(null);
+                  // Release 0.5.0 could lose a recorded release in a forced promotion.
+                  : order.release() == null
+                      ? completedFuture(null)
+                      : scheduler.resources.releaseRule(database, order).thenRun(() -> {});
             },
             loop)
         .thenCompose(_ -> readReceipt(database, orderId));

@@ -10,6 +10,7 @@ import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.RuleSelector;
@@ -196,13 +197,14 @@ record OrderPlanner(
             false,
             records.database().getShardCount());
     return new OrderRequest(
-        OrderRecord.createAccepted(submission, 0, 0),
-        List.of(),
-        formatRuleSelector(scope),
-        scope.maxMatchCount(),
-        BigInteger.ONE,
-        records.computeDatabaseInstance(),
-        records.database().getHolds().getVersion());
+            OrderRecord.createAccepted(submission, 0, 0),
+            List.of(),
+            formatRuleSelector(scope),
+            scope.maxMatchCount(),
+            BigInteger.ONE,
+            records.computeDatabaseInstance(),
+            records.database().getHolds().getVersion())
+        .withPreviewToken(hasLevel6() ? order.previewToken() : null);
   }
 
   /** Fails with status 400 if the scan refuses the order within the timeout of {@code scope}. */
@@ -316,6 +318,10 @@ record OrderPlanner(
     }
     return new MatchCount(
         matchCount, results.stream().flatMap(result -> result.matches().stream()).toList());
+  }
+
+  private boolean hasLevel6() {
+    return records.queries().getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
   }
 
   private @Nullable HashedPartition hashPartition(ErasureService.Scope scope) {

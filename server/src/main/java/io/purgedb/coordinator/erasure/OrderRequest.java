@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param holdVersion that of the legal holds which preceded the order; null before 0.5.0
  * @param sparesMatches true if the order only stores a released rule, which never applies to the
  *     documents that match it now; null otherwise. It needs feature level 6
+ * @param previewToken if not null, the order is cancelled unless its matches have this token. It
+ *     needs feature level 6
  */
 record OrderRequest(
     OrderRecord order,
@@ -32,7 +34,8 @@ record OrderRequest(
     @Nullable BigInteger targetProduct,
     @Nullable String databaseInstance,
     @Nullable Long holdVersion,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean sparesMatches) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean sparesMatches,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previewToken) {
   OrderRequest(
       OrderRecord order,
       List<Target> targets,
@@ -49,6 +52,7 @@ record OrderRequest(
         targetProduct,
         databaseInstance,
         holdVersion,
+        null,
         null);
   }
 
@@ -61,7 +65,21 @@ record OrderRequest(
         targetProduct,
         databaseInstance,
         holdVersion,
-        true);
+        true,
+        previewToken);
+  }
+
+  OrderRequest withPreviewToken(@Nullable String token) {
+    return new OrderRequest(
+        order,
+        targets,
+        selector,
+        maxMatchCount,
+        targetProduct,
+        databaseInstance,
+        holdVersion,
+        sparesMatches,
+        token);
   }
 
   boolean purgesMatches() {
@@ -111,7 +129,8 @@ record OrderRequest(
         targetProduct,
         databaseInstance,
         holdVersion,
-        sparesMatches);
+        sparesMatches,
+        previewToken);
   }
 
   /** The order must have a selector. */
