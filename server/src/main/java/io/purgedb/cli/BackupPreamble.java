@@ -4,6 +4,7 @@ import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
 import io.purgedb.cli.BackupFile.FrameType;
 import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.backup.ScannedRules;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Covers;
@@ -20,7 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The header, erasure records and rules, which a backup reads before its other states. */
-record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Rule> selectorRules) {
+record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, ScannedRules rules) {
   /** Unless {@code isBackup}, the frames are those of a registry export, and hold no content. */
   static BackupPreamble writeFrames(
       DatabaseScanner scanner, BackupFile.Writer writer, boolean isBackup, Progress progress)
@@ -71,14 +72,14 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Ru
         state.key(), state.id(), state.leaves(), covers, state.version(), state.stemVersion());
   }
 
-  private static Set<Rule> writeRules(
+  private static ScannedRules writeRules(
       DatabaseScanner scanner, BackupFile.Writer writer, Set<RuleId> orderIds, boolean isBackup)
       throws IOException, InterruptedException {
-    Set<Rule> writtenRules = ConcurrentHashMap.newKeySet();
+    ScannedRules writtenRules = new ScannedRules();
     scanner.scanStates(
         StateScan.Scope.RULES,
         (shardIndex, records) -> {
-          RuleBatch batch = RuleBatch.selectRules(shardIndex, records, writtenRules);
+          RuleBatch batch = writtenRules.selectRules(shardIndex, records);
           List<Rule> rules =
               batch.rules().stream()
                   .filter(rule -> orderIds.contains(rule.id()))
@@ -86,7 +87,7 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Set<Ru
                   .toList();
           RuleBatch written = new RuleBatch(shardIndex, rules);
           writer.writeFrame(FrameType.RULES, encodeBody(RuleBatch.CODEC, written));
-          writtenRules.addAll(written.listSelectorRules());
+          writtenRules.addBatch(written);
         });
     return writtenRules;
   }

@@ -78,7 +78,8 @@ final class BackupUploader {
                         split.convertStates(states), StateScan.Scope.REGISTRY_AND_HIDDEN);
                 progress.addCount(states.size());
                 if (frame.type() == BackupFile.FrameType.RULES) {
-                  for (RuleBatch batch : decodeBody(RuleBatch.CODEC, payload).splitBatch(split)) {
+                  for (RuleBatch batch :
+                      decodeBody(RuleBatch.CODEC, payload).splitFileBatch(split)) {
                     pool.submitTask(
                         () -> restore.sendRequest("rules", encodeBody(RuleBatch.CODEC, batch)));
                   }

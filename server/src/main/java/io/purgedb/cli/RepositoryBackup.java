@@ -153,14 +153,11 @@ final class RepositoryBackup {
         BackupPreamble.writeFrames(scanner, writer, true, new Progress("Erasure records written"));
     writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
     BackupProtocol.Header header = preamble.header();
-    // A plain selector belongs to an order that is limited to the leaves of its time.
-    List<Rule> rules =
-        preamble.selectorRules().stream()
-            .filter(rule -> !(rule.selector() instanceof RuleSelector.Plain))
-            .toList();
-    long ruleDigest = new RuleSet(header.hashKey(), rules).getRuleDigest();
+    long ruleDigest = createRuleSet(preamble.rules().listRules()).getRuleDigest();
+    // A full backup may end versions that the database has lost, and has never tested.
     boolean testsRules =
-        !rules.isEmpty() && (plan.testsAllVersions() || ruleDigest != previous.ruleDigest());
+        ruleDigest != 0
+            && (isFull || plan.testsAllVersions() || ruleDigest != previous.ruleDigest());
     List<ShardUpdate.Result> results =
         mapShards(
             header.shardCount(),
@@ -169,7 +166,7 @@ final class RepositoryBackup {
                     index,
                     tables.isEmpty() ? null : tables.get(index),
                     plan,
-                    testsRules ? new RuleSet(header.hashKey(), rules) : null));
+                    testsRules ? createRuleSet(preamble.rules().listRules(index)) : null));
     results.forEach(result -> packNames.addAll(result.packNames()));
     List<Manifest.Backup> backups = new ArrayList<>(keptBackups);
     backups.add(
@@ -198,6 +195,13 @@ final class RepositoryBackup {
         results.stream().map(ShardUpdate.Result::shard).toList(),
         new Manifest.Status(
             source.clusterId(), source.linkId(), purgedThrough.getEpochSecond(), isUnresolved));
+  }
+
+  /** A plain selector belongs to an order that is limited to the leaves of its time. */
+  private RuleSet createRuleSet(List<Rule> rules) {
+    return new RuleSet(
+        scanner.getHeader().hashKey(),
+        rules.stream().filter(rule -> !(rule.selector() instanceof RuleSelector.Plain)).toList());
   }
 
   /** A purge of a user's winning leaf deletes the user, in every backup as in a restore. */

@@ -90,10 +90,12 @@ final class RepositoryBackupCommand implements Callable<Integer> {
           new RepositoryRegistration(
               client, database, options.formatAbsoluteLocation(), repository.getId());
       RepositoryRoutes.Listing source = registration.readListing();
+      // An accepted loss removes documents without a change, so only a full backup omits them.
       String sourceId =
           Retries.callWithRetries(() -> client.getJson("/")).required("uuid").asString()
               + "/"
-              + scanner.getHeader().databaseId();
+              + scanner.getHeader().databaseId()
+              + (source.lossMarker() == null ? "" : "/" + source.lossMarker());
       Manifest previous = repository.getManifest();
       if (previous.backups().isEmpty()) {
         registration.saveEntry(scanner.getHeader().time());

@@ -14,9 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -104,18 +102,9 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
         }
       }
     }
-    Map<String, String> properties = new TreeMap<>(header.properties());
-    properties.put(
+    return header.withProperty(
         RepositoryProperties.formatName(location, repository.getId()),
         Long.toString(purgedThrough.getEpochSecond()));
-    return new BackupProtocol.Header(
-        header.databaseId(),
-        header.name(),
-        header.time(),
-        header.hashKey(),
-        header.shardCount(),
-        header.revsLimit(),
-        properties);
   }
 
   private Predicate<byte[]> createIdFilter(BackupProtocol.Header header) {

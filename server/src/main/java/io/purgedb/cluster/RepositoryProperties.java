@@ -80,10 +80,4 @@ public final class RepositoryProperties {
             });
     return entries;
   }
-
-  static Map<String, String> selectProperties(DatabaseInfo database) {
-    Map<String, String> properties = new TreeMap<>(database.properties());
-    properties.keySet().removeIf(name -> !name.startsWith(PREFIX));
-    return properties;
-  }
 }

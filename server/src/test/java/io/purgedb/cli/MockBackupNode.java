@@ -54,6 +54,7 @@ final class MockBackupNode implements AutoCloseable {
 
   volatile String name = "patients";
   volatile String clusterId = "production";
+  volatile Integer lossMarker;
   volatile int revsLimit = 1000;
 
   /** Runs before each request, with the last segment of its path or the scope of its scan. */
@@ -87,6 +88,11 @@ final class MockBackupNode implements AutoCloseable {
   synchronized void putState(Document state) {
     states.put(state.key(), state);
     sequences.put(state.key(), ++sequence);
+  }
+
+  /** Removes the document without a change, as the loss of two disks does. */
+  synchronized void loseDocument(String id) {
+    states.remove(getState(id).key());
   }
 
   /** Updates the winner, with {@code text} as the body's value and as an attachment. */
@@ -210,7 +216,9 @@ final class MockBackupNode implements AutoCloseable {
                   1, name, Instant.ofEpochSecond(++epochSecond), HASH_KEY, 1, revsLimit, Map.of()));
       case "chunk" -> readChunk(decodeBody(BackupProtocol.CHUNK_ADDRESS, body));
       case "repository" ->
-          "{\"cluster_id\":\"%s\",\"repositories\":[]}".formatted(clusterId).getBytes(UTF_8);
+          "{\"cluster_id\":\"%s\",\"loss_marker\":%s,\"repositories\":[]}"
+              .formatted(clusterId, lossMarker)
+              .getBytes(UTF_8);
       default ->
           "{\"number\":1,\"uuid\":\"%s\",\"vendor\":{\"version\":\"unpackaged\"}}"
               .formatted(clusterId)

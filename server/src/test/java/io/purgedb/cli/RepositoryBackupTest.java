@@ -275,6 +275,21 @@ final class RepositoryBackupTest extends RepositoryTestBase {
     assertThat(restoreState(1, "nurse").leaves()).singleElement().matches(Leaf::isDeleted);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ruleReachesTheVersionOfALostDocument(boolean hasMarker) throws Exception {
+    node.saveDocument("lost", "match");
+    runBackup();
+    node.loseDocument("lost");
+    node.addRule("match");
+    node.lossMarker = hasMarker ? 1 : null;
+
+    runBackup();
+    runBackup(command -> command.isFull = !hasMarker);
+
+    assertThat(readVersions(null)).isEmpty();
+  }
+
   @Test
   void verifyReadsThePreamble() throws Exception {
     runBackup();

@@ -10,17 +10,15 @@ import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.rule.IncomingRevision;
-import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
-import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Copies covers, rules and erasure records from one database to another with the same hash key.
@@ -47,8 +45,8 @@ final class RegistryTransfer {
     return reader
         .scanSources(
             sources, scope, (_, states) -> writer.storeStates(target, states).thenApply(_ -> true))
-        .thenCompose(_ -> visitRules(sources, batch -> writer.storeRules(target, batch)))
-        .thenApply(rules -> new RuleSet(target.hashKey(), rules));
+        .thenCompose(_ -> copyRules(sources, target))
+        .thenApply(rules -> new RuleSet(target.hashKey(), rules.listRules()));
   }
 
   /**
@@ -93,14 +91,15 @@ final class RegistryTransfer {
       DatabaseInfo replaced, DatabaseInfo staging, long ruleDigest, boolean dropsAmbiguous) {
     List<StateReader.Source> sources = StateReader.listShards(replaced);
     return visitRules(sources, CompletableFuture::completedFuture)
-        .thenApply(rules -> new RuleSet(staging.hashKey(), rules))
         .thenCompose(
-            rules ->
-                (rules.getRuleDigest() == ruleDigest
-                        ? completedFuture(true)
-                        : purgeViolations(staging, rules))
-                    .thenCompose(_ -> markDiscardedHistory(sources, rules, staging)))
-        .thenCompose(_ -> visitRules(sources, batch -> writer.storeRules(staging, batch)))
+            scanned -> {
+              RuleSet rules = new RuleSet(staging.hashKey(), scanned.listRules());
+              return (rules.getRuleDigest() == ruleDigest
+                      ? completedFuture(true)
+                      : purgeViolations(staging, replaced, scanned))
+                  .thenCompose(_ -> markDiscardedHistory(sources, rules, staging));
+            })
+        .thenCompose(_ -> copyRules(sources, staging))
         .thenCompose(
             _ ->
                 reader.scanSources(
@@ -155,9 +154,31 @@ final class RegistryTransfer {
     return writer.storeStates(staging, ended.equals(merged) ? List.of() : List.of(ended));
   }
 
-  private CompletableFuture<Boolean> purgeViolations(DatabaseInfo staging, RuleSet rules) {
+  private CompletableFuture<?> purgeViolations(
+      DatabaseInfo staging, DatabaseInfo replaced, ScannedRules scanned) {
+    return Futures.runInSequence(
+        StateReader.listShards(staging).stream()
+            .collect(
+                Collectors.groupingBy(
+                    shard ->
+                        scanned.listRules(
+                            shard.shardIndex()
+                                * replaced.getShardCount()
+                                / staging.getShardCount()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .entrySet()
+            .stream()
+            .toList(),
+        group ->
+            purgeViolations(
+                staging, group.getValue(), new RuleSet(staging.hashKey(), group.getKey())));
+  }
+
+  private CompletableFuture<Boolean> purgeViolations(
+      DatabaseInfo staging, List<StateReader.Source> shards, RuleSet rules) {
     return reader.scanSources(
-        StateReader.listShards(staging),
+        shards,
         StateScan.Scope.ALL,
         (_, states) -> {
           List<Document> purged =
@@ -173,21 +194,32 @@ final class RegistryTransfer {
         });
   }
 
-  /** Returns the visited rules that have a selector. */
-  private CompletableFuture<List<Rule>> visitRules(
+  private CompletableFuture<ScannedRules> copyRules(
+      List<StateReader.Source> sources, DatabaseInfo target) {
+    return visitRules(
+            sources,
+            batch ->
+                batch.rules().isEmpty()
+                    ? completedFuture(null)
+                    : writer.storeShardRules(target, batch, RestoreProtocol.Mode.STORE_ALL))
+        .thenCompose(
+            rules ->
+                rules.listRules().isEmpty()
+                    ? completedFuture(rules)
+                    : new RuleGaps(reader, writer).fillGaps(target).thenApply(_ -> rules));
+  }
+
+  private CompletableFuture<ScannedRules> visitRules(
       List<StateReader.Source> sources, Function<RuleBatch, CompletableFuture<?>> visitor) {
-    Set<Rule> selectorRules = Collections.synchronizedSet(new LinkedHashSet<>());
+    ScannedRules rules = new ScannedRules();
     return reader
         .scanSources(
             sources,
             StateScan.Scope.RULES,
             (shardIndex, records) -> {
-              RuleBatch batch = RuleBatch.selectRules(shardIndex, records, selectorRules);
-              return visitor
-                  .apply(batch)
-                  .thenRun(() -> selectorRules.addAll(batch.listSelectorRules()))
-                  .thenApply(_ -> true);
+              RuleBatch batch = rules.selectRules(shardIndex, records);
+              return visitor.apply(batch).thenRun(() -> rules.addBatch(batch)).thenApply(_ -> true);
             })
-        .thenApply(_ -> List.copyOf(selectorRules));
+        .thenApply(_ -> rules);
   }
 }

@@ -15,6 +15,7 @@ import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.replication.quorum.RestoreInput;
@@ -176,14 +177,18 @@ public final class RestoreService {
         || !batch.rules().stream().allMatch(RuleBatch::isTransferable)) {
       throw DatabaseException.createBadRequest("A rule has an invalid shard index or phase.");
     }
-    return writer.storeRules(staging, batch);
+    // A node of release 0.5.0 may finish the registry, and would not fill the gaps.
+    return metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
+        ? writer.storeShardRules(staging, batch, RestoreProtocol.Mode.STORE_ALL)
+        : writer.storeRules(staging, batch);
   }
 
   public CompletableFuture<?> finishRegistryUpload(DatabaseInfo staging) {
     Staging state = checkPhase(staging, phase -> phase != RestorePhase.MERGING_REGISTRY);
     return state.phase() != RestorePhase.RECEIVING_REGISTRY
         ? completedFuture(null)
-        : RuleGapSearch.fillGaps(context, staging)
+        : new RuleGaps(context.reader(), writer)
+            .fillGaps(staging)
             .thenCompose(
                 _ ->
                     advancePhase(

@@ -9,12 +9,15 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.transport.Codec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
- * Rules of one shard on their way to another database. One with a selector for all partitions is
- * stored in every shard, because its order may have been applied to only some.
+ * Rules of one shard on their way to another database. There {@link RuleGaps} copies each selector
+ * to the other shards of its rule.
  */
 public record RuleBatch(int shardIndex, List<Rule> rules) {
   /** Backup files hold this form. */
@@ -47,6 +50,14 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
     return rule.phase() == RulePhase.ENFORCED || rule.phase() == RulePhase.RELEASED;
   }
 
+  /**
+   * Such a shard may have admitted matches without an exemption, so it must never get the selector
+   * from another one.
+   */
+  static boolean isReleasedWithoutSelector(Rule rule) {
+    return rule.phase() == RulePhase.RELEASED && rule.selector() instanceof RuleSelector.None;
+  }
+
   /** A plain selector would drop the matches that its database admits once it has erased it. */
   public static Rule erasePlainSelector(Rule rule) {
     return rule.selector() instanceof RuleSelector.Plain
@@ -65,6 +76,34 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
                         child,
                         rules.stream().map(rule -> convertRule(rule, split, child)).toList()))
             .toList();
+  }
+
+  /**
+   * As {@link #splitBatch}, with the deferred targets that a selector rule has in other shards. A
+   * file omits the equal rules of those shards.
+   */
+  public List<RuleBatch> splitFileBatch(ShardSplit split) {
+    List<RuleBatch> batches = new ArrayList<>(splitBatch(split));
+    for (Rule rule : split.isIdentity() ? List.<Rule>of() : listSelectorRules()) {
+      Rule targets = new Rule(rule.id(), RulePhase.ENFORCED, new RuleSelector.None());
+      rule.deferredTargets().keys().stream()
+          .filter(key -> key.getShardIndex(split.shardCount()) != shardIndex)
+          .flatMap(key -> split.listNewKeys(key).stream())
+          .collect(
+              Collectors.groupingBy(
+                  key -> key.getShardIndex(split.newShardCount()),
+                  TreeMap::new,
+                  Collectors.toList()))
+          .forEach(
+              (child, keys) ->
+                  batches.add(
+                      new RuleBatch(
+                          child,
+                          List.of(
+                              targets.withDeferredTargets(
+                                  DeferredTargets.fromKeys(keys.stream()))))));
+    }
+    return batches;
   }
 
   private static Rule convertRule(Rule rule, ShardSplit split, int childIndex) {

@@ -2,15 +2,15 @@ package io.purgedb.coordinator.erasure;
 
 import io.purgedb.model.Document;
 import io.purgedb.rule.Rule;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * The shards that should have the selector of a partition's rule, and lack it. Release 0.5.0 kept
- * such a rule in only some children of a split shard.
+ * The shards that should have the selector of a rule, and lack it.
  *
  * @param rule the merge of the rule's states in all shards
  */
-public record RuleGap(Rule rule, List<Integer> shardIndexes) {
+public record RuleGap(Rule rule, BitSet shardIndexes) {
   /**
    * Returns the shards that store the rule of the order of {@code receipt}, if a split has made
    * them more than the one shard of its partition. Otherwise the list is empty.

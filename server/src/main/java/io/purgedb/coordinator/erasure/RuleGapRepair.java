@@ -118,7 +118,7 @@ record RuleGapRepair(OrderScheduler scheduler, OrderRecords records, RuleGap gap
 
   private List<ShardId> listShards() {
     return gap.shardIndexes().stream()
-        .map(index -> new ShardId(records.database().id(), index))
+        .mapToObj(index -> new ShardId(records.database().id(), index))
         .toList();
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
@@ -33,8 +34,13 @@ public final class RepositoryRoutes {
    * The identity of a database's cluster, and the repositories that it lists.
    *
    * @param linkId the same for a primary and its standby, or null without a link
+   * @param lossMarker see {@link AcceptedLosses#getMarker}
    */
-  public record Listing(String clusterId, @Nullable String linkId, List<Repository> repositories) {}
+  public record Listing(
+      String clusterId,
+      @Nullable String linkId,
+      @Nullable String lossMarker,
+      List<Repository> repositories) {}
 
   private static final String PATH = "/{db}/_backup/repository";
   private static final int MAX_LOCATION_BYTES = 512;
@@ -76,6 +82,7 @@ public final class RepositoryRoutes {
                       database.getState() instanceof DatabaseState.Linked link
                           ? link.linkId()
                           : null,
+                      AcceptedLosses.getMarker(database),
                       RepositoryProperties.listRepositories(database));
               return Response.serializeJson(200, AdminJson.MAPPER.valueToTree(listing));
             });

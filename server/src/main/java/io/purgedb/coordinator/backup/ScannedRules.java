@@ -1,0 +1,44 @@
+package io.purgedb.coordinator.backup;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.RuleId;
+import io.purgedb.rule.Rule;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The selector rules that a scan has passed on, and the shards that they spare. Thread-safe. */
+public final class ScannedRules {
+  private final Set<Rule> selectorRules = new LinkedHashSet<>();
+  private final Map<Integer, Set<RuleId>> sparedIdsByShard = new HashMap<>();
+
+  /** Returns the rules among {@code records} that the receiver still needs. */
+  public synchronized RuleBatch selectRules(int shardIndex, List<Document> records) {
+    return RuleBatch.selectRules(shardIndex, records, selectorRules);
+  }
+
+  /** Call it once the receiver has {@code batch}. */
+  public synchronized void addBatch(RuleBatch batch) {
+    selectorRules.addAll(batch.listSelectorRules());
+    batch.rules().stream()
+        .filter(RuleBatch::isReleasedWithoutSelector)
+        .forEach(
+            rule ->
+                sparedIdsByShard
+                    .computeIfAbsent(batch.shardIndex(), _ -> new HashSet<>())
+                    .add(rule.id()));
+  }
+
+  public synchronized List<Rule> listRules() {
+    return List.copyOf(selectorRules);
+  }
+
+  /** Returns the rules that apply to the documents of one shard. */
+  public synchronized List<Rule> listRules(int shardIndex) {
+    Set<RuleId> sparedIds = sparedIdsByShard.getOrDefault(shardIndex, Set.of());
+    return selectorRules.stream().filter(rule -> !sparedIds.contains(rule.id())).toList();
+  }
+}
