@@ -8,8 +8,10 @@
 
 **Fix.** `Scrubber` reads each store's registry files and log in the background. It reports a damaged record as compaction does, so the copy fetches it from a peer.
 
-**Limits.** A disk that is lost before the next pass reaches the damage is still a second loss, and the shard refuses service. A restart begins a new pass.
+**Limits.** A disk that is lost before the next pass reaches the damage is still a second loss, and the shard refuses service. 
 An I/O error is only logged and ends the pass over the log, because a halt would recur after each start.
+
+**Restarts.** In 0.5.0 each restart began a new pass, so a node that restarted often never read the end of its log. The scrubber now saves its position every 8 MiB in a store attribute, which 0.5.0 ignores. `ScrubberTest` shows it.
 
 **Cost** (reasoned, not measured). Each worker reads about 512 KiB/s through the page cache, so a pass over 8 GB takes 4 to 5 hours. A copy that finds damage needs both peers
 to recover, which now also happens without a client's read.

@@ -36,3 +36,23 @@ Waiting for a retry: the waiting loads would be unbounded.
 **Cost.** A transient error in single blocks that hits the same record on all its copies at once now discards it, as bit errors there would.
 
 **Tests.** `UnreadableSectorTest` and `DiskFaultTest.unreadableSectorIsRepairedFromThePeers`, on a simulated disk. No real device error was injected.
+
+## A transient error on all copies
+
+The conditions above rest on what a copy last heard, so three copies could each discard the same record.
+
+**Fix.** A copy forgets the record only in memory, and its store suspends commits. `DiscardGuard` then asks both peers with the existing request for their incarnation, whose answer follows their own commits and names a loss.
+Of two copies that fail together, at least one therefore gets no confirmation. After 30 s it stops the node, and its files are unchanged.
+The eraser no longer clears an unreadable block, which destroyed the neighbors of a purged record. It reports damage, and compaction removes the block under the same guard.
+
+| Rejected | Reason |
+|---|---|
+| Fetch the record before forgetting it | An unreadable header hides which keys are affected, and the eraser and registry files would each need their own path |
+| Fail the read, ask, and repeat the task | The eraser's tasks are not repeatable |
+| The same guard during a start | Recovery zeroes the tail and erases header files before the network runs. Two nodes with real bad sectors would also wait for each other, without a way to `accept-loss` |
+
+**Still open.** A start discards what it cannot read without asking (`BadBlockTest.expectedFailureStartKeepsARecordWhoseReadFailsTransiently`).
+
+**Cost.** The worker commits nothing for one round trip, or for up to 30 s. Two nodes that meet bad sectors within that round trip both stop.
+
+**Tests.** `TransientReadErrorTest` and `BadBlockTest.eraserDiscardsNoNeighborBeforeThePeersPermitIt`.

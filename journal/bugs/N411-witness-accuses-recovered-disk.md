@@ -14,3 +14,10 @@ Storing it at the end of the recovery would work too, but needs a hook in the co
 
 **Tests.** `RollbackWitnessTest.restartRightAfterARecoveryIsNoSecondLoss`, and `shardSurvivesTwoSuccessiveDiskLosses` as its control.
 The first version of the test crashed the node before the recovery's commit, which is a loss of two disks at once, and so failed with the fix too. With 20 ms for that commit, it fails in 8 of 8 seeds without the fix.
+
+## The late witness
+
+**Fix.** A copy that recovers before its store is complete saves that it covers every counter below the applied metadata version. It waits for the registration of its directory, which raises that version above the former directory's.
+Sparing a copy for as long as the store's continuity lasts was rejected: witnesses must also accuse a former machine whose marker is current.
+
+**Cost.** One small record for each such copy. **Test.** `RollbackWitnessTest.witnessThatReturnsAfterARestartDoesNotAccuseARecoveredCopy`.

@@ -11,3 +11,10 @@ The shard answers 503 until `accept-loss`, although the target never voted, and 
 A durable record of the handover's start was rejected: data from before it would look like an unstarted handover. Without it, a source that restarts after the cut-over proves nothing, and the loss stands.
 
 **Tests.** `MoveTest.diskLossJustBeforeTheCutOverIsNoLossOfTheTarget`, and `lossOfTheTargetAndAPeerAfterTheCutOverRefusesService` as its control.
+
+## A source that restarts
+
+**Fix.** From feature level 6, the source stores that its handover is *unstarted*, and clears that before it answers a pull. Older data lacks the flag, and so proves nothing. Below that level, 0.5.0 could answer a pull and leave the flag.
+A source whose machine reboots still proves nothing, because its directory may be a snapshot from before a pull.
+
+**Test.** `MoveTest.restartedSourceStillProvesThatTheEmptiedTargetNeverVoted`.

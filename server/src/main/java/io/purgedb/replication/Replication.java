@@ -43,6 +43,7 @@ import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.replication.sync.CheckpointExpiry;
 import io.purgedb.replication.sync.ConfirmationReplica;
 import io.purgedb.replication.sync.CopyRecovery;
+import io.purgedb.replication.sync.DiscardGuard;
 import io.purgedb.replication.sync.MoveDriver;
 import io.purgedb.replication.sync.NoticePoller;
 import io.purgedb.replication.sync.NoticeSource;
@@ -164,6 +165,7 @@ public final class Replication implements ChangeCursors {
             loop.scheduleRepeatedly(ChunkMaintenance.PERIOD_NANOS, chunkMaintenance::checkCopies));
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
+    store.setDiscardGuard(new DiscardGuard(context, copies)::awaitIntactPeers);
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
     loop.scheduleRepeatedly(periodNanos, this::updateFences);
   }

@@ -30,7 +30,7 @@ final class SimulatedFileHandle implements FileHandle {
     if (!isInFile(target, offset)) {
       throw new EOFException(target.remaining() + " bytes at " + offset + " exceed " + path);
     }
-    if (!file.isReadable((int) offset, target.remaining())) {
+    if (!isReadableThroughCache((int) offset, target.remaining())) {
       throw new IOException("injected read error at offset " + offset + " of " + path);
     }
     disk.readBytes += target.remaining();
@@ -43,12 +43,34 @@ final class SimulatedFileHandle implements FileHandle {
     if (isClosed
         || !isInFile(target, offset)
         || disk.random.nextDouble() < disk.cacheMissRate
-        || !file.isReadable((int) offset, length)) {
+        || !isReadableThroughCache((int) offset, length)) {
       return false;
     }
     disk.readBytes += target.remaining();
     file.read(target, (int) offset);
     return true;
+  }
+
+  @Override
+  public boolean tryReadUncached(byte[] bytes, long offset) throws IOException {
+    checkOpen();
+    ByteBuffer target = ByteBuffer.wrap(bytes);
+    if (!isInFile(target, offset)) {
+      throw new EOFException(bytes.length + " bytes at " + offset + " exceed " + path);
+    }
+    if (!file.isReadable((int) (offset - offset % BLOCK_BYTES), BLOCK_BYTES)) {
+      return false;
+    }
+    file.read(target, (int) offset);
+    return true;
+  }
+
+  @Override
+  public void clearBlock(long offset) throws IOException {
+    checkOpen();
+    disk.beginMutation();
+    int lengthBytes = Math.clamp(file.getSize() - offset, 0, BLOCK_BYTES);
+    file.write(ByteBuffer.allocate(lengthBytes), (int) offset, lengthBytes);
   }
 
   @Override
@@ -126,6 +148,13 @@ final class SimulatedFileHandle implements FileHandle {
       file.failSync(disk.random, startOffset, endOffset);
       throw failure;
     }
+  }
+
+  private boolean isReadableThroughCache(int offset, int lengthBytes) {
+    int startOffset = offset - offset % disk.folioBytes;
+    return file.isReadable(
+        startOffset,
+        Math.ceilDiv(offset + lengthBytes, disk.folioBytes) * disk.folioBytes - startOffset);
   }
 
   private boolean isInFile(ByteBuffer target, long offset) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.purgedb.runtime.io.DescriptorLimitException;
+import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
@@ -83,6 +84,8 @@ public final class SimulatedFileSystem implements FileSystem {
   private long fileId = 1;
 
   int pageBytes = 1;
+  int folioBytes = 1;
+  private boolean isDirectoryFull;
 
   public SimulatedFileSystem(RandomGenerator random) {
     this.random = random;
@@ -244,6 +247,21 @@ public final class SimulatedFileSystem implements FileSystem {
     this.pageBytes = pageBytes;
   }
 
+  /** Makes a cached read fail if its aligned range of {@code folioBytes} has an unreadable byte. */
+  public void setFolioBytes(int folioBytes) {
+    this.folioBytes = folioBytes;
+  }
+
+  /** Makes renames fail for lack of space for the new name, until a file is deleted. */
+  public void fillDirectories() {
+    isDirectoryFull = true;
+  }
+
+  /** Ends the errors of {@link #injectReadError}, as if they were transient. */
+  public void clearReadErrors() {
+    tree.forEachFile((_, file) -> file.unreadableOffsets.clear());
+  }
+
   /** Makes each read of the byte at {@code offset} fail until that byte is written. */
   public void injectReadError(Path path, int offset) {
     ((FileInode) requireNonNull(tree.find(path))).unreadableOffsets.set(offset);
@@ -333,6 +351,9 @@ public final class SimulatedFileSystem implements FileSystem {
   @Override
   public void rename(Path source, Path target) throws IOException {
     beginMutation();
+    if (isDirectoryFull) {
+      throw new DiskFullException(target);
+    }
     reportRelease(target);
     tree.rename(source, target);
   }
@@ -347,6 +368,7 @@ public final class SimulatedFileSystem implements FileSystem {
     if (inode != null) {
       reportRelease(path);
       tree.setEntry(path, null);
+      isDirectoryFull = false;
     }
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * never lowers the number of copies that hold a saved change.
  *
  * <p>The durable fields are one attribute of the {@link ShardStore}: the kind's initial, the copy
- * index, the provisional incarnation and the {@link #sourceLink}.
+ * index, the provisional incarnation and the {@link #sourceLink}. From feature level 6, an outgoing
+ * copy that has served no pull adds one byte.
  */
 public final class CopyRole {
   public enum Kind {
@@ -65,8 +66,11 @@ public final class CopyRole {
   private boolean hasSource;
   private boolean hasTarget;
 
-  /** Whether this process made the copy outgoing, and has served no pull since. */
+  /** Whether the copy has served no pull since it became outgoing. */
   private boolean isHandoverUnstarted;
+
+  /** Release 0.5.0 would serve a pull without clearing the stored flag. */
+  private boolean storesHandoverState;
 
   CopyRole(ShardCopy copy, int copyIndex, long nowNanos) {
     this.copy = copy;
@@ -79,6 +83,8 @@ public final class CopyRole {
       kind = readKind(saved);
       provisionalIncarnation = buffer.skipBytes(2).readInt();
       sourceLink.read(buffer);
+      isHandoverUnstarted = buffer.isReadable();
+      storesHandoverState = isHandoverUnstarted;
     }
     assignment = new Assignment(kind, copyIndex, 0, null, false);
   }
@@ -140,9 +146,12 @@ public final class CopyRole {
     return isHandoverUnstarted && !copy.isRecovering();
   }
 
-  /** Call it before a pull is answered. */
+  /** Call it before the sync that precedes the answer to a pull. */
   public void recordPull() {
-    isHandoverUnstarted = false;
+    if (isHandoverUnstarted) {
+      isHandoverUnstarted = false;
+      saveState();
+    }
   }
 
   /** Returns the link through which {@code nodeId} may pull, or null. */
@@ -160,7 +169,8 @@ public final class CopyRole {
   }
 
   /** Applies the metadata. {@code nodeIds} is the shard's placement. */
-  void assign(Assignment next, List<Integer> nodeIds, int localNodeId) {
+  void assign(Assignment next, List<Integer> nodeIds, int localNodeId, boolean hasLevel6) {
+    storesHandoverState |= hasLevel6;
     Assignment previous = assignment;
     assignment = next;
     Move move = next.move();
@@ -246,6 +256,9 @@ public final class CopyRole {
   private void saveState() {
     ByteBuf buffer = Unpooled.buffer().writeByte(getKind().name().charAt(0));
     sourceLink.write(buffer.writeByte(assignment.copyIndex()).writeInt(provisionalIncarnation));
+    if (isHandoverUnstarted && storesHandoverState) {
+      buffer.writeBoolean(true);
+    }
     copy.store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
   }
 

@@ -10,6 +10,7 @@ import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.migration.LegacyStorePosition;
 import io.purgedb.rule.RuleIndex;
@@ -319,6 +320,11 @@ public final class LocalCopies {
         if (assignment != null) {
           copy =
               openCopy(database, shard, assignment, lossProofId, hasOtherStore, otherStoreVersion);
+          copy.role.assign(
+              assignment,
+              nodeIds,
+              rpc.getLocalNodeId(),
+              metadata.hasFeatureLevel(FeatureLevels.LEVEL_6));
           nextCopies.put(shard, copy);
         }
         ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
@@ -552,7 +558,7 @@ public final class LocalCopies {
     copy.revsLimit = database.revsLimit();
     copy.holds = database.getHolds();
     copy.holdsUsers = database.name().equals(DatabaseInfo.USER_DATABASE_NAME);
-    copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
+
     return copy;
   }
 

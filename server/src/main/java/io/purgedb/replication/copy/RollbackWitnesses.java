@@ -11,8 +11,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +61,9 @@ public final class RollbackWitnesses {
   private static final Logger LOGGER = LoggerFactory.getLogger(RollbackWitnesses.class);
   private static final String COUNTER_ATTRIBUTE = "witness_counter";
 
-  /** Of a copy: the highest witnessed counter for which its loss was recorded. */
+  /**
+   * Of a copy: the highest counter for which its loss was recorded, or that its recovery covers.
+   */
   private static final String PROOF_ATTRIBUTE = "witness_proof";
 
   private static final long NO_ANSWER = -1;
@@ -90,6 +95,12 @@ public final class RollbackWitnesses {
   private final Map<Integer, Witness> remoteWitnessesByNodeId = new HashMap<>();
 
   private final Map<ShardId, Integer> incarnationsAtStart = new HashMap<>();
+
+  /**
+   * The copies that were recovering at the start, until {@link #recordRecoveries} saves the end.
+   */
+  private final Set<ShardId> recoveringShards = new LinkedHashSet<>();
+
   private final long counterAtStart;
   private @Nullable WitnessDirectory directory;
   private long counter;
@@ -159,6 +170,11 @@ public final class RollbackWitnesses {
           .filter(copy -> !copy.isRecovering())
           .forEach(
               copy -> incarnationsAtStart.put(copy.getShard(), copy.getHighestOwnIncarnation()));
+    }
+    if (!wasStoreComplete) {
+      copies.activity.listBusyCopies().stream()
+          .filter(ShardCopy::isRecovering)
+          .forEach(copy -> recoveringShards.add(copy.getShard()));
     }
     updateWitnesses();
     recordLosses();
@@ -235,6 +251,7 @@ public final class RollbackWitnesses {
       lastChangeCount = changeCount;
     }
     recordLosses();
+    recordRecoveries();
     incrementIfRequested();
     callOutdatedWitnesses();
   }
@@ -374,12 +391,9 @@ public final class RollbackWitnesses {
     }
     hasRecordedLosses = copies.hasReachedHorizon();
     for (ShardCopy copy : copies.getCopies()) {
-      byte[] proof = copy.store.getAttribute(PROOF_ATTRIBUTE);
-      if (proof != null && ByteBuffer.wrap(proof).getLong() >= highestReportedCounter) {
+      if (!tryRaiseProof(copy, highestReportedCounter)) {
         continue;
       }
-      copy.store.setAttribute(
-          PROOF_ATTRIBUTE, ByteBuffer.allocate(Long.BYTES).putLong(highestReportedCounter).array());
       boolean hasRecovered =
           !copy.isRecovering()
               && copy.getHighestOwnIncarnation()
@@ -389,5 +403,36 @@ public final class RollbackWitnesses {
         copy.recordLoss();
       }
     }
+  }
+
+  /**
+   * Saves that the counters of former directories do not accuse the copies that have recovered,
+   * because a witness may first answer after a restart. The registration of this directory has
+   * raised the metadata version above theirs. A complete store passes them with its own counter
+   * instead.
+   */
+  private void recordRecoveries() {
+    if (!copies.hasReachedHorizon() || !copies.identity.isRegistered(metadata.getCurrent())) {
+      return;
+    }
+    for (Iterator<ShardId> shards = recoveringShards.iterator(); shards.hasNext(); ) {
+      ShardCopy copy = copies.findCopy(shards.next());
+      if (copy == null || wasStoreComplete) {
+        shards.remove();
+      } else if (copy.isServing()) {
+        tryRaiseProof(copy, (copies.getAppliedVersion() << VERSION_SHIFT) - 1);
+        shards.remove();
+      }
+    }
+  }
+
+  private static boolean tryRaiseProof(ShardCopy copy, long proofCounter) {
+    byte[] proof = copy.store.getAttribute(PROOF_ATTRIBUTE);
+    if (proof != null && ByteBuffer.wrap(proof).getLong() >= proofCounter) {
+      return false;
+    }
+    copy.store.setAttribute(
+        PROOF_ATTRIBUTE, ByteBuffer.allocate(Long.BYTES).putLong(proofCounter).array());
+    return true;
   }
 }

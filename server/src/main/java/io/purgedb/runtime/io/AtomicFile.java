@@ -110,10 +110,17 @@ public final class AtomicFile {
     }
   }
 
-  /** Durably overwrites and deletes the file. After a crash it is intact or absent. */
+  /**
+   * Durably overwrites and deletes the file. After a crash it is intact or absent, unless the disk
+   * had no space for a rename: then it may be partly zeroed.
+   */
   public void eraseFile() throws IOException {
     if (recoverFile()) {
-      fileSystem.rename(path, temporaryPath);
+      try {
+        fileSystem.rename(path, temporaryPath);
+      } catch (DiskFullException _) {
+        FileEraser.eraseFile(fileSystem, path);
+      }
       discardTemporary();
     }
   }

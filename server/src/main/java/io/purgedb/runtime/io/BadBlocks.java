@@ -1,5 +1,7 @@
 package io.purgedb.runtime.io;
 
+import static io.purgedb.runtime.io.FileHandle.BLOCK_BYTES;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,8 +22,12 @@ import org.slf4j.LoggerFactory;
 public final class BadBlocks {
   private record Block(Path path, long offset) {}
 
+  /** One write to a file. */
+  interface Write {
+    void run(ByteBuffer source, long offset) throws IOException;
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(BadBlocks.class);
-  private static final int BLOCK_BYTES = 4096;
 
   /** A device with more has failed. */
   private static final int MAX_BLOCK_COUNT = 64;
@@ -68,19 +74,36 @@ public final class BadBlocks {
     }
   }
 
-  /** See {@link FileHandle#write}. The kernel reads each block that a write covers in part. */
-  void writeRange(FileHandle file, Path path, ByteBuffer source, long offset) throws IOException {
+  /** Runs {@code write}. The kernel reads each block that it covers in part. */
+  void writeRange(FileHandle file, Path path, ByteBuffer source, long offset, Write write)
+      throws IOException {
     int startPosition = source.position();
     long lastOffset = offset + source.remaining() - 1;
     try {
-      file.write(source, offset);
+      write.run(source, offset);
     } catch (IOException failure) {
       checkMaskable(file, failure);
       boolean wasFirstCleared = clearIfUnreadable(file, path, offset);
       if (!clearIfUnreadable(file, path, lastOffset) && !wasFirstCleared) {
         throw failure;
       }
-      file.write(source.position(startPosition), offset);
+      write.run(source.position(startPosition), offset);
+    }
+  }
+
+  /** See {@link FileHandle#tryWrite}. */
+  boolean tryWriteRange(FileHandle file, Path path, ByteBuffer source, long offset)
+      throws IOException {
+    long lastOffset = offset + source.remaining() - 1;
+    try {
+      file.write(source, offset);
+      return true;
+    } catch (IOException failure) {
+      checkMaskable(file, failure);
+      if (isBlockReadable(file, path, offset) && isBlockReadable(file, path, lastOffset)) {
+        throw failure;
+      }
+      return false;
     }
   }
 
@@ -114,27 +137,29 @@ public final class BadBlocks {
   }
 
   private boolean clearIfUnreadable(FileHandle file, Path path, long offset) throws IOException {
-    long blockOffset = offset - offset % BLOCK_BYTES;
-    int blockBytes = Math.clamp(file.getSize() - blockOffset, 0, BLOCK_BYTES);
-    if (blockBytes == 0 || tryReadInBlock(file, path, new byte[blockBytes], blockOffset)) {
+    if (isBlockReadable(file, path, offset)) {
       return false;
     }
-    file.write(ByteBuffer.allocate(blockBytes), blockOffset);
+    file.clearBlock(offset - offset % BLOCK_BYTES);
     return true;
+  }
+
+  private boolean isBlockReadable(FileHandle file, Path path, long offset) throws IOException {
+    long blockOffset = offset - offset % BLOCK_BYTES;
+    return blockOffset >= file.getSize() || tryReadInBlock(file, path, new byte[1], blockOffset);
   }
 
   private boolean tryReadInBlock(FileHandle file, Path path, byte[] target, long offset)
       throws IOException {
-    try {
-      file.read(ByteBuffer.wrap(target), offset);
+    if (file.tryReadUncached(target, offset)) {
       return true;
-    } catch (IOException failure) {
-      if (failure instanceof EOFException
-          || !tryAddBlock(new Block(path, offset - offset % BLOCK_BYTES))) {
-        throw failure;
-      }
-      return false;
     }
+    if (!tryAddBlock(new Block(path, offset - offset % BLOCK_BYTES))) {
+      throw new IOException(
+          "cannot read offset %d of %s, after %d other unreadable blocks"
+              .formatted(offset, path, MAX_BLOCK_COUNT));
+    }
+    return false;
   }
 
   private synchronized boolean tryAddBlock(Block block) {

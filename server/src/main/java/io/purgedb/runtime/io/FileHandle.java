@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
  * The caller must not close it while another call is in progress.
  */
 public interface FileHandle extends Closeable {
+  /** The unit in which a device fails to read. */
+  int BLOCK_BYTES = 4096;
+
   /** Fills {@code target} from {@code offset}, or throws {@link java.io.EOFException}. Blocks. */
   void read(ByteBuffer target, long offset) throws IOException;
 
@@ -23,8 +26,32 @@ public interface FileHandle extends Closeable {
    */
   boolean tryReadCached(byte[] target, int length, long offset);
 
+  /**
+   * Fills {@code target} from {@code offset}, within one block, without the page cache. There a bad
+   * block also fails the reads of the other blocks of its folio. Blocks.
+   *
+   * @return false if the device cannot read the block
+   */
+  boolean tryReadUncached(byte[] target, long offset) throws IOException;
+
   /** Writes all remaining bytes of {@code source} at {@code offset}. Blocks. */
   void write(ByteBuffer source, long offset) throws IOException;
+
+  /**
+   * Like {@link #write}, but never discards the rest of an unreadable block; see {@link BadBlocks}.
+   *
+   * @return false if such a block prevented the write
+   */
+  default boolean tryWrite(ByteBuffer source, long offset) throws IOException {
+    write(source, offset);
+    return true;
+  }
+
+  /**
+   * Zeroes the block at the aligned {@code offset} without reading it, even if the file ends within
+   * it. The size is unchanged. Blocks.
+   */
+  void clearBlock(long offset) throws IOException;
 
   /**
    * Like {@link #write}, and makes only that range durable, so it does not wait for other writes to

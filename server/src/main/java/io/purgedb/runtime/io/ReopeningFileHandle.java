@@ -75,7 +75,31 @@ final class ReopeningFileHandle implements FileHandle {
   @Override
   public void write(ByteBuffer source, long offset) throws IOException {
     try (Lease lease = acquireLease()) {
-      fileSystem.badBlocks.writeRange(lease.file, path, source, offset);
+      fileSystem.badBlocks.writeRange(lease.file, path, source, offset, lease.file::write);
+      recordWrite();
+    }
+  }
+
+  @Override
+  public boolean tryWrite(ByteBuffer source, long offset) throws IOException {
+    try (Lease lease = acquireLease()) {
+      boolean isWritten = fileSystem.badBlocks.tryWriteRange(lease.file, path, source, offset);
+      recordWrite();
+      return isWritten;
+    }
+  }
+
+  @Override
+  public boolean tryReadUncached(byte[] target, long offset) throws IOException {
+    try (Lease lease = acquireLease()) {
+      return lease.file.tryReadUncached(target, offset);
+    }
+  }
+
+  @Override
+  public void clearBlock(long offset) throws IOException {
+    try (Lease lease = acquireLease()) {
+      lease.file.clearBlock(offset);
       recordWrite();
     }
   }
@@ -101,7 +125,7 @@ final class ReopeningFileHandle implements FileHandle {
   @Override
   public void writeDurably(ByteBuffer source, long offset) throws IOException {
     try (Lease lease = acquireLease()) {
-      lease.file.writeDurably(source, offset);
+      fileSystem.badBlocks.writeRange(lease.file, path, source, offset, lease.file::writeDurably);
       fileSystem.badBlocks.checkSyncs();
     }
   }
@@ -109,7 +133,8 @@ final class ReopeningFileHandle implements FileHandle {
   @Override
   public CompletableFuture<Integer> startCommit(
       EventLoop loop, ByteBuffer source, long offset, long flushNanos) {
-    Lease lease = tryAcquireLease();
+    // A failed read of a partial block would fail the whole group of commits.
+    Lease lease = offset % BLOCK_BYTES == 0 ? tryAcquireLease() : null;
     return lease == null
         ? FileHandle.super.startCommit(loop, source, offset, flushNanos)
         : lease

@@ -28,6 +28,7 @@ final class Libc {
   static final int O_RDONLY = 0;
   static final int O_RDWR = 2;
   static final int O_CREAT = 0x40;
+  static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
   static final int POSIX_FADV_RANDOM = 1;
   static final int POSIX_FADV_WILLNEED = 3;
   static final int POSIX_FADV_DONTNEED = 4;
@@ -38,6 +39,8 @@ final class Libc {
   private static final int OWNER_ONLY_FILE_MODE = 0600;
   private static final int OWNER_ONLY_DIRECTORY_MODE = 0700;
   private static final int SEEK_END = 2;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
+  private static final int FALLOC_FL_ZERO_RANGE = 0x10;
   private static final int RWF_DSYNC = 2;
   private static final int RWF_NOWAIT = 8;
   private static final int PROT_READ = 1;
@@ -87,6 +90,8 @@ final class Libc {
       linkWithErrno("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
   private static final MethodHandle FTRUNCATE =
       linkWithErrno("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
+  private static final MethodHandle FALLOCATE =
+      linkWithErrno("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle MKDIR = linkWithErrno("mkdir", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle RENAME = linkWithErrno("rename", JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle POSIX_FADVISE =
@@ -186,6 +191,15 @@ final class Libc {
         "sync_file_range",
         path,
         state -> (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, offset, length, flags));
+  }
+
+  /** Makes a range read as zeros, without a write to it and without extending the file. */
+  static void zeroRange(int descriptor, long offset, long length, Path path) throws IOException {
+    int mode = FALLOC_FL_ZERO_RANGE | FALLOC_FL_KEEP_SIZE;
+    callChecked(
+        "fallocate",
+        path,
+        state -> (int) FALLOCATE.invokeExact(state, descriptor, mode, offset, length));
   }
 
   /** Calls {@code posix_fadvise}. A {@code length} of 0 reaches the end of the file. */

@@ -81,6 +81,40 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   }
 
   @Override
+  public boolean tryReadUncached(byte[] target, long offset) throws IOException {
+    int start = (int) (offset % BLOCK_BYTES);
+    int directDescriptor =
+        Libc.open(
+            DurableWriter.getDescriptorPath(getOpenDescriptor()), Libc.O_RDONLY | Libc.O_DIRECT);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment block = arena.allocate(BLOCK_BYTES, BLOCK_BYTES);
+      long byteCount;
+      try {
+        byteCount = Libc.pread(directDescriptor, block, offset - start, path);
+      } catch (IOException _) {
+        return false;
+      }
+      if (byteCount < start + target.length) {
+        throw new EOFException(path + " has no byte at offset " + (offset - start + byteCount));
+      }
+      MemorySegment.copy(block, ValueLayout.JAVA_BYTE, start, target, 0, target.length);
+      return true;
+    } finally {
+      Libc.close(directDescriptor, path);
+    }
+  }
+
+  @Override
+  public void clearBlock(long offset) throws IOException {
+    int length = Math.clamp(getSize() - offset, 0, BLOCK_BYTES);
+    if (length < BLOCK_BYTES) {
+      // The kernel would read the block before a shorter write.
+      Libc.zeroRange(getOpenDescriptor(), offset, BLOCK_BYTES, path);
+    }
+    write(ByteBuffer.allocate(length), offset);
+  }
+
+  @Override
   public void write(ByteBuffer source, long offset) throws IOException {
     MemorySegment segment = MemorySegment.ofBuffer(source);
     if (segment.isNative()) {

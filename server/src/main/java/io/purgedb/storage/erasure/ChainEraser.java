@@ -187,6 +187,9 @@ public final class ChainEraser {
     if (task.brokenPosition != LogRecord.NO_POSITION) {
       store.reportDamage(task.brokenPosition + 1);
     }
+    if (task.writer.getSkippedPosition() != LogRecord.NO_POSITION) {
+      store.reportDamage(Math.min(task.writer.getSkippedPosition(), log.getSyncedPosition()));
+    }
     for (Chain chain : task.unfinishedChains) {
       chain.group.pendingCount++;
       longChains.add(chain);
@@ -219,7 +222,7 @@ public final class ChainEraser {
     Task(SegmentView view, long startPosition, long limitPosition) {
       this.startPosition = startPosition;
       this.scanner = LogScanner.createForHeaders(view, limitPosition);
-      this.writer = view.createWriter();
+      this.writer = view.createPreservingWriter();
       this.view = view;
     }
 

@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class Log {
   private Batch openBatch = new Batch();
   private Batch closedBatch = new Batch();
   private Runnable commitListener = () -> {};
+  private CompletableFuture<Void> commitPermit = CompletableFuture.completedFuture(null);
   private long appendedRecordCount;
   private long syncedPosition;
   private long sealedPosition;
@@ -366,6 +368,14 @@ public final class Log {
         });
   }
 
+  /**
+   * Commits neither the open batch nor a later one before {@code permit} completes. If it fails,
+   * the node stops, and those records are gone.
+   */
+  public void suspendCommits(CompletableFuture<Void> permit) {
+    commitPermit = CompletableFuture.allOf(commitPermit, haltOnFailure(permit));
+  }
+
   /** Seals the records appended so far and closes the files. Later waiters fail. */
   public CompletableFuture<Void> close() {
     return awaitSeal(getEndPosition())
@@ -400,6 +410,10 @@ public final class Log {
   }
 
   private void closeBatch() {
+    if (commitPermit.state() != Future.State.SUCCESS) {
+      commitPermit.thenRun(() -> loop.execute(WorkClass.WRITE, this::closeBatch));
+      return;
+    }
     ByteBuf metadata = beginMetadata();
     Encoding.writeVarLong(metadata, openBatch.buffer.writerIndex());
     padToBlockBoundary(metadata);

@@ -84,14 +84,26 @@ record LogSegment(
   }
 
   void writeZeros(long fromPosition, long toPosition) throws IOException {
+    writeZeros(fromPosition, toPosition, /* clearsBadBlocks= */ true);
+  }
+
+  /** Returns false if an unreadable block was skipped; see {@link FileHandle#tryWrite}. */
+  boolean writeZeros(long fromPosition, long toPosition, boolean clearsBadBlocks)
+      throws IOException {
+    boolean isComplete = true;
     long startOffset = toOffset(fromPosition);
     long endOffset = toOffset(toPosition);
     for (long offset = startOffset; offset < endOffset; ) {
       int length =
           (int)
               Math.min(ZEROS_PER_WRITE_BYTES - offset % ZEROS_PER_WRITE_BYTES, endOffset - offset);
-      file.write(ZEROS.slice(0, length), offset);
+      if (clearsBadBlocks) {
+        file.write(ZEROS.slice(0, length), offset);
+      } else {
+        isComplete &= file.tryWrite(ZEROS.slice(0, length), offset);
+      }
       offset += length;
     }
+    return isComplete;
   }
 }

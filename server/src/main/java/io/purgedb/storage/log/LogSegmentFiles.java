@@ -549,6 +549,12 @@ public final class LogSegmentFiles {
   private CompletableFuture<Void> reuseSegment(FencedSegment free) {
     long basePosition = allocatedPosition;
     return call(view -> recordSegment(segmentDirectory.reuseSegment(free, view.salt, basePosition)))
-        .thenAccept(this::addSegment);
+        .thenAccept(this::addSegment)
+        // The new name may need another block of the directory. A deletion frees an entry.
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.unwrap(failure) instanceof DiskFullException
+                    ? wiper.deleteSegment(free)
+                    : CompletableFuture.failedFuture(failure));
   }
 }

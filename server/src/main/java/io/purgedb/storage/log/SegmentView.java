@@ -26,6 +26,17 @@ public final class SegmentView {
   /** Overwrites ranges of the log and remembers which files need a sync. Not thread-safe. */
   public final class Writer {
     private final Set<FileHandle> dirtyFiles = new LinkedHashSet<>();
+    private final boolean clearsBadBlocks;
+    private long skippedPosition = LogRecord.NO_POSITION;
+
+    private Writer(boolean clearsBadBlocks) {
+      this.clearsBadBlocks = clearsBadBlocks;
+    }
+
+    /** Returns a position after all unreadable blocks that kept a range from being zeroed, or 0. */
+    public long getSkippedPosition() {
+      return skippedPosition;
+    }
 
     /** Leaves the headers of stripped segments, and zeroes the segments that those replaced. */
     public void writeZeros(long fromPosition, long toPosition) throws IOException {
@@ -41,8 +52,8 @@ public final class SegmentView {
             }
             if (index < retiredCount) {
               fence.writeZeros(segment, from, to);
-            } else {
-              segment.writeZeros(from, to);
+            } else if (!segment.writeZeros(from, to, clearsBadBlocks)) {
+              skippedPosition = Math.max(skippedPosition, to + FileHandle.BLOCK_BYTES);
             }
             dirtyFiles.add(segment.file());
           });
@@ -115,7 +126,12 @@ public final class SegmentView {
   }
 
   public Writer createWriter() {
-    return new Writer();
+    return new Writer(/* clearsBadBlocks= */ true);
+  }
+
+  /** Returns a writer that leaves unreadable blocks, which may also hold live records. */
+  public Writer createPreservingWriter() {
+    return new Writer(/* clearsBadBlocks= */ false);
   }
 
   /**

@@ -10,10 +10,14 @@ import io.purgedb.storage.registry.DamagedFileException;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.registry.RegistryFormat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -21,16 +25,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Verifies the checksums of a store's log and registry files in the background, so that damage is
- * repaired while a peer still holds the data. A pass reads each registry file, and then the log.
+ * repaired while a peer still holds the data. A pass reads each registry file in the order of their
+ * ids, and then the log. A store attribute holds its progress, so that a restart continues it: the
+ * id and page of a registry file, and a log position.
  */
 final class Scrubber {
   private record ScanResult(long endPosition, List<LogRecord> invalidRecords) {}
 
-  private record ShardFile(SegmentShard shard, RegistryFile file) {}
+  private record ShardFile(SegmentShard shard, RegistryFile file) {
+    long getId() {
+      return file.getDescriptor().id();
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
   private static final long PASS_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final String PROGRESS_ATTRIBUTE = "scrub_progress";
+  private static final int STEPS_PER_SAVE = 64;
   private static final int STEP_BYTES = 128 << 10;
   private static final int STRIPPED_STEP_BYTES = 4 * STEP_BYTES;
 
@@ -41,6 +53,7 @@ final class Scrubber {
   private long logPosition;
   private long passEndPosition;
   private int registryPage;
+  private int stepCount;
   private int readErrorCount;
   private int previousPassErrorCount;
 
@@ -60,12 +73,43 @@ final class Scrubber {
   }
 
   private void startPass() {
-    logPosition = 0;
+    ByteBuffer progress = ByteBuffer.wrap(getSavedProgress());
+    long firstFileId = progress.getLong();
+    int firstPage = progress.getInt();
+    logPosition = progress.getLong();
     passEndPosition = store.log.getSyncedPosition();
-    for (SegmentShard shard : store.getSegmentShards()) {
-      shard.registry.getFiles().forEach(file -> pendingFiles.add(new ShardFile(shard, file)));
-    }
+    store.getSegmentShards().stream()
+        .flatMap(
+            shard -> shard.registry.getFiles().stream().map(file -> new ShardFile(shard, file)))
+        .filter(entry -> entry.getId() >= firstFileId)
+        .sorted(Comparator.comparingLong(ShardFile::getId))
+        .forEachOrdered(pendingFiles::add);
+    registryPage = getNextFileId() == firstFileId ? firstPage : 0;
+    stepCount = 0;
     runStep();
+  }
+
+  private long getNextFileId() {
+    return pendingFiles.isEmpty() ? Long.MAX_VALUE : pendingFiles.element().getId();
+  }
+
+  private byte[] getSavedProgress() {
+    return Objects.requireNonNullElse(
+        store.getAttribute(PROGRESS_ATTRIBUTE), encodeProgress(0, 0, 0));
+  }
+
+  private void saveProgress(byte[] progress) {
+    if (!Arrays.equals(progress, getSavedProgress())) {
+      store.setAttribute(PROGRESS_ATTRIBUTE, progress);
+    }
+  }
+
+  private static byte[] encodeProgress(long fileId, int page, long position) {
+    return ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+        .putLong(fileId)
+        .putInt(page)
+        .putLong(position)
+        .array();
   }
 
   private void runStep() {
@@ -76,8 +120,12 @@ final class Scrubber {
     if (logPosition >= passEndPosition && pendingFiles.isEmpty()) {
       previousPassErrorCount = readErrorCount;
       readErrorCount = 0;
+      saveProgress(encodeProgress(0, 0, 0));
       schedulePass();
       return;
+    }
+    if (++stepCount % STEPS_PER_SAVE == 0 && files.hasFreeSpace()) {
+      saveProgress(encodeProgress(getNextFileId(), registryPage, logPosition));
     }
     CompletableFuture<Void> step =
         pendingFiles.isEmpty() ? verifyLogRange() : verifyRegistryRange(pendingFiles.remove());

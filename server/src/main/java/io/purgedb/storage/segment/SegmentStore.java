@@ -41,6 +41,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +76,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private final Map<ShardId, SegmentShard> shards = new HashMap<>();
   private @Nullable List<SegmentShard> sortedShards;
   private Consumer<ShardStore> damageListener = _ -> {};
+  private Function<ShardStore, CompletableFuture<Void>> discardGuard =
+      _ -> CompletableFuture.completedFuture(null);
+  private int badBlockCountAtOpen;
   private @Nullable CompletableFuture<Void> closure;
   private boolean isClosing;
   private @Nullable String overwriteLimitation;
@@ -188,6 +192,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       LOGGER.warn(
           "Overwriting does not erase data in {}: {}", directory, store.overwriteLimitation);
     }
+    store.badBlockCountAtOpen = badBlocks.getBlockCount();
     loop.execute(store::start);
     return store;
   }
@@ -297,6 +302,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   @Override
   public void setDamageListener(Consumer<ShardStore> listener) {
     damageListener = listener;
+  }
+
+  @Override
+  public void setDiscardGuard(Function<ShardStore, CompletableFuture<Void>> guard) {
+    discardGuard = guard;
   }
 
   @Override
@@ -484,6 +494,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   void reportLoss(SegmentShard shard) {
     renewIntegrityId(shard);
     damageListener.accept(shard);
+    if (badBlocks.getBlockCount() > badBlockCountAtOpen) {
+      log.suspendCommits(discardGuard.apply(shard));
+    }
   }
 
   @Override

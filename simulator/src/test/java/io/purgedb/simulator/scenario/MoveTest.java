@@ -410,6 +410,31 @@ class MoveTest {
   }
 
   @SeededTest
+  void restartedSourceStillProvesThatTheEmptiedTargetNeverVoted(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.third.crashProcess();
+    startMove(false);
+    scenario.runForSeconds(5);
+    target.metadata.setConnected(false);
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(5);
+    target.cutPower();
+    target.eraseDisk();
+    advanceMove();
+    scenario.runForSeconds(2);
+    scenario.first.crashProcess();
+    scenario.first.start();
+    scenario.runForSeconds(2);
+    scenario.second.eraseDisk();
+    target.metadata.setConnected(true);
+    Stream.of(target, scenario.second).forEach(SimulatedNode::start);
+    scenario.runForSeconds(30);
+
+    assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
+  }
+
+  @SeededTest
   void holderWithMetadataFromBeforeItsCutOverKeepsItsLoss(long seed) {
     createScenario(seed);
     startMove(false);

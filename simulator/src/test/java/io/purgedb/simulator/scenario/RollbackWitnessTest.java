@@ -194,6 +194,35 @@ class RollbackWitnessTest {
     assertThat(refusingSeeds).isEmpty();
   }
 
+  @SeededTest
+  void witnessThatReturnsAfterARestartDoesNotAccuseARecoveredCopy(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 4);
+    // Its shards keep the new store incomplete while the witness is stopped.
+    scenario.simulation.cluster.metadata.createDatabase("other", 4);
+    scenario.runForSeconds(3);
+    // Only the stopped witness keeps the latest counter of the third node's former disk.
+    scenario.network.block(scenario.third.id, scenario.first.id);
+    scenario.network.block(scenario.third.id, scenario.second.id);
+    scenario.sendEdit(scenario.third, scenario.createUpdate("other", null));
+    scenario.runForSeconds(3);
+    otherNodes.forEach(SimulatedNode::crashProcess);
+    scenario.third.eraseDisk();
+    scenario.network.heal();
+    scenario.third.start();
+    scenario.runForSeconds(10);
+    scenario.third.crashProcess();
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(3);
+
+    scenario.second.eraseDisk();
+    otherNodes.forEach(SimulatedNode::start);
+    scenario.runForSeconds(6);
+    scenario.second.start();
+    scenario.runForSeconds(30);
+
+    assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+  }
+
   /** The third node recovers on an empty disk, and restarts after {@code delay}. */
   private void loseTwoDisksInTurn(long seed, Duration delay) {
     saveDocumentAndCreateSnapshots(seed, 4);

@@ -1,0 +1,118 @@
+package io.purgedb.storage.segment;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.testing.KnownBugs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Unreadable blocks below a page cache that reads partial blocks and has large folios. */
+class BadBlockTest {
+  private static final int SEGMENT_BYTES = 256 << 10;
+
+  private final StoreFixture fixture = StoreFixture.createWithShard(1, SEGMENT_BYTES);
+  private final List<Throwable> haltCauses = new ArrayList<>();
+
+  @BeforeEach
+  void connectPeers() {
+    fixture.process.setHaltHandler(haltCauses::add);
+    fixture.fileSystem.setPageBytes(4096);
+    fixture.fileSystem.setFolioBytes(64 << 10);
+    fixture.hasIntactPeers = true;
+    fixture.runMaintenance();
+  }
+
+  @Test
+  void storeStartsWithAnUnreadableLastBlockOfItsManifest() {
+    fixture.write("a", "body-a");
+    fixture.sync();
+    Path manifest = StoreFixture.DIRECTORY.resolve("manifest");
+    int sizeBytes = fixture.fileSystem.readAllBytes(manifest).length;
+    fixture.fileSystem.injectReadError(manifest, sizeBytes - 1);
+
+    fixture.restart();
+
+    assertThat(fixture.load("a").leaves()).hasSize(1);
+    assertThat(fixture.fileSystem.readAllBytes(manifest)).hasSize(sizeBytes);
+  }
+
+  @Test
+  void commitsPassTheUnreadableFirstAndLastBlocksOfReadySegments() {
+    for (Path path : fixture.listSegments().subList(1, 3)) {
+      fixture.fileSystem.injectReadError(path, 0);
+      fixture.fileSystem.injectReadError(path, fixture.fileSystem.readAllBytes(path).length - 1);
+    }
+
+    writeDocuments(40);
+
+    assertThat(haltCauses).isEmpty();
+    fixture.restart();
+    assertThat(fixture.store.hasDamagedLog()).isFalse();
+    for (int index = 0; index < 40; index++) {
+      assertThat(fixture.load("id" + index).leaves()).hasSize(1);
+    }
+  }
+
+  @Test
+  void badBlockDoesNotMaskTheRestOfItsFolio() {
+    writeDocuments(100);
+    for (Path path : fixture.listSegments().subList(0, 8)) {
+      fixture.fileSystem.injectReadError(path, SEGMENT_BYTES / 2);
+    }
+
+    fixture.restart();
+
+    assertThat(fixture.store.getScrubReadErrorCount()).isEqualTo(8);
+  }
+
+  @Test
+  void eraserDiscardsNoNeighborBeforeThePeersPermitIt() {
+    fixture.write("purged", "purged-body");
+    fixture.write("neighbor", "neighbor-body");
+    fixture.sync();
+    fixture.write("purged", "successor");
+    fixture.sync();
+    fixture.store.setDiscardGuard(_ -> new CompletableFuture<>());
+    fixture.purge("purged");
+    injectReadError("neighbor-body");
+    fixture.runMaintenance();
+
+    fixture.fileSystem.clearReadErrors();
+    fixture.restart();
+    fixture.runMaintenance();
+
+    assertThat(fixture.load("neighbor").leaves()).hasSize(1);
+    assertThat(fixture.fileSystem.containsText("purged-body")).isFalse();
+  }
+
+  @Test
+  void expectedFailureStartKeepsARecordWhoseReadFailsTransiently() {
+    fixture.write("a", "body-a");
+    fixture.sync();
+    injectReadError("body-a");
+
+    fixture.restart();
+    fixture.runMaintenance();
+
+    KnownBugs.expectFailure(
+        "N123", () -> assertThat(fixture.fileSystem.containsText("body-a")).isTrue());
+  }
+
+  private void writeDocuments(int count) {
+    for (int index = 0; index < count; index++) {
+      fixture.write("id" + index, "x".repeat(22_000));
+      fixture.sync();
+    }
+  }
+
+  private void injectReadError(String text) {
+    Path path = fixture.fileSystem.findFilesContaining(text).getFirst();
+    String content = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1);
+    fixture.fileSystem.injectReadError(path, content.indexOf(text));
+  }
+}
