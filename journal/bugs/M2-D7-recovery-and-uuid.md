@@ -9,4 +9,4 @@
 
 **Cost.** The devices of such a cluster compare their revisions once.
 
-**Test.** `AdministrationTest` or the reproduction for M2; `LegacyLifecycleTest.restoreOfAnEarlierReleaseChangesTheUuid`, `MoveTest.acceptedLossEndsTheLostQuorumAndChangesTheUuid`.
+**Test.** `LostNodesRestoreTest`, `LegacyLifecycleTest.restoreOfAnEarlierReleaseChangesTheUuid`, `MoveTest.acceptedLossEndsTheLostQuorumAndChangesTheUuid`.
