@@ -52,4 +52,4 @@ each revocation of that database gets 503. `--confirm-stopped` is refused while 
 **Still open.** Writes and purges that the pair acknowledges after its removal are lost. It cannot learn of the removal, and the members must not merge the state of a disk that was declared lost.
 A pair that was declared lost and replaced by empty directories under the same ids is not recorded.
 
-**Tests.** `FenceTest.revocationFailsWhileThePairMayHaveALease`, `LostQuorumCheckTest.confirmationIsRefusedWhileALostNodeAnswers`.
+**Tests.** `FenceTest.expectedFailureRemovedPairAdmitsNoRequest`, `FenceTest.revocationFailsWhileThePairMayHaveALease`, `LostQuorumCheckTest.confirmationIsRefusedWhileALostNodeAnswers`.

@@ -13,4 +13,4 @@
 
 **Cost.** The `gap` of a former disk appears even if that disk never had an entry of the database.
 
-**Test.** `PropertyTransferTest.noCommandRemovesALinkedPrimary`, `SuccessorTest.orderWaitsForTheStagingDatabaseOfADeletedPredecessor`, `SessionEndTest.standbyRefusesNoPasswordAndAdmitsOnlyMonitoring`, `AccessLogRetentionTest`.
+**Test.** `PropertyTransferTest.noCommandRemovesALinkedPrimary`, `SuccessorTest.orderWaitsForTheStagingDatabaseOfADeletedPredecessor`, `SessionEndTest.standbyRefusesNoPasswordAndAdmitsOnlyMonitoring`, `AccessLogRetentionTest`, `AccessLogSettingTest`.

@@ -75,7 +75,8 @@ public final class LinkRules {
       if (other.getState().equals(link)) {
         return other;
       }
-      if (other.hasNameOrKey(command.name(), command.hashKey())) {
+      if (other.hasNameOrKey(command.name(), command.hashKey())
+          && !DeletionRules.isEmptyRegistry(other)) {
         throw DatabaseException.createConflict(
             "The standby cluster has the database `%s`, with the same name or hash key."
                 .formatted(other.name()));

@@ -162,7 +162,7 @@ final class MetadataRules {
       case MetadataCommand.SetDatabaseState set -> setDatabaseState(state, set);
       case MetadataCommand.RevokeLeases _ -> incrementVersion(state);
       case MetadataCommand.CreateStandby create ->
-          putDatabase(state, LinkRules.createStandby(state, create));
+          putSuccessor(state, LinkRules.createStandby(state, create));
       case MetadataCommand.ChangeLink change -> {
         ClusterMetadata next =
             removeDatabases(
@@ -255,10 +255,16 @@ final class MetadataRules {
             PropertyTransfer.DELETION.selectProperties(
                 retained == null ? Map.of() : retained.properties()),
             DatabaseLifecycle.CREATED);
+    return putSuccessor(state, created);
+  }
+
+  /** Also drops the retained registry of the same name, which must be empty. */
+  private static ClusterMetadata putSuccessor(ClusterMetadata state, DatabaseInfo database) {
+    DatabaseInfo retained = DeletionRules.findRetained(state, database.getPublicName());
     return retained == null
-        ? putDatabase(state, created)
+        ? putDatabase(state, database)
         : removeDatabases(
-            state, state.databases().withoutName(retained.name()).withDatabase(created));
+            state, state.databases().withoutName(retained.name()).withDatabase(database));
   }
 
   /** Returns a database that the next version of {@code state} creates. */

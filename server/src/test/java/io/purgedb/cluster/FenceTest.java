@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +74,15 @@ final class FenceTest {
     group.scheduler.runFor(computeFenceDelay());
     group.submit(0, revocation);
     assertThat(LostQuorums.listNodeIds(group.readLatest(1), database)).isEmpty();
+  }
+
+  @Test
+  void expectedFailureRemovedPairAdmitsNoRequest() {
+    isolateNodes(lostIds);
+    removeLostNodes();
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    KnownBugs.expectFailure("K6", () -> assertUnavailable(() -> takeLease(lostIds.getFirst())));
   }
 
   @Test

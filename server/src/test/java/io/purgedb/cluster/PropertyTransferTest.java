@@ -148,6 +148,16 @@ final class PropertyTransferTest {
   }
 
   @Test
+  void standbyReplacesAnEmptyRegistry() {
+    setAll(CURRENT);
+    deleteDatabase(false);
+
+    submit(new MetadataCommand.CreateStandby("link", NAME, 1, original.hashKey()));
+
+    assertThat(metadata.getCurrent().databases()).containsOnlyKeys("_standby/" + NAME);
+  }
+
+  @Test
   void deletionAtLevel5RetainsNoProperty() {
     submit(FeatureLevelCommands.createLevelChange(metadata.getCurrent(), 5));
     setAll(CURRENT);

@@ -3,6 +3,7 @@ package io.purgedb.node;
 import static io.purgedb.node.LocalCluster.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +31,12 @@ final class AccessLogRetentionTest {
       assertThat(searchLog(cluster)).hasSize(1);
       assertThat(cluster.sendGet(0, ADMIN, "/db/_access_log").expectStatus(200).toString())
           .isEqualTo("{\"enabled\":true}");
+
+      String entry = searchLog(cluster).get(0).stringValue();
+      Files.writeString(
+          cluster.getConfigFile(0).resolveSibling("data/access-log/2000-01-01.jsonl"),
+          entry.replace("\"db\"", "\"former\"") + "\n");
+      assertThat(searchLog(cluster).toString()).as("the page of the first file").contains("former");
     }
   }
 
