@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.rule.LegalHold;
 import java.util.Collection;
 import java.util.Collections;
@@ -55,7 +56,10 @@ public final class LegalHoldRules {
     properties.put(VERSION_PROPERTY, Long.toString(state.version() + 1));
     String value = command.value();
     if (value == null) {
-      properties.remove(command.name());
+      String released = properties.remove(command.name());
+      if (released != null && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+        UnblockedVersions.recordRelease(properties, released, state.version() + 1);
+      }
     } else if (!properties.computeIfAbsent(command.name(), _ -> value).equals(value)) {
       throw createNameConflict();
     }

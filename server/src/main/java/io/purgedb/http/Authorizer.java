@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NameLookup;
@@ -16,6 +17,7 @@ import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.linux.BootClock;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.users.Account;
 import io.purgedb.users.UserDocuments;
 import java.time.Instant;
@@ -172,13 +174,29 @@ public final class Authorizer {
     return (admitted != null ? leases.awaitLease(admitted) : awaitSessionLease(request.caller))
         .thenCompose(_ -> authenticator.refreshCaller(request.caller))
         .thenAccept(
-            caller ->
-                request.isAdmin =
-                    rules.checkAccess(
-                        caller,
-                        route,
-                        request,
-                        admitted != null ? refreshDatabase(admitted) : null));
+            caller -> {
+              DatabaseInfo current = admitted != null ? refreshDatabase(admitted) : null;
+              request.isAdmin = rules.checkAccess(caller, route, request, current);
+              if (current != null && passesRightsToFunction(route, request)) {
+                checkUnchangedRights(request, caller, current);
+              }
+            });
+  }
+
+  private static boolean passesRightsToFunction(Route route, Request request) {
+    return request.isBoundToRights
+        || (route.workClass() == WorkClass.WRITE
+            && request.getDatabase().indexes().stream()
+                .anyMatch(index -> index.type() == IndexDefinition.Type.SCRIPT_VALIDATION));
+  }
+
+  private static void checkUnchangedRights(Request request, Caller caller, DatabaseInfo current) {
+    Account account = caller.account();
+    if (!request.getEditCaller().roles().equals(account == null ? List.of() : account.roles())
+        || !request.getDatabase().getSecurityJson().equals(current.getSecurityJson())) {
+      throw DatabaseException.createUnavailable(
+          "The caller's roles or `_security` changed during the request.");
+    }
   }
 
   private DatabaseInfo refreshDatabase(DatabaseInfo admitted) {

@@ -59,6 +59,7 @@ public final class Request {
   boolean isRefusedByLog;
 
   volatile boolean isAborted;
+  volatile boolean isBoundToRights;
 
   private @Nullable Set<ByteBuffer> accessedIds;
 
@@ -120,6 +121,14 @@ public final class Request {
     return account == null
         ? new EditCaller(null, List.of(), isAdmin)
         : new EditCaller(account.name(), account.roles(), isAdmin);
+  }
+
+  /**
+   * Makes the rest of the request fail once the caller's roles or {@code _security} change, because
+   * a function has received them.
+   */
+  public void bindToCurrentRights() {
+    isBoundToRights = true;
   }
 
   /** Adds a document to the request's next entry in the access log, if its database has one. */

@@ -6,6 +6,7 @@ import io.purgedb.index.analysis.ElementAnalyzer;
 import io.purgedb.index.analysis.FieldAnalyzer;
 import io.purgedb.index.analysis.IdAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.analysis.PartitionEntryAnalyzer;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.analysis.TombstoneAnalyzer;
@@ -216,7 +217,13 @@ public final class IndexManager {
     if (fieldAnalyzer != null) {
       analyzers.put(FIELD_INDEX, fieldAnalyzer);
     }
+    boolean isPartitioned = definitions.contains(IndexDefinition.TOMBSTONES);
     for (IndexDefinition definition : definitions) {
+      if (isPartitioned && PartitionEntryAnalyzer.appliesTo(definition)) {
+        analyzers.put(
+            PartitionEntryAnalyzer.getIndexId(definition.id()),
+            new PartitionEntryAnalyzer(definition.fields()));
+      }
       analyzers.computeIfAbsent(
           definition.id(),
           _ ->
@@ -231,7 +238,7 @@ public final class IndexManager {
                     new ViewAnalyzer(
                         ViewDefinition.parseFields(definition.fields()),
                         copy.getShard().databaseId(),
-                        definitions.contains(IndexDefinition.TOMBSTONES),
+                        isPartitioned,
                         scripts);
                 case VALIDATION, SCRIPT_VALIDATION -> null;
               });

@@ -115,11 +115,18 @@ public final class HoldSet {
     if (!blocksReads || partition == null) {
       return blocksReads;
     }
-    long partitionHash = hasher.hashPartition(partition.getLowerBound());
+    long partitionHash = hashPartition(partition);
     return holdsByName.values().stream()
         .filter(LegalHold::blocksReads)
         .mapToLong(hold -> hold.scope().partitionHash())
         .anyMatch(hash -> hash == Rule.ALL_PARTITIONS || hash == partitionHash);
+  }
+
+  /**
+   * Returns the {@link HoldScope#partitionHash} of the holds that are limited to {@code partition}.
+   */
+  public long hashPartition(Partition partition) {
+    return hasher.hashPartition(partition.getLowerBound());
   }
 
   /** Returns the holds, ordered by name. */

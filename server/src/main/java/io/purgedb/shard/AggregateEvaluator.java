@@ -142,7 +142,7 @@ public final class AggregateEvaluator
       for (IdRange range : scan.ranges()) {
         listed =
             listed
-                .thenCompose(_ -> indexes.scanOrdinals(copy, scan.indexId(), range))
+                .thenCompose(_ -> new EntryScan(indexes, copy, scan).scanOrdinals(range))
                 .thenCompose(found -> addAll(ordinals, found));
       }
       return listed.thenCompose(

@@ -199,7 +199,7 @@ public final class ChangeToken implements FeedToken {
 
   /** Returns 30 bits. The hashed bytes start with 0xFF, so they are no document's UTF-8 id. */
   private static long computeFingerprint(DatabaseInfo database) {
-    byte[] instance = database.lifecycle().instanceId().getBytes(StandardCharsets.UTF_8);
+    byte[] instance = FeedToken.identifyHistory(database, null).getBytes(StandardCharsets.UTF_8);
     byte[] input =
         ByteBuffer.allocate(9 + instance.length)
             .put((byte) 0xFF)

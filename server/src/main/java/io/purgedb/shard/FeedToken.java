@@ -1,7 +1,22 @@
 package io.purgedb.shard;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.UnblockedVersions;
+import io.purgedb.model.Partition;
+import org.jspecify.annotations.Nullable;
+
 /** A reader's positions in a range of shards, and their text. Not thread-safe. */
 public interface FeedToken {
+  /**
+   * Returns the text that binds a token to one history of the feed of {@code partition}, or of the
+   * database if that is null. A token of another history starts from the beginning.
+   */
+  static String identifyHistory(DatabaseInfo database, @Nullable Partition partition) {
+    long unblockedVersion = UnblockedVersions.getVersion(database, partition);
+    return database.lifecycle().instanceId()
+        + (unblockedVersion == 0 ? "" : ":" + unblockedVersion);
+  }
+
   int getFirstShard();
 
   /** Returns the positions of the shards from {@link #getFirstShard}. */

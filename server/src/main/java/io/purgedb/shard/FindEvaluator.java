@@ -230,8 +230,8 @@ public final class FindEvaluator
       }
       return scanRanges(evaluation, copy, parameters, rangeIndex + 1, candidates);
     }
-    return indexes
-        .scanEntries(copy, parameters.indexId(), range, limit)
+    return new EntryScan(indexes, copy, parameters)
+        .scanEntries(range, limit)
         .thenCompose(
             page -> {
               page.rows()

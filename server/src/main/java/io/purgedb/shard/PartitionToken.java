@@ -40,7 +40,12 @@ public final class PartitionToken implements FeedToken {
     this.shard = ShardQuery.getShardOf(database, partition).nextSetBit(0);
     this.position = position;
     byte[] input =
-        ("/" + database.id() + "/" + database.lifecycle().instanceId() + "/" + partition.name())
+        ("/"
+                + database.id()
+                + "/"
+                + FeedToken.identifyHistory(database, partition)
+                + "/"
+                + partition.name())
             .getBytes(UTF_8);
     // No id starts with this byte, so no stored key equals the result.
     input[0] = (byte) 0xFE;

@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataLimits;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.PartitionEntryAnalyzer;
 import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -32,8 +33,12 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
       names.put(IndexDefinition.TOMBSTONES.id(), IndexDefinition.TOMBSTONES.name());
     }
     for (IndexDefinition index : database.indexes()) {
+      String name = truncateName(index.designDocumentId() + "/" + index.name());
       if (!index.isValidation()) {
-        names.put(index.id(), truncateName(index.designDocumentId() + "/" + index.name()));
+        names.put(index.id(), name);
+      }
+      if (database.isPartitioned() && PartitionEntryAnalyzer.appliesTo(index)) {
+        names.put(PartitionEntryAnalyzer.getIndexId(index.id()), name + " (by partition)");
       }
     }
     return names;

@@ -1,16 +1,19 @@
 package io.purgedb.coordinator.changes;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.UnblockedVersions;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.ChangeFilter;
+import io.purgedb.shard.ChangeToken;
 import io.purgedb.shard.ChangesEvaluator;
 import io.purgedb.shard.ChangesEvaluator.Change;
 import io.purgedb.shard.ChangesEvaluator.ShardChanges;
 import io.purgedb.shard.ChangesEvaluator.ShardRange;
 import io.purgedb.shard.FeedToken;
+import io.purgedb.shard.PartitionToken;
 import io.purgedb.shard.ShardMethod;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
@@ -92,7 +95,10 @@ public final class ChangeFeed {
   private final FanOut fanOut;
   private final ChangeWatcher watcher;
   private final Options options;
-  private final FeedToken token;
+  private FeedToken token;
+
+  /** The {@link UnblockedVersions version} to which {@link #token} is bound. */
+  private long unblockedVersion;
 
   /** The shard at index 0 of the arrays. */
   private final int firstShard;
@@ -138,6 +144,7 @@ public final class ChangeFeed {
     this.database = database;
     this.options = options;
     this.token = token;
+    unblockedVersion = UnblockedVersions.getVersion(database, options.filter().partition());
     this.firstShard = token.getFirstShard();
     this.pendingCounts = new long[token.copyPositions().length];
     this.scanBudgets = new long[pendingCounts.length];
@@ -155,11 +162,34 @@ public final class ChangeFeed {
    */
   public CompletableFuture<Wakeup> awaitChanges() {
     Partition partition = options.filter().partition();
-    return partition == null
-        ? watcher.awaitDatabaseChanges(
-            database,
-            new DatabaseSubscription.Waiter(token.copyPositions(), filteredShards, seenVersion))
-        : watcher.awaitPartitionChanges(database, firstShard, createReader(partition));
+    CompletableFuture<Wakeup> wait =
+        partition == null
+            ? watcher.awaitDatabaseChanges(
+                database,
+                new DatabaseSubscription.Waiter(token.copyPositions(), filteredShards, seenVersion))
+            : watcher.awaitPartitionChanges(database, firstShard, createReader(partition));
+    // The subscription wakes only the feeds that waited when it noticed the release.
+    DatabaseInfo current = watcher.findCurrentDatabase(database);
+    if (current != null && hasReleasedHold(current)) {
+      wait.complete(new Wakeup(current, filteredShards));
+    }
+    return wait;
+  }
+
+  private boolean hasReleasedHold(DatabaseInfo current) {
+    return UnblockedVersions.getVersion(current, options.filter().partition()) > unblockedVersion;
+  }
+
+  /** The feed may have omitted a change at any earlier position, while a hold blocked its reads. */
+  private void restartFeed() {
+    Partition partition = options.filter().partition();
+    unblockedVersion = UnblockedVersions.getVersion(database, partition);
+    token =
+        partition == null
+            ? ChangeToken.createInitial(database)
+            : new PartitionToken(database, partition, ShardPosition.INITIAL);
+    sweeps.clear();
+    startPass(filteredShards);
   }
 
   /**
@@ -169,6 +199,10 @@ public final class ChangeFeed {
   public List<Row> resume(Wakeup wakeup) {
     database = wakeup.database();
     seenVersion = Math.max(seenVersion, wakeup.version());
+    if (hasReleasedHold(database)) {
+      restartFeed();
+      return List.of();
+    }
     startPass(wakeup.shards());
     return wakeup.changes() == null ? List.of() : applyResults(List.of(wakeup.changes()));
   }

@@ -115,6 +115,13 @@ final class DatabaseSubscription extends Subscription<List<ShardSummary>> {
   }
 
   @Override
+  void wakeAfterHoldChange() {
+    List<Waiter> woken = List.copyOf(waiters);
+    waiters.clear();
+    woken.forEach(waiter -> waiter.result.complete(new Wakeup(getDatabase(), waiter.shards)));
+  }
+
+  @Override
   void failWaiters(Throwable failure) {
     List<Waiter> failed = List.copyOf(waiters);
     waiters.clear();

@@ -276,6 +276,13 @@ final class ShardSubscription extends Subscription<ShardChanges> {
     takeUncheckedWaiters().forEach(waiter -> waiter.result.completeExceptionally(failure));
   }
 
+  @Override
+  void wakeAfterHoldChange() {
+    discardHistory();
+    takeUncheckedWaiters()
+        .forEach(waiter -> waiter.result.complete(new Wakeup(getDatabase(), shards)));
+  }
+
   private void discardHistory() {
     start = null;
     formerStart = null;

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.changes;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.UnblockedVersions;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -50,6 +51,9 @@ abstract class Subscription<R> {
 
   abstract void failWaiters(Throwable failure);
 
+  /** Wakes every feed, because the earlier results may lack documents that a hold blocked. */
+  abstract void wakeAfterHoldChange();
+
   final DatabaseInfo getDatabase() {
     return database;
   }
@@ -89,7 +93,14 @@ abstract class Subscription<R> {
       onClose.run();
       return;
     }
+    DatabaseInfo previous = database;
     database = Objects.requireNonNull(current);
+    if (previous.getHolds().getVersion() != database.getHolds().getVersion()
+        && (previous.getHolds().blocksReads()
+            || UnblockedVersions.getVersion(previous, null)
+                != UnblockedVersions.getVersion(database, null))) {
+      wakeAfterHoldChange();
+    }
     startRead()
         .handleAsync(this::finishRead, loop)
         .thenCompose(Function.identity())

@@ -74,6 +74,9 @@ final class ScriptFilter implements ChangeFeed.RowFilter {
                 .readBody(database, designId)
                 .thenApply(
                     body -> DesignScripts.getFilter(database.id(), designId, body, names[1]));
+    if (!isView) {
+      request.bindToCurrentRights();
+    }
     byte[] requestJson = describeRequest(request);
     return function.thenApply(
         script -> new ScriptFilter(queries.getScripts(), script, requestJson, testsAllLeaves));

@@ -35,14 +35,14 @@ class SearchHitOrderTest {
 
   @Test
   void aHitHasTheSortValueOfItsRevisionDuringUpdates() {
-    List<String> ids = createIds("id", 30);
+    List<String> ids = createIds("id", 200);
     cluster.write(ids, createBody("asthma", 1));
     CompletableFuture<?> updates =
         CompletableFuture.allOf(
-            ids.stream().map(id -> startUpdates(id, 2, 60)).toArray(CompletableFuture[]::new));
+            ids.stream().map(id -> startUpdates(id, 2, 20)).toArray(CompletableFuture[]::new));
 
     while (!updates.isDone()) {
-      for (int limit : List.of(10, 50)) {
+      for (int limit : List.of(50, 500)) {
         List<JsonNode> hits = search("\"n\"", limit);
         assertThat(hits)
             .hasSize(Math.min(limit, ids.size()))

@@ -56,7 +56,7 @@ final class NoticeMutations {
           new SourceMutation(
               "CONFIRMATION_OF_OTHER_CONTENT",
               "CommitNoticeTest#peerThatKeepsAnotherBodyConfirmsNoChange",
-              new Patch("replication/sync/ConfirmationReplica", "!hasOtherContent[0]", "true")),
+              new Patch("replication/sync/ConfirmationReplica", "!hasUnstoredLeaf[0]", "true")),
           new SourceMutation(
               "CONFIRMATION_SKIPS_A_PAGE",
               "CommitNoticeTest#laterPageConfirmsNothingBeforeTheEarlierOne",
