@@ -14,3 +14,13 @@ A `fetch` that removes the `forbidden` rows prevented both. A later edit on the 
 **Not tried.** A `conflict` row might make RxDB fetch the server's state, but would hide the order's id from every other client. The [purge helper](../purges-on-devices.md) removes the cause instead, for applications that use it.
 
 **Test.** `conformance/` checks the refusal with PouchDB. `devices.test.js` runs RxDB with the helper.
+
+## The release in 0.6.0
+
+**Fix.** A release gets 409, unless confirmed, while the order has an unconfirmed device, or a client repeats a refused write (`ReleaseGuard`). Each copy counts its last 256 refused updates in memory.
+
+A recent refusal alone would refuse the ordinary sequence of a 403, a release and a retry. So the request waits up to 7 s for a write that was refused twice, and fails only if that write comes again.
+
+**No fix exists** for an unregistered offline device, or after a plain `_purge`: the request equals a valid creation. A client that has been refused only once, or repeats less often than every 7 s, may be missed.
+
+**Test.** `devices.test.js`: "a release needs a confirmation …", "a release is refused while an unmodified RxDB repeats a refused write".

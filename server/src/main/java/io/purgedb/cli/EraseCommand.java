@@ -93,6 +93,11 @@ final class EraseCommand implements Callable<Integer> {
       description = "Release this standing order, and erase nothing. Repeatable; replaces FILE.")
   List<String> releasedOrderIds = new ArrayList<>();
 
+  @Option(
+      names = "--confirm",
+      description = "With --release: also if devices may then write the documents back.")
+  boolean confirmsRelease;
+
   private String lastProgressLine = "";
 
   @Override
@@ -108,7 +113,13 @@ final class EraseCommand implements Callable<Integer> {
       for (String orderId : releasedOrderIds) {
         printReceipt(
             client.sendJson(
-                "POST", path + "/" + ApiClient.encodeComponent(orderId) + "/release", Map.of()));
+                "POST",
+                path
+                    + "/"
+                    + ApiClient.encodeComponent(orderId)
+                    + "/release"
+                    + (confirmsRelease ? "?confirm=true" : ""),
+                Map.of()));
       }
     }
     return 0;

@@ -12,6 +12,7 @@ import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
+import io.purgedb.coordinator.erasure.RepeatedWriteDetector;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
@@ -113,7 +114,9 @@ final class HttpApi {
             devices, queries, new RuleMatchReader(fanOut, metadata), pipeline.getDocuments())
         .addTo(routes);
     new ErasureRoutes(
-            erasures, new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()))
+            erasures,
+            new ReceiptExporter(devices, config.cluster().secret(), loops.getFirst()),
+            new RepeatedWriteDetector(fanOut, metadata, loops.getFirst()))
         .addTo(routes);
     new LegalHoldRoutes(new LegalHoldService(loops.getFirst(), metadata, erasures)).addTo(routes);
     new ComplianceRoutes(metadata).addTo(routes);

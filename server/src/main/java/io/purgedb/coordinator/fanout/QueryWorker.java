@@ -21,6 +21,7 @@ import io.purgedb.shard.PartitionSummaryEvaluator;
 import io.purgedb.shard.PeerPositions;
 import io.purgedb.shard.PurgeCandidatesEvaluator;
 import io.purgedb.shard.PurgeLogEvaluator;
+import io.purgedb.shard.RefusedWritesEvaluator;
 import io.purgedb.shard.RuleMatchEvaluator;
 import io.purgedb.shard.RuleScan;
 import io.purgedb.shard.RuleScanProtocol;
@@ -86,6 +87,10 @@ public final class QueryWorker {
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     Barrier servingCheck =
         shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards));
+    responder.register(
+        RefusedWritesEvaluator.METHOD,
+        new RefusedWritesEvaluator(replication::findRules),
+        servingCheck);
     RuleScan ruleScan = new RuleScan(replication::findRules, indexes);
     responder.register(RuleScanProtocol.SCAN_AFTER_BARRIER, ruleScan);
     responder.register(RuleScanProtocol.SCAN, ruleScan, servingCheck);

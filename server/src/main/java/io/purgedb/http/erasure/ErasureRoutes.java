@@ -6,6 +6,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.coordinator.erasure.RepeatedWriteDetector;
 import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.http.Access;
 import io.purgedb.http.AuditLog;
@@ -45,9 +46,12 @@ public final class ErasureRoutes {
 
   private final ErasureService erasures;
   private final ReceiptExporter exporter;
+  private final ReleaseGuard releaseGuard;
 
-  public ErasureRoutes(ErasureService erasures, ReceiptExporter exporter) {
+  public ErasureRoutes(
+      ErasureService erasures, ReceiptExporter exporter, RepeatedWriteDetector detector) {
     this.exporter = exporter;
+    this.releaseGuard = new ReleaseGuard(erasures, exporter, detector);
     this.erasures = erasures;
   }
 
@@ -129,6 +133,7 @@ public final class ErasureRoutes {
     String orderId = request.getSegments().get(PartitionPaths.countPrefixSegments(request) + 1);
     return erasures
         .checkPartition(request.getDatabase(), orderId, PartitionPaths.findPartition(request))
+        .thenCompose(_ -> releaseGuard.checkRelease(request, orderId))
         .thenCompose(
             _ ->
                 erasures.releaseOrder(

@@ -54,13 +54,17 @@ public final class ReceiptExporter {
     if (!database.isPartitioned() || receipt.savedAt() == null) {
       return completedFuture(json);
     }
+    return countUnconfirmedDevices(database, receipt)
+        .handle((count, _) -> json.put("unconfirmed_device_count", count));
+  }
+
+  /** Needs a partitioned {@code database} and a saved order. */
+  CompletableFuture<Long> countUnconfirmedDevices(DatabaseInfo database, Receipt receipt) {
     DigestKey key = DigestKey.deriveForOrder(database.hashKey(), receipt.id());
     String expectedDigest = receipt.partitionDigest();
     Predicate<Partition> isAffected =
         partition ->
             expectedDigest == null || expectedDigest.equals(key.digestPartition(partition.name()));
-    return devices
-        .countUnconfirmed(database, receipt, isAffected)
-        .handle((count, _) -> json.put("unconfirmed_device_count", count));
+    return devices.countUnconfirmed(database, receipt, isAffected);
   }
 }

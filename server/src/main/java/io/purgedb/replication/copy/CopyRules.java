@@ -6,6 +6,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.rule.IncomingRevision;
+import io.purgedb.rule.RefusedWrites;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleAdmission;
 import io.purgedb.rule.RuleCodec;
@@ -36,6 +37,7 @@ public final class CopyRules {
   private final RuleSet ruleSet;
   private final FieldHistory fieldHistory;
   private final Set<DocumentKey> pendingKeys = new LinkedHashSet<>(0);
+  private final RefusedWrites refusedWrites = new RefusedWrites();
   private boolean isLoaded;
   private long filteredChangeCount;
 
@@ -105,6 +107,10 @@ public final class CopyRules {
   /** Returns the rules, including unsynced changes. Only {@link CopyWriter} may change them. */
   public RuleSet getRuleSet() {
     return ruleSet;
+  }
+
+  public RefusedWrites getRefusedWrites() {
+    return refusedWrites;
   }
 
   public FieldHistory getFieldHistory() {

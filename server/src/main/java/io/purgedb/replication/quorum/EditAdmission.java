@@ -430,6 +430,12 @@ public final class EditAdmission {
 
   /** This copy may have missed a saved release. The coordinator then tries another copy. */
   private void confirmRefusal(RuleAdmission.Forbidden forbidden) {
+    // A release would store a repeated update, but no replicated revision that a purge covers.
+    if (request.edit() instanceof Edit.Update update) {
+      copy.rules
+          .getRefusedWrites()
+          .recordRefusal(forbidden.ruleId(), request.key(), update, context.loop().getNanos());
+    }
     context.handleOutcome(
         copy.isServing()
             ? new CopyPolls(context, replicaSet).isRuleCurrent(copy, forbidden.ruleId())
