@@ -1,6 +1,6 @@
 'use strict';
 
-// Runs a function in headless Chromium, with PouchDB and the purge helper.
+// Runs a function in headless Chromium, with PouchDB, its purge helper, and CommonJS modules.
 
 const { spawn, spawnSync } = require('node:child_process');
 const { once } = require('node:events');
@@ -8,26 +8,26 @@ const fs = require('node:fs');
 const http = require('node:http');
 const os = require('node:os');
 const { json } = require('node:stream/consumers');
+const { createBundle } = require('./bundle');
 
 const hasChromium = spawnSync('chromium', ['--version']).status === 0;
 
-function createScript(pageFunction, argument) {
+function createScript(pageFunction, argument, moduleNames) {
   const readSource = (name) => fs.readFileSync(require.resolve(name), 'utf8');
-  const defineModule = (name) => `((module, require) => {${readSource(`../clients/node/${name}`)}})(modules['./${name}'] = {}, (path) => modules[path].exports);`;
   return `${readSource('pouchdb/dist/pouchdb.js')};${readSource('pouchdb/dist/pouchdb.indexeddb.js')};
-    const modules = {};
-    ${defineModule('purge-checks')}${defineModule('pouchdb')}
-    const { followPouchDbPurges } = modules['./pouchdb'].exports;
+    { const require = ${createBundle(['../clients/node/pouchdb', ...moduleNames])};
+    const { followPouchDbPurges } = require('../clients/node/pouchdb');
     const report = (outcome) => fetch('/outcome', { method: 'POST', body: JSON.stringify(outcome) });
-    onerror = (message) => report({ error: message });
-    (${pageFunction})(${JSON.stringify(argument)}).then((value) => report({ value }), (error) => report({ error: error.stack ?? String(error) }));`;
+    onerror = (message, file, line, column, error) => report({ error: error?.stack ?? message });
+    (${pageFunction})(${JSON.stringify(argument)}).then((value) => report({ value }), (error) => report({ error: error.stack ?? String(error) })); }`;
 }
 
 /**
  * Returns the result of the async `pageFunction`. Its origin forwards the paths of `database`, with credentials.
  * With `applicationDirectory`, it serves those files at `/_utils/`, and forwards the whole API without credentials.
+ * The page can `require` the `moduleNames`, and a request for `/actions/{name}` awaits that function of `actions`.
  */
-async function runInBrowser(context, database, pageFunction, argument, applicationDirectory) {
+async function runInBrowser(context, database, pageFunction, argument, applicationDirectory, { moduleNames = [], actions = {} } = {}) {
   const server = http.createServer(async (request, response) => {
     const { pathname } = new URL(request.url, database.url);
     if (applicationDirectory && pathname.startsWith('/_utils/')) {
@@ -36,11 +36,14 @@ async function runInBrowser(context, database, pageFunction, argument, applicati
       const headers = applicationDirectory ? request.headers : { ...request.headers, authorization: database.authorization };
       const forwarded = http.request(new URL(request.url, database.url), { method: request.method, headers }, (reply) => reply.pipe(response.writeHead(reply.statusCode, reply.headers)));
       request.pipe(forwarded).on('error', () => response.destroy());
+      response.on('close', () => response.writableFinished || forwarded.destroy());
+    } else if (pathname.startsWith('/actions/')) {
+      await actions[pathname.slice('/actions/'.length)]().then(() => response.end(), (error) => server.emit('outcome', { error: error.stack }));
     } else if (request.url === '/outcome') {
       server.emit('outcome', await json(request));
       response.end();
     } else {
-      response.end(request.url === '/page.js' ? createScript(pageFunction, argument) : '<!DOCTYPE html><meta charset="utf-8"><script src="/page.js"></script>');
+      response.end(request.url === '/page.js' ? createScript(pageFunction, argument, moduleNames) : '<!DOCTYPE html><meta charset="utf-8"><script src="/page.js"></script>');
     }
   }).listen(0, '127.0.0.1');
   await once(server, 'listening');

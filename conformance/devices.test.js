@@ -3,50 +3,10 @@
 // Purges reach devices: PouchDB on IndexedDB in Chromium, and RxDB.
 
 const assert = require('node:assert/strict');
-const { test } = require('node:test');
-const { setTimeout: sleep } = require('node:timers/promises');
-const { createRxDatabase } = require('rxdb');
-const { replicateCouchDB } = require('rxdb/plugins/replication-couchdb');
-const { getRxStorageMemory } = require('rxdb/plugins/storage-memory');
 const { followRxDbPurges } = require('../clients/node/rxdb');
 const { hasChromium, runInBrowser } = require('./browser');
-const { createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
-
-function defineTest(name, runTest, options) {
-  test(`devices: ${name}`, { timeout: 120000, ...options }, async (context) => {
-    const database = await createDatabase(context, process.env.COUCH_URL, '?partitioned=true&q=1');
-    await runTest({ context, database, clinic: database.getPartition('c1') });
-  });
-}
-
-async function waitUntil(condition) {
-  const deadlineMs = Date.now() + 100000;
-  while (!(await condition())) {
-    assert.ok(Date.now() < deadlineMs, `timeout while waiting for ${condition}`);
-    await sleep(50);
-  }
-}
-
-/** Returns a function that reads the receipt, once the order is saved. */
-async function saveOrder(endpoint, ids) {
-  const { id } = await endpoint.fetchJson('POST', '/_erasures', { ids, reference: 'case 1' });
-  const readReceipt = () => endpoint.fetchJson('GET', `/_erasures/${id}`);
-  await waitUntil(async () => (await readReceipt()).state !== 'running');
-  return readReceipt;
-}
-
-/** Returns a collection, and a function that starts its replication. */
-async function createRxDbDevice(context, clinic) {
-  const device = await createRxDatabase({ name: clinic.name, storage: getRxStorageMemory(), multiInstance: false });
-  context.after(() => device.close());
-  const schema = { version: 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } } };
-  const { records } = await device.addCollections({ records: { schema } });
-  const startReplication = () => replicateCouchDB({
-    replicationIdentifier: 'clinic', collection: records, url: `${clinic.url}/`, live: true, pull: {}, push: {},
-    fetch: (url, init) => fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } }),
-  });
-  return { records, startReplication };
-}
+const { createLeaf, createRevision, getSortedIds, runCommand } = require('./client');
+const { createRxDbDevice, defineTest, saveOrder, waitUntil } = require('./device-fixtures');
 
 defineTest('_purge_diff names the purged revisions, their ancestors and their edits', async ({ database, clinic }) => {
   await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:kept', 'ba'), createLeaf('c1:whole', 'ba'), createLeaf('c1:part', 'ba'), createLeaf('c1:part', 'ca')] });
@@ -165,7 +125,7 @@ defineTest('PouchDB removes purged revisions from IndexedDB, and keeps all other
     docs: ['kept', 'recreated', 'stemmed', 'unsent', 'winner'].map((name) => `c1:${name} retained`),
   });
   const [device] = (await clinic.fetchJson('GET', '/_devices')).devices;
-  assert.deepEqual([device.name, typeof device.confirmed_at], ['tablet 1', 'string']);
+  assert.deepEqual([device.name, device.confirmed_at], ['tablet 1', null]);
 }, { skip: !hasChromium && 'chromium is not installed' });
 
 defineTest('an unmodified RxDB syncs with a partition', async ({ context, database, clinic }) => {
@@ -196,7 +156,9 @@ defineTest('RxDB removes purged documents, writes none back, and continues after
 
   const deniedIds = [];
   const replication = startReplication();
-  await followRxDbPurges(replication, { onDenied: (row) => deniedIds.push(row.id) }).checkPurges();
+  const follower = followRxDbPurges(replication, { onDenied: (row) => deniedIds.push(row.id) });
+  await replication.awaitInSync();
+  await follower.checkPurges();
 
   const { rows } = await clinic.fetchJson('GET', '/_all_docs?include_docs=true');
   assert.deepEqual(rows.map(({ doc }) => `${doc._id} ${doc.note}`), ['c1:kept offline', 'c1:reused offline']);
@@ -206,4 +168,35 @@ defineTest('RxDB removes purged documents, writes none back, and continues after
   const serverStates = await replication.metaInstance.findDocumentsById([...purgedIds, 'c1:kept'].map((id) => `${id}|0`), true);
   assert.deepEqual(serverStates.map((state) => state.itemId), ['c1:kept']);
   await replication.cancel();
+});
+
+defineTest('a release needs a confirmation while a device has not confirmed the order', async ({ database, clinic }) => {
+  await clinic.fetchJson('POST', '/_devices/tablet/check', {});
+  const readReceipts = [await saveOrder(clinic, ['c1:1']), await saveOrder(clinic, ['c1:2'])];
+  const [firstId, secondId] = (await Promise.all(readReceipts.map((readReceipt) => readReceipt()))).map(({ id }) => id);
+
+  assert.equal((await clinic.sendRequest('POST', `/_erasures/${firstId}/release`, {})).status, 409);
+  assert.equal((await readReceipts[0]()).standing, true);
+
+  await runCommand('erase', database.name, '--release', firstId, '--confirm');
+  assert.equal((await readReceipts[0]()).standing, false);
+  await clinic.fetchJson('POST', '/_devices/tablet/confirmation', await clinic.fetchJson('POST', '/_devices/tablet/check', {}));
+  assert.equal((await clinic.fetchJson('POST', `/_erasures/${secondId}/release`, {})).standing, false);
+});
+
+defineTest('a release is refused while an unmodified RxDB repeats a refused write', async ({ context, clinic }) => {
+  const { id } = await (await saveOrder(clinic, ['c1:erased']))();
+  const { records, startReplication } = await createRxDbDevice(context, clinic);
+  await records.insert({ id: 'c1:erased', note: 'secret' });
+  const replication = startReplication({ retryTime: 50 });
+  let refusalCount = 0;
+  replication.error$.subscribe((error) => { refusalCount += error.parameters.body?.error === 'forbidden' ? 1 : 0; });
+  await waitUntil(() => refusalCount >= 2);
+
+  const { status, json } = await clinic.sendRequest('POST', `/_erasures/${id}/release`, {});
+
+  assert.deepEqual([status, /repeats/.test(json.reason)], [409, true]);
+  await replication.cancel();
+  await waitUntil(async () => (await clinic.sendRequest('POST', `/_erasures/${id}/release`, {})).status === 200);
+  assert.equal((await clinic.sendRequest('GET', '/c1:erased')).status, 404);
 });

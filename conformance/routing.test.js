@@ -61,6 +61,26 @@ test('routing: PouchDB syncs documents and attachments through the adapter', OPT
   assert.equal((await remote.get('offline'))._id, 'offline');
 });
 
+test('routing: a user of one partition reads the table below it', OPTIONS, async (context) => {
+  const database = await createDatabase(context, process.env.COUCH_URL, '?partitioned=true');
+  const urls = [process.env.COUCH_URL, process.env.SECOND_NODE_URL].map((url) => new URL(url).origin);
+  const readOrigins = new Set();
+  const fetchFromCopy = createShardAwareFetch({
+    urls,
+    async fetch(url, init) {
+      if (url.endsWith('/c1:1')) readOrigins.add(new URL(url).origin);
+      return url.endsWith(`/${database.name}/_routing`) ? Response.json({ error: 'forbidden' }, { status: 403 }) : fetch(url, init);
+    },
+  });
+
+  for (let readCount = 0; readOrigins.size < urls.length; readCount++) {
+    assert.ok(readCount < 10000, 'every read went to the node of its URL');
+    await (await fetchFromCopy(`${database.url}/_partition/c1/c1:1`, { headers: { authorization: database.authorization } })).text();
+  }
+
+  assert.deepEqual((await database.getPartition('c1').fetchJson('GET', '/_routing')).shards, (await database.fetchJson('GET', '/_routing')).shards);
+});
+
 test('routing: requests follow a move', OPTIONS, async (context) => {
   const cluster = await startMockCluster(context);
   cluster.table = { ...cluster.table, version: 2, shards: [[2]] };

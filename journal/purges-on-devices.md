@@ -1,5 +1,7 @@
 # Purges on devices
 
+The helpers have since been [rewritten](device-records.md).
+
 **Problem.** A purge never reached a tablet. The server must keep neither purged ids nor purge records for a device that may never return.
 
 | Option | Verdict |

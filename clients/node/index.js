@@ -32,7 +32,7 @@ const SIGNALS_BY_BODY = new WeakMap();
  * @returns {(input: string | URL | Request, init?: RequestInit) => Promise<Response>}
  */
 function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshIntervalMs = 5000, failoverTimeoutMs = 1000 }) {
-  /** @type {Map<string, number>} Has only the origins that answered since their last failure. */
+  /** @type {Map<string, number | undefined>} Has only the origins that answered since their last failure, also with a refusal. */
   const nodeIdsByOrigin = new Map();
   /** @type {Map<string, DatabaseState>} */
   const statesByDatabase = new Map();
@@ -40,18 +40,25 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
   const probesByOrigin = new Map();
   const fixedOrigins = typeof urls === 'function' ? [] : urls.map(parseOrigin);
 
-  /** @param {string} origin @param {string} database @param {DatabaseState} state @param {RequestInit} init */
-  async function fetchTable(origin, database, state, init) {
+  /** @param {string} origin @param {Target} target @param {DatabaseState} state @param {RequestInit} init */
+  async function fetchTable(origin, { database, partition }, state, init) {
     const credentials = [...new Headers(init.headers)].filter(([name]) => name === 'authorization' || name === 'cookie');
-    try {
-      const response = await fetch(`${origin}/${database}/_routing`, {
+    const readTable = async (path) => {
+      const response = await fetch(`${origin}/${path}/_routing`, {
         headers: Object.fromEntries(credentials),
         signal: AbortSignal.timeout(Math.max(refreshIntervalMs, failoverTimeoutMs)),
       });
-      const table = /** @type {RoutingTable} */ (await response.json());
-      if (response.ok) {
+      return { status: response.status, table: /** @type {RoutingTable} */ (await response.json()) };
+    };
+    try {
+      let { status, table } = await readTable(database);
+      // A user of one partition has no right in the database.
+      if (status === 403 && partition) ({ status, table } = await readTable(`${database}/_partition/${encodeURIComponent(partition)}`));
+      if (status === 200) {
         nodeIdsByOrigin.set(origin, table.node);
         if (table.version >= (state.table?.version ?? 0)) state.table = table;
+      } else if (status < 500 && !nodeIdsByOrigin.has(origin)) {
+        nodeIdsByOrigin.set(origin, undefined);
       }
     } catch {
       nodeIdsByOrigin.delete(origin);
@@ -80,10 +87,11 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
 
   /**
    * Returns the cached table, and refreshes it in the background if that is due.
-   * @param {string} database @param {string[]} origins @param {RequestInit} init
+   * @param {Target} target @param {string[]} origins @param {RequestInit} init
    * @returns {RoutingTable | undefined}
    */
-  function getTable(database, origins, init) {
+  function getTable(target, origins, init) {
+    const { database } = target;
     let state = statesByDatabase.get(database);
     if (state === undefined) {
       if (statesByDatabase.size === MAX_DATABASE_COUNT) statesByDatabase.clear();
@@ -94,7 +102,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
       state.nextRefreshMs = performance.now() + refreshIntervalMs;
       const randomOrigin = origins[randomInt(origins.length)];
       for (const origin of origins) {
-        if (origin === randomOrigin || !nodeIdsByOrigin.has(origin)) void fetchTable(origin, database, state, init);
+        if (origin === randomOrigin || nodeIdsByOrigin.get(origin) === undefined) void fetchTable(origin, target, state, init);
       }
     }
     return state.table;
@@ -120,7 +128,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
 
     const target = parseTarget(url.pathname);
     const routingId = target.partition ?? target.id;
-    const table = isDatabaseName(target.database) ? getTable(target.database, origins, init) : undefined;
+    const table = isDatabaseName(target.database) ? getTable(target, origins, init) : undefined;
     const copyNodeIds = table?.salt && routingId ? table.shards[computeShardIndex(table, routingId)] : [];
     let candidates = rankOrigins(origins, url.origin, copyNodeIds);
     const method = init.method?.toUpperCase() ?? 'GET';

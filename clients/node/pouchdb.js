@@ -2,15 +2,29 @@
 
 // Removes purged documents from a PouchDB database; see docs/reference/devices.md.
 
-const { BATCH_SIZE, fetchDiff, postJson, scheduleChecks } = require('./purge-checks');
+const { indexWrittenAttachments, tolerateRemovedRevisions } = require('./pouchdb-adapter');
+const { ROOT_PREFIX, readRootMarkers, trackUnsentRoots, unmarkStoredRoots } = require('./pouchdb-roots');
+const { awaitRequest, compactRecord, listDamagedLeaves, listHistories, listMarkers, removeLeaves, replaceAttachments, runTransaction } = require('./pouchdb-store');
+const { lockViewQueries, purgeViews } = require('./pouchdb-views');
+const { reportDenial, retryChangedDocuments, scheduleChecks } = require('./purge-checks');
+const { MAX_BATCH_SIZE, fetchDiff, formatRevision, postJson } = require('./purge-diff');
 
 /**
  * @typedef {import('./purge-checks').Options} Options
  * @typedef {import('./purge-checks').Follower} Follower
+ * @typedef {import('./purge-diff').DiffRow} DiffRow
+ * @typedef {import('./purge-diff').History} History
  */
+
+/** Marks a removal until the views are purged and the server's leaves are fetched. */
+const REMOVAL_PREFIX = 'purgedb/removal/';
+
+/** The options of the latest follower of each database. @type {WeakMap<object, Options>} */
+const optionsByDatabase = new WeakMap();
 
 /**
  * Purges from the PouchDB `database` what the server has purged, now and periodically.
+ * Call it before the application writes to `database` or syncs it.
  *
  * @param {any} database @param {Options} options @returns {Follower}
  */
@@ -18,34 +32,131 @@ function followPouchDbPurges(database, options) {
   if (database.adapter !== 'indexeddb') {
     throw new TypeError(`PouchDB can purge only with the adapter "indexeddb", but the database has "${database.adapter}".`);
   }
-  return scheduleChecks(options, async () => {
-    for (let since = 0, rowCount = BATCH_SIZE; rowCount === BATCH_SIZE;) {
-      const page = await database.changes({ since, limit: BATCH_SIZE });
-      for (const id of Object.keys(await fetchDiff(options, page.results.map((row) => row.id)))) {
-        await purgePouchDbLeaves(database, id, options);
-      }
-      [since, rowCount] = [page.last_seq, page.results.length];
-    }
+  if (!optionsByDatabase.has(database)) {
+    trackUnsentRoots(database, () => optionsByDatabase.get(database));
+    indexWrittenAttachments(database, (error) => (optionsByDatabase.get(database).onError ?? console.warn)(error));
+    tolerateRemovedRevisions(database);
+    lockViewQueries(database);
+  }
+  optionsByDatabase.set(database, options);
+  const { checkPurges, cancel } = scheduleChecks(options, () => purgeDocuments(database, options));
+  return { checkPurges, cancel };
+}
+
+/** Returns whether no leaf is undecided. @param {any} database @param {Options} options */
+async function purgeDocuments(database, options) {
+  await unmarkStoredRoots(database, options);
+  const ids = await runTransaction(database, 'readonly', (docs) => awaitRequest(docs.getAllKeys()));
+  const undecidedIds = new Set();
+  try {
+    while (ids.length > 0) await retryChangedDocuments(ids.splice(0, MAX_BATCH_SIZE), (batch) => purgeBatch(database, options, batch, undecidedIds));
+  } finally {
+    await finishRemovals(database, options);
+  }
+  return undecidedIds.size === 0;
+}
+
+/** Adds to `undecidedIds`, and returns the ids that changed meanwhile. @param {any} database @param {Options} options @param {string[]} ids @param {Set<string>} undecidedIds */
+async function purgeBatch(database, options, ids, undecidedIds) {
+  const records = await compactRecords(database, ids);
+  const historiesById = new Map(records.map((record) => [record.id, listHistories(record)]));
+  const rows = await fetchDiff(options, historiesById);
+  const unsentRoots = new Map((await readRootMarkers(database, [...rows.keys()])).map(({ documentId, rev }) => [documentId, rev]));
+  const changedIds = [];
+  for (const record of records) {
+    const { id } = record;
+    const { purgedRevs, denials } = classifyLeaves(historiesById.get(id), rows.get(id), unsentRoots.get(id));
+    if (denials.length > 0) undecidedIds.add(id);
+    denials.forEach((denial) => reportDenial(options, { id, ...denial }));
+    listDamagedLeaves(record).filter((rev) => !purgedRevs.includes(rev))
+      .forEach((rev) => reportDenial(options, { id, rev, reason: 'The device lacks the bytes of an attachment of the revision.' }));
+    if (purgedRevs.length > 0 && !(await purgeLeaves(database, options, id, purgedRevs, rows.get(id).leaves))) changedIds.push(id);
+  }
+  return changedIds;
+}
+
+/** An order erases superseded revisions without a trace, so a check retains none. @param {any} database @param {string[]} ids */
+function compactRecords(database, ids) {
+  return runTransaction(database, 'readwrite', async (docs) => {
+    const records = (await Promise.all(ids.map((id) => awaitRequest(docs.get(id))))).filter(Boolean);
+    records.filter(compactRecord).forEach((record) => docs.put(record));
+    return records;
   });
 }
 
-/** @param {any} database @param {string} id @param {Options} options */
-async function purgePouchDbLeaves(database, id, options) {
-  const docs = (await database.get(id, { open_revs: 'all', revs: true })).flatMap((row) => row.ok ?? []);
-  const diff = await postJson(options, '_purge_diff', { [id]: docs.map((doc) => doc._revisions) });
-  const { purged = [], refused = [], leaves = [] } = diff[id] ?? {};
-  for (const rev of refused) (options.onDenied ?? console.warn)({ id, rev, reason: 'The history of the revision cannot exclude a purged ancestor.' });
-  if (purged.length === 0) return;
-  // After a purge, PouchDB 9 lists a remaining tombstone as a live document.
-  const purgesAllLeaves = docs.every((doc) => purged.includes(doc._rev) || (doc._deleted && leaves.includes(doc._rev)));
-  // A purge also removes the ancestors, which may be leaves on the server. No sync would repeat those.
-  const missing = leaves.filter((rev) => purgesAllLeaves || docs.every((doc) => doc._rev !== rev));
-  const { results } = await postJson(options, '_bulk_get?revs=true&attachments=true', { docs: missing.map((rev) => ({ id, rev })) });
-  for (const doc of docs.filter(({ _rev }) => purgesAllLeaves || purged.includes(_rev))) {
-    await options.beforePurge?.(doc);
-    await database.purge(id, doc._rev);
+/** @param {History[]} histories @param {DiffRow | undefined} row @param {string | undefined} unsentRoot */
+function classifyLeaves(histories, row, unsentRoot) {
+  const purgedRevs = [];
+  const denials = [];
+  for (const history of histories) {
+    const rev = formatRevision(history);
+    const hasContent = !history.doc._deleted || Object.keys(history.doc).length > 1;
+    if (row?.purged.includes(rev)) {
+      if (hasContent && hasRoot(history, unsentRoot)) denials.push({ rev, reason: 'The device created the document under a purged id, and never uploaded it.' });
+      else purgedRevs.push(rev);
+    } else if (row?.refused.includes(rev) && hasContent) {
+      denials.push({ rev, reason: 'The server refuses the revision because of a purge or an erasure order, but cannot prove that it is purged.' });
+    }
   }
-  await database.bulkDocs(results.flatMap((result) => result.docs.flatMap((row) => row.ok ?? [])), { new_edits: false });
+  return { purgedRevs, denials };
+}
+
+/** @param {History} history @param {string | undefined} root */
+function hasRoot({ start, ids }, root) {
+  return root === `${start - ids.length + 1}-${ids.at(-1)}`;
+}
+
+/**
+ * Removes the leaves `revs` in one transaction. Returns false if one of them is no longer a leaf.
+ *
+ * @param {any} database @param {Options} options @param {string} id @param {string[]} revs @param {string[]} serverLeaves
+ */
+async function purgeLeaves(database, options, id, revs, serverLeaves) {
+  if (options.beforePurge) {
+    for (const { ok: doc } of await database.get(id, { open_revs: revs, revs: true })) if (doc) await options.beforePurge(doc);
+  }
+  return runTransaction(database, 'readwrite', async (docs, meta) => {
+    const [record, root, removal] = await Promise.all([docs.get(id), meta.get(ROOT_PREFIX + id), meta.get(REMOVAL_PREFIX + id)].map(awaitRequest));
+    if (!record) return true;
+    const leafRevs = listHistories(record).map(formatRevision);
+    removeLeaves(record, revs);
+    compactRecord(record);
+    if (record.rev_tree.length === 0) docs.delete(id);
+    else docs.put(record);
+    if (!listHistories(record).some((history) => hasRoot(history, root?.rev))) meta.delete(ROOT_PREFIX + id);
+    // The removed ancestors may be leaves on the server, which no pull would repeat.
+    // A pull also stores a conflict with the attachments of the winner, which may be the purged leaf.
+    const needsFetch = serverLeaves.some((rev) => !(rev in record.revs) || record.revs[rev].data._attachments);
+    meta.put({ id: REMOVAL_PREFIX + id, documentId: id, needsFetch: needsFetch || removal?.needsFetch });
+    return revs.every((rev) => leafRevs.includes(rev));
+  });
+}
+
+/** @param {any} database @param {Options} options */
+async function finishRemovals(database, options) {
+  const markers = await listMarkers(database, REMOVAL_PREFIX);
+  await purgeViews(database, markers.map(({ documentId }) => documentId));
+  for (const { id, documentId, needsFetch } of markers) {
+    if (!needsFetch || await fetchLeaves(database, options, documentId)) await runTransaction(database, 'readwrite', (_, meta) => void meta.delete(id));
+  }
+}
+
+/** Stores the server's leaves of `id`. Returns false while a legal hold blocks their reads. @param {any} database @param {Options} options @param {string} id */
+async function fetchLeaves(database, options, id) {
+  const [{ docs: rows }] = (await postJson(options, '_bulk_get?revs=true&attachments=true', { docs: [{ id }] })).results;
+  const failure = rows.find(({ error }) => error && error.error !== 'not_found')?.error;
+  if (failure?.error === 'forbidden') return false;
+  if (failure) throw new Error(`POST _bulk_get returned the error ${failure.error}: ${failure.reason}`);
+  const docs = rows.flatMap(({ ok }) => ok ?? []);
+  if (docs.length > 0) await database.bulkDocs(structuredClone(docs), { new_edits: false });
+  await runTransaction(database, 'readwrite', async (store) => {
+    const record = await awaitRequest(store.get(id));
+    if (!record) return;
+    docs.forEach((doc) => replaceAttachments(record, doc));
+    compactRecord(record);
+    store.put(record);
+  });
+  return true;
 }
 
 module.exports = { followPouchDbPurges };

@@ -1,7 +1,9 @@
 'use strict';
 
-// The client side of docs/reference/devices.md, for any local store.
-// It uses no module of Node.js, so it also runs in a browser.
+// Schedules and confirms the checks of docs/reference/devices.md, for any local store.
+// The helpers use no module of Node.js, so they also run in a browser.
+
+const { postJson } = require('./purge-diff');
 
 /**
  * @typedef {object} Options
@@ -10,58 +12,63 @@
  * @property {string} [deviceName] Registers the device in its partition, so that receipts count it.
  * @property {number} [intervalMs] The time between two checks.
  * @property {(doc: object) => unknown} [beforePurge] Is awaited before a revision is removed.
- * @property {(row: {id: string, rev?: string, reason: string}) => void} [onDenied] Gets a refused revision, which is not removed for that reason.
+ * @property {(row: {id: string, rev?: string, reason: string}) => void} [onDenied] Gets a revision that stays on the device, and cannot be uploaded.
  * @property {(error: Error) => void} [onError] Gets the failure of a scheduled check, which is retried.
  *
  * @typedef {{checkPurges: () => Promise<void>, cancel: () => void}} Follower
- * @typedef {Record<string, {purged: string[], refused: string[], leaves: string[]}>} PurgeDiff
+ * @typedef {Follower & {requestCheck: () => void, finishChecks: () => void}} Scheduler
  */
 
-const BATCH_SIZE = 5000;
 const DEFAULT_INTERVAL_MS = 300000;
 const MAX_RETRY_DELAY_MS = 30000;
-const REQUEST_TIMEOUT_MS = 120000;
-
-/** @param {Options} options @param {string[]} ids @returns {Promise<PurgeDiff>} */
-async function fetchDiff(options, ids) {
-  const diff = {};
-  for (let start = 0; start < ids.length; start += BATCH_SIZE) {
-    const body = Object.fromEntries(ids.slice(start, start + BATCH_SIZE).map((id) => [id, []]));
-    Object.assign(diff, await postJson(options, '_purge_diff', body));
-  }
-  return diff;
-}
+const MAX_ATTEMPT_COUNT = 3;
 
 /**
- * Runs `purgeDocuments` now and periodically, one call at a time, and confirms each to the server.
+ * Runs `purgeDocuments` now and periodically, one call at a time. If it returns true, the device
+ * holds nothing that may be purged, and the check is confirmed to the server.
  *
- * @param {Options} options @param {() => Promise<void>} purgeDocuments @returns {Follower}
+ * @param {Options} options @param {() => Promise<boolean>} purgeDocuments @returns {Scheduler}
  */
 function scheduleChecks(options, purgeDocuments) {
   const { deviceName, intervalMs = DEFAULT_INTERVAL_MS, onError = console.warn } = options;
   let lastCheck = Promise.resolve();
+  let isPeriodic = true;
   let isCanceled = false;
+  let hasStarted = false;
   let timer;
 
   async function runCheck() {
-    if (deviceName === undefined) return purgeDocuments();
+    if (deviceName === undefined) return void await purgeDocuments();
     const devicePath = `_devices/${encodeURIComponent(deviceName)}`;
-    const check = await postJson(options, `${devicePath}/check`, {});
-    await purgeDocuments();
-    await postJson(options, `${devicePath}/confirmation`, check);
+    // A refused registration must not keep purged documents on the device.
+    const [registration] = await Promise.allSettled([postJson(options, `${devicePath}/check`, {})]);
+    const isComplete = await purgeDocuments();
+    if (registration.status === 'rejected') throw registration.reason;
+    if (isComplete) await postJson(options, `${devicePath}/confirmation`, registration.value);
   }
 
   function checkPurges() {
-    lastCheck = lastCheck.then(runCheck, runCheck);
+    hasStarted = true;
+    // The check of another tab would void the confirmation of this one.
+    const runExclusively = () => runWithLock(`check/${deviceName}/${options.url}`, 'exclusive', runCheck);
+    lastCheck = lastCheck.then(runExclusively, runExclusively);
     return lastCheck;
   }
 
   function scheduleCheck(delayMs) {
     if (isCanceled) return;
-    timer = setTimeout(() => checkPurges().then(() => scheduleCheck(intervalMs), (error) => {
-      scheduleCheck(Math.min(intervalMs, MAX_RETRY_DELAY_MS));
+    clearTimeout(timer);
+    timer = setTimeout(runScheduledCheck, delayMs);
+  }
+
+  async function runScheduledCheck() {
+    try {
+      await checkPurges();
+      if (isPeriodic) scheduleCheck(intervalMs);
+    } catch (error) {
+      if (isPeriodic) scheduleCheck(Math.min(intervalMs, MAX_RETRY_DELAY_MS));
       if (!isCanceled) onError(error);
-    }), delayMs);
+    }
   }
 
   function cancel() {
@@ -69,21 +76,41 @@ function scheduleChecks(options, purgeDocuments) {
     clearTimeout(timer);
   }
 
+  /** Lets the first check run, and schedules no other. */
+  function finishChecks() {
+    isPeriodic = false;
+    if (hasStarted) clearTimeout(timer);
+  }
+
   scheduleCheck(0);
-  return { checkPurges, cancel };
+  return { checkPurges, cancel, requestCheck: () => scheduleCheck(0), finishChecks };
 }
 
-/** @param {Options} options @param {string} path @param {object} body */
-async function postJson({ url, fetch: sendRequest = fetch }, path, body) {
-  const response = await sendRequest(`${url.replace(/\/$/, '')}/${path}`, {
-    method: 'POST',
-    credentials: 'include',
-    headers: { 'content-type': 'application/json' },
-    body: JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  if (!response.ok) throw new Error(`POST ${path} returned status ${response.status}: ${await response.text()}`);
-  return response.json();
+/**
+ * Calls `runAttempt` with `ids`, and again with the ids that it returns, whose documents changed meanwhile.
+ *
+ * @param {string[]} ids @param {(ids: string[]) => Promise<string[]>} runAttempt
+ */
+async function retryChangedDocuments(ids, runAttempt) {
+  let remainingIds = ids;
+  for (let attemptCount = 0; remainingIds.length > 0; attemptCount++) {
+    if (attemptCount === MAX_ATTEMPT_COUNT) throw new Error(`${remainingIds.length} documents changed during each of ${MAX_ATTEMPT_COUNT} attempts.`);
+    remainingIds = await runAttempt(remainingIds);
+  }
 }
 
-module.exports = { BATCH_SIZE, fetchDiff, postJson, scheduleChecks };
+/**
+ * Holds a lock across the tabs of an origin. Node.js 20 and insecure origins have none.
+ *
+ * @template T @param {string} name @param {LockMode} mode @param {() => Promise<T>} runAction @returns {Promise<T>}
+ */
+function runWithLock(name, mode, runAction) {
+  return globalThis.navigator?.locks?.request(`purgedb/${name}`, { mode }, runAction) ?? runAction();
+}
+
+/** @param {Options} options @param {{id: string, rev?: string, reason: string}} row */
+function reportDenial(options, row) {
+  (options.onDenied ?? console.warn)(row);
+}
+
+module.exports = { reportDenial, retryChangedDocuments, runWithLock, scheduleChecks };

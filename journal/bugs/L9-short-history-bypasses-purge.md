@@ -12,3 +12,8 @@
 a descendant of the purged revision, and a revision id does not reveal its ancestors. The device keeps its data. PouchDB's default limit needs 1,000 offline edits of one document to get there, or [32,000 on the server](N35-purged-conflict-refuses-device-edit.md).
 
 **Test.** `EditRulesTest.refusesAHistoryThatEndsAboveAPurgedRevision`.
+
+## The helper in 0.6.0
+
+The PouchDB helper deleted a document that the device had created under a wholly purged id. It now marks each root that the device creates, until a push reads it while the server could admit it, and keeps and reports a marked one.
+A root that was created before the helper started has no mark. The test is "keeps a document that it created under a purged id" in `conformance/pouchdb-purges.test.js`.

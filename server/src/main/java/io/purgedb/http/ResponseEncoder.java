@@ -38,13 +38,14 @@ final class ResponseEncoder {
 
   private static volatile DateHeader dateHeader = new DateHeader(0, new byte[0]);
 
+  // No purge reaches a cache, so none may store a response.
   static {
     for (int status = 100; status < STATUS_LINES.length; status++) {
       STATUS_LINES[status] =
           toBytes(
               "HTTP/1.1 "
                   + HttpResponseStatus.valueOf(status)
-                  + "\r\nCache-Control: must-revalidate\r\n"
+                  + "\r\nCache-Control: no-store\r\n"
                   + (status == 503 ? "Retry-After: 1\r\n" : ""));
     }
   }

@@ -2,7 +2,6 @@ package io.purgedb.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.model.DatabaseException;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +46,23 @@ public final class RouteParameters {
   private RouteParameters() {}
 
   static void checkQuery(Route route, Parameters query) {
-    // A filter function receives all parameters.
     boolean hasFunction =
-        !query.isEmpty()
-            && route.pattern().endsWith("/_changes")
-            && Objects.requireNonNullElse(query.findString("filter"), "").contains("/");
+        !query.isEmpty() && route.pattern().endsWith("/_changes") && hasFilterFunction(query);
     Set<String> knownNames = query.isEmpty() || hasFunction ? null : findNames(route);
     if (knownNames != null) {
       checkNames(query.getNames(), knownNames);
     }
+  }
+
+  /**
+   * A filter function receives all parameters. PouchDB also sends those of a function that it runs
+   * itself, always with {@code style} and {@code include_docs}.
+   */
+  private static boolean hasFilterFunction(Parameters query) {
+    String filter = query.findString("filter");
+    return filter == null
+        ? query.findString("style") != null && query.getBoolean("include_docs", false)
+        : filter.contains("/");
   }
 
   /** Throws status 400 if one of {@code names} is neither in {@code knownNames} nor ignored. */

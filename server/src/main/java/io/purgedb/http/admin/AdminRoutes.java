@@ -15,6 +15,7 @@ import io.purgedb.coordinator.admin.VerifyResult;
 import io.purgedb.http.Access;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
+import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -39,13 +40,15 @@ public final class AdminRoutes {
   }
 
   public void addTo(RouteTable routes) {
-    routes.add(
-        HttpMethod.GET,
-        "/{db}/_routing",
-        Access.MEMBER,
-        request ->
-            CompletableFuture.completedFuture(
-                Response.serializeJson(200, service.describeRouting(request.getDatabase()))));
+    for (String prefix : PartitionPaths.ENDPOINT_PREFIXES) {
+      routes.add(
+          HttpMethod.GET,
+          prefix + "/_routing",
+          Access.MEMBER,
+          request ->
+              CompletableFuture.completedFuture(
+                  Response.serializeJson(200, service.describeRouting(request.getDatabase()))));
+    }
     addRoute(
         routes,
         HttpMethod.GET,

@@ -171,8 +171,6 @@ public final class CompatibilityRoutes {
     for (int index = 0; index < count; index++) {
       writer.writeSafeString(DocumentIds.generate());
     }
-    return completedFuture(
-        Response.createJson(200, writer.endArray().endObject())
-            .addHeader("Cache-Control", "no-store"));
+    return completedFuture(Response.createJson(200, writer.endArray().endObject()));
   }
 }

@@ -1,0 +1,105 @@
+'use strict';
+
+// Removes purged documents and superseded revisions from the views of a PouchDB database, and from its log `_local/purges`.
+
+const { awaitRequest, compactRecord, runTransaction } = require('./pouchdb-store');
+const { runWithLock } = require('./purge-checks');
+
+/** PouchDB indexes no id with a leading underscore. */
+const ERASED_ID = '_purged';
+
+/** A view lists the ids of the rows of each document in a local document. Such an id holds the row's key. */
+const ROW_LIST_PREFIX = '_local/doc_';
+
+/** A query may write the rows of a removed document, and skips the log entries that are added while it runs. @param {any} database */
+function lockViewQueries(database) {
+  database.query = (...queryArguments) => runWithLock(`views/${database.name}`, 'shared', () => queryUnlocked(database, ...queryArguments));
+}
+
+/** @param {any} database @param {any} view @param {...any} otherArguments The options, a callback, or both. */
+function queryUnlocked(database, view, ...otherArguments) {
+  const callback = typeof otherArguments.at(-1) === 'function' ? otherArguments.pop() : undefined;
+  const result = Object.getPrototypeOf(database).query.call(database, view, ...otherArguments);
+  return callback ? result.then((response) => void callback(null, response), callback) : result;
+}
+
+/** Updates the views, and leaves only the rows of current winners in them. @param {any} database @param {string[]} removedIds */
+function purgeViews(database, removedIds) {
+  return runWithLock(`views/${database.name}`, 'exclusive', async () => {
+    const storageNames = Object.keys((await findDocument(database, '_local/_pouch_dependentDbs'))?.dependentDbs ?? {});
+    // A view with another adapter has no records in IndexedDB.
+    const storages = database.__opts.view_adapter ? [] : storageNames.map((name) => openViewStorage(database, name));
+    const log = await findDocument(database, '_local/purges') ?? { _id: '_local/purges', purges: [] };
+    const storedIds = new Set(await runTransaction(database, 'readonly', (docs) => awaitRequest(docs.getAllKeys())));
+    // Only the entries of PouchDB's own `purge` have a revision.
+    const changedIds = new Set(storageNames.length > 0 ? [...removedIds, ...log.purges.filter(({ rev }) => rev).map(({ docId }) => docId)] : []);
+    // An update would retain the former rows of a document whose winner has generation 1.
+    for (const storage of storages) await deleteRows(storage, (id) => changedIds.has(id) || !storedIds.has(id));
+    const loggedIds = [...log.purges.map(({ docId }) => docId), ...changedIds];
+    await writeLog(database, log, loggedIds);
+
+    for (const view of Object.keys((await findDocument(database, '_local/mrviews'))?.views ?? {})) {
+      await queryUnlocked(database, view, { limit: 0, reduce: false }).catch((error) => error.status === 404 || Promise.reject(error));
+    }
+    for (const storage of storages) await removeTombstones(storage);
+    // A view identifies the entries of the log by their index, so they stay without their ids.
+    await writeLog(database, log, loggedIds.map((id) => (storedIds.has(id) ? id : ERASED_ID)));
+  });
+}
+
+/** Updates `log`, which makes each view index the new elements of `ids` again. @param {any} database @param {any} log @param {string[]} ids */
+async function writeLog(database, log, ids) {
+  const purges = ids.map((docId, purgeSeq) => ({ docId, purgeSeq }));
+  if (JSON.stringify(purges) === JSON.stringify(log.purges)) return;
+  log._rev = (await database.put(Object.assign(log, { purges, purgeSeq: ids.length - 1 }))).rev;
+}
+
+/** PouchDB retains every object that it opens. @type {Map<string, any>} */
+const viewStoragesByName = new Map();
+
+/** @param {any} database @param {string} name */
+function openViewStorage(database, name) {
+  if (!viewStoragesByName.has(name)) viewStoragesByName.set(name, new database.constructor(name, database.__opts).once('destroyed', () => viewStoragesByName.delete(name)));
+  return viewStoragesByName.get(name);
+}
+
+/** @param {IDBObjectStore} meta */
+function readRowLists(meta) {
+  return awaitRequest(meta.getAll(IDBKeyRange.bound(ROW_LIST_PREFIX, `${ROW_LIST_PREFIX}\uffff\uffff`)));
+}
+
+/** @param {import('./pouchdb-store').StoredRecord} rowList @returns {string[]} */
+function getKeys(rowList) {
+  return rowList.revs[rowList.rev].data.keys;
+}
+
+/** Removes the rows of the documents that `isSelected` accepts. @param {any} storage @param {(id: string) => boolean} isSelected */
+async function deleteRows(storage, isSelected) {
+  const rowLists = (await runTransaction(storage, 'readonly', (_, meta) => readRowLists(meta))).filter(({ id }) => isSelected(id.slice(ROW_LIST_PREFIX.length)));
+  const liveRows = (await storage.allDocs({ keys: rowLists.flatMap(getKeys) })).rows.filter(({ value }) => value && !value.deleted);
+  // Only an ordinary deletion updates `total_rows`.
+  if (liveRows.length > 0) await storage.bulkDocs(liveRows.map(({ id, value }) => ({ _id: id, _rev: value.rev, _deleted: true })));
+  if (rowLists.length > 0) await removeTombstones(storage);
+}
+
+/** A tombstone retains the key and the value of its row. @param {any} storage */
+async function removeTombstones(storage) {
+  await runTransaction(storage, 'readwrite', async (docs, meta) => {
+    const rows = await awaitRequest(docs.getAll());
+    const liveKeys = new Set(rows.filter(({ deleted }) => !deleted).map(({ id }) => id));
+    rows.filter(({ deleted }) => deleted).forEach(({ id }) => docs.delete(id));
+    rows.filter((row) => !row.deleted && compactRecord(row)).forEach((row) => docs.put(row));
+    for (const rowList of await readRowLists(meta)) {
+      const keys = getKeys(rowList).filter((key) => liveKeys.has(key));
+      if (keys.length === 0) meta.delete(rowList.id);
+      else if (keys.length < getKeys(rowList).length) meta.put({ ...rowList, data: { keys }, revs: { [rowList.rev]: { data: { keys } } } });
+    }
+  });
+}
+
+/** @param {any} database @param {string} id */
+function findDocument(database, id) {
+  return database.get(id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+}
+
+module.exports = { lockViewQueries, purgeViews };

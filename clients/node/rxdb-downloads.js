@@ -1,0 +1,171 @@
+'use strict';
+
+// Reads the server's documents for an RxDB replication, and records their revisions before RxDB stores them.
+
+const { couchDBDocToRxDocData } = require('rxdb/plugins/replication-couchdb');
+const { isStorableId, parseRevision, postJson } = require('./purge-diff');
+const { decideActions } = require('./rxdb-decisions');
+const { setBase } = require('./rxdb-store');
+
+/**
+ * @typedef {import('./purge-diff').Endpoint} Endpoint
+ * @typedef {import('./rxdb-store').Entry} Entry
+ * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
+ * @typedef {import('./rxdb-store').SyncRecord} SyncRecord
+ * @typedef {import('./rxdb-store').Version} Version
+ * @typedef {{id: string, serverId: string, state: any, version: Version, serverDigest: string}} Download `id` and `state` have the local form.
+ */
+
+/** Bounds the record of a document with an unsent edit, for which RxDB stores no download. */
+const MAX_DOWNLOAD_COUNT = 8;
+
+/** The ancestors with which a document can tell an earlier revision from a conflict after a restore. */
+const MAX_ANCESTOR_COUNT = 100;
+
+/** RxDB ignores design documents, and still counts their rows towards a full page. */
+const IGNORED_DOC = { _id: '_design/ignored' };
+
+/** Returns the winners of `serverIds` with their `_revisions`, including tombstones. @param {Endpoint} endpoint @param {string[]} serverIds @param {RequestInit} [init] */
+async function fetchWinners(endpoint, serverIds, init) {
+  const compareLeaves = (a, b) => Boolean(a._deleted) - Boolean(b._deleted) || b._revisions.start - a._revisions.start || (a._rev < b._rev ? 1 : -1);
+  return (await fetchRevisions(endpoint, serverIds.filter(isStorableId).map((id) => ({ id })), init)).flatMap((leaves) => leaves.sort(compareLeaves).slice(0, 1));
+}
+
+/** Returns the readable revisions for each element of `docs`. @param {Endpoint} endpoint @param {{id: string, rev?: string}[]} docs @param {RequestInit} [init] @returns {Promise<any[][]>} */
+async function fetchRevisions(endpoint, docs, init) {
+  if (docs.length === 0) return [];
+  const { results } = await postJson(endpoint, '_bulk_get?revs=true', { docs }, init);
+  const failure = results.flatMap((result) => result.docs).find(({ error }) => error && !['not_found', 'forbidden', 'illegal_docid', 'bad_request'].includes(error.error))?.error;
+  if (failure) throw new Error(`POST _bulk_get returned the error ${failure.error}: ${failure.reason}`);
+  return results.map((result) => result.docs.flatMap(({ ok }) => ok ?? []));
+}
+
+/** @param {RxDbStore} store @param {any} serverDoc @returns {Promise<Download>} */
+async function parseDownload(store, { _revisions, ...serverDoc }) {
+  const serverState = couchDBDocToRxDocData(store.primaryPath, serverDoc);
+  const isEmpty = isEmptyTombstone(serverDoc);
+  const modifier = isEmpty ? undefined : store.replication.pull?.modifier;
+  const serverDigest = await store.computeDigest(serverState);
+  const state = modifier ? await modifier(structuredClone(serverState)) : serverState;
+  const version = { rev: serverDoc._rev, digest: modifier ? await store.computeDigest(state) : serverDigest, ancestors: listAncestors(_revisions?.ids.slice(1)), isEmpty };
+  return { id: state[store.primaryPath], serverId: serverDoc._id, state, version, serverDigest };
+}
+
+/** @param {any} serverDoc */
+function isEmptyTombstone(serverDoc) {
+  return Boolean(serverDoc._deleted) && Object.keys(serverDoc).every((name) => name.startsWith('_'));
+}
+
+/** @param {string[]} [hashes] Newest first. */
+function listAncestors(hashes = []) {
+  return hashes.slice(0, MAX_ANCESTOR_COUNT);
+}
+
+/** Returns whether `rev` is an ancestor of `version`, or undefined if its ancestors end above `rev`. @param {Version} version @param {string} rev */
+function hasAncestor(version, rev) {
+  const { start, ids: [hash] } = parseRevision(rev);
+  const index = parseRevision(version.rev).start - start - 1;
+  return index < version.ancestors.length ? version.ancestors[index] === hash : undefined;
+}
+
+/** Adds `download` to `record`. It may be an upload of this device whose response was lost. @param {SyncRecord} record @param {Download} download */
+function addDownload(record, { serverId, version, serverDigest }) {
+  record.serverId = serverId;
+  if (record.base?.rev === version.rev) return;
+  const upload = record.uploads?.findLast((candidate) => candidate.serverDigest === serverDigest);
+  if (upload) return setBase(record, { ...version, digest: upload.digest });
+  record.downloads = [...record.downloads?.filter(({ rev }) => rev !== version.rev) ?? [], version].slice(-MAX_DOWNLOAD_COUNT);
+}
+
+/** Returns the entries of `downloads` after it has recorded them. @param {RxDbStore} store @param {Download[]} downloads */
+function recordDownloads(store, downloads) {
+  const downloadsById = new Map(downloads.map((download) => [download.id, download]));
+  return store.updateRecords([...downloadsById.keys()], ({ id, doc, record }) => {
+    // RxDB ignores an empty tombstone of a document that it lacks.
+    if (doc || record.serverId || !downloadsById.get(id).version.isEmpty) addDownload(record, downloadsById.get(id));
+  });
+}
+
+/**
+ * Makes RxDB push those `entries` whose revision the server lacks without a purge, as after a restore. Returns their ids.
+ *
+ * @param {RxDbStore} store @param {Endpoint} endpoint @param {Entry[]} entries
+ */
+async function resendLostDocuments(store, endpoint, entries) {
+  const synced = entries.filter(({ doc, record }) => doc && record.base);
+  if (synced.length === 0) return [];
+  const missingById = await postJson(endpoint, '_revs_diff', Object.fromEntries(synced.map(({ record }) => [record.serverId, [record.base.rev]])));
+  const missing = synced.filter(({ record }) => Object.hasOwn(missingById, record.serverId));
+  const winners = await Promise.all((await fetchWinners(endpoint, missing.map(({ record }) => record.serverId))).map((winner) => parseDownload(store, winner)));
+  const versionsById = new Map(winners.map(({ serverId, version }) => [serverId, version]));
+  // The server also lacks the revisions that it has stemmed from a history.
+  const absent = missing.filter(({ record }) => !versionsById.has(record.serverId) || hasAncestor(versionsById.get(record.serverId), record.base.rev) === false);
+  const lost = (await decideActions(store, endpoint, absent)).filter(({ action }) => action !== 'remove').map(({ entry }) => entry);
+  await store.removeStates(lost);
+  await store.touchDocuments(lost);
+  return lost.map(({ id }) => id);
+}
+
+/**
+ * Returns `rows` of `_changes` without the documents that would overwrite a lost revision, and records the others.
+ *
+ * @param {RxDbStore} store @param {Endpoint} endpoint @param {any[]} rows
+ * @param {Map<string, any>} unstoredDocs The received documents that the collection lacks so far. RxDB would ignore their empty tombstones.
+ */
+async function receiveChanges(store, endpoint, rows, unstoredDocs) {
+  const serverDocs = rows.flatMap(({ id, doc }) => (doc && !id.startsWith('_design/') ? doc : []));
+  const filledRows = rows.map((row) => (row.doc?._deleted && unstoredDocs.has(row.id) && isEmptyTombstone(row.doc) ? { ...row, doc: { ...unstoredDocs.get(row.id), ...row.doc } } : row));
+  serverDocs.filter((doc) => !doc._deleted).forEach((doc) => unstoredDocs.set(doc._id, doc));
+  const downloads = await Promise.all(serverDocs.map((doc) => parseDownload(store, doc)));
+  const entries = await store.loadEntries(downloads.map(({ id }) => id));
+  downloads.filter(({ id, serverId }, index) => entries[index].doc || id !== serverId).forEach(({ serverId }) => unstoredDocs.delete(serverId));
+  const lostIds = new Set();
+  if (store.replication.push) {
+    const descendants = downloads.filter(({ version }, index) => version.rev !== entries[index].record.base?.rev && parseRevision(version.rev).start > 1);
+    const revisions = await fetchRevisions(endpoint, descendants.map(({ serverId, version }) => ({ id: serverId, rev: version.rev })));
+    descendants.forEach(({ version }, index) => { version.ancestors = listAncestors(revisions[index][0]?._revisions.ids.slice(1)); });
+    const diverged = entries.filter(({ record: { base } }, index) => base && base.rev !== downloads[index].version.rev && !hasAncestor(downloads[index].version, base.rev));
+    (await resendLostDocuments(store, endpoint, diverged)).forEach((id) => lostIds.add(id));
+  }
+  const recorded = await recordDownloads(store, downloads.filter(({ id }) => !lostIds.has(id)));
+  // RxDB skips the pulls of a document with an unsent edit. Another push passes both to the conflict handler.
+  await store.touchDocuments(recorded.filter(({ doc, digest, record }) => doc && record.downloads && record.denial?.digest === digest));
+  const ignoredIds = new Set(downloads.filter(({ id }) => lostIds.has(id)).map(({ serverId }) => serverId));
+  return filledRows.map((row) => (ignoredIds.has(row.id) ? { ...row, doc: IGNORED_DOC } : row));
+}
+
+/** Records the pulls of the replication of `store`. @param {RxDbStore} store @param {import('./purge-checks').Options} options */
+function trackDownloads(store, options) {
+  const { replication } = store;
+  const sendRequest = replication.fetch;
+  const unstoredDocs = new Map();
+  replication.fetch = async (url, init) => {
+    const response = await sendRequest(url, init);
+    if (!response.ok || !url.startsWith(`${replication.url}_changes`)) return response;
+    const body = await response.json();
+    return Response.json({ ...body, results: await receiveChanges(store, options, body.results, unstoredDocs) });
+  };
+
+  // Without a replication state, an edit would otherwise hide which download RxDB has stored.
+  const receivedDocs = new Map();
+  replication.received$.subscribe((doc) => {
+    unstoredDocs.delete(doc[store.primaryPath]);
+    receivedDocs.set(doc[store.primaryPath], doc);
+    if (receivedDocs.size === 1) queueMicrotask(() => recordReceipts(store, receivedDocs).catch(options.onError));
+  });
+}
+
+/** Empties `receivedDocs`. @param {RxDbStore} store @param {Map<string, any>} receivedDocs */
+async function recordReceipts(store, receivedDocs) {
+  const docs = [...receivedDocs];
+  receivedDocs.clear();
+  const digestsById = new Map(await Promise.all(docs.map(async ([id, doc]) => [id, await store.computeDigest(doc)])));
+  await store.updateRecords([...digestsById.keys()], ({ id, record }) => {
+    const digest = digestsById.get(id);
+    if (!record.downloads || record.base?.digest === digest) return;
+    // No digest matches if the pull modifier is not deterministic.
+    setBase(record, Object.assign(record.downloads.findLast((version) => version.digest === digest) ?? record.downloads.at(-1), { digest }));
+  });
+}
+
+module.exports = { addDownload, fetchWinners, hasAncestor, isEmptyTombstone, listAncestors, parseDownload, recordDownloads, resendLostDocuments, trackDownloads };

@@ -1,0 +1,179 @@
+'use strict';
+
+// The push handler of an RxDB replication. RxDB's own sends the edit of a purged document as a creation,
+// repeats a refused write without end, and takes its own write for a conflict after a lost response.
+
+const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/replication-couchdb');
+const { reportDenial, retryChangedDocuments } = require('./purge-checks');
+const { isolateInvalidItems, postJson } = require('./purge-diff');
+const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
+const { addDownload, fetchWinners, hasAncestor, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
+const { setBase } = require('./rxdb-store');
+
+/**
+ * @typedef {import('./rxdb-decisions').Decision} Decision
+ * @typedef {{newDocumentState: any, assumedMasterState?: any}} PushRow The states have passed the push modifier.
+ * @typedef {Decision & {pushRow: PushRow, winner?: any}} Write
+ */
+
+/** The errors of a row of `_bulk_docs` that a repetition cannot cure. */
+const PERMANENT_ERRORS = new Set([
+  'attachment_too_large', 'bad_request', 'compilation_error', 'doc_validation', 'document_too_large', 'forbidden', 'illegal_docid', 'illegal_partition',
+  'invalid_design_doc', 'missing_stub', 'too_large', 'unauthorized',
+]);
+
+/** As RxDB, an upload has no timeout and the default credentials. @type {RequestInit} */
+const UPLOAD_INIT = {};
+
+class RxDbUploader {
+  /** The documents that RxDB is pushing, by their id on the server. @type {Map<string, any>} */
+  #localStates = new Map();
+
+  /** The documents that the server has not stored, although RxDB gets no conflict for them. @type {Set<string>} */
+  #unsentIds = new Set();
+
+  /** @param {import('./rxdb-store').RxDbStore} store @param {import('./purge-checks').Options} options @param {() => void} requestCheck */
+  constructor(store, options, requestCheck) {
+    Object.assign(this, { store, options, requestCheck });
+  }
+
+  /** Intercepts the rows of the running replication before its modifier, and its writes of server states. @param {any} internalState */
+  attachTo({ input: { replicationHandler, metaInstance } }) {
+    const { primaryPath, replication } = this.store;
+    const { masterWrite } = replicationHandler;
+    replicationHandler.masterWrite = async (rows) => {
+      const toServerId = async (state) => (await replication.push.modifier?.(structuredClone(state)) ?? state)[primaryPath];
+      // RxDB reports a failure of the modifier when it calls it.
+      const serverIds = await Promise.all(rows.map(({ newDocumentState }) => toServerId(newDocumentState).catch(() => undefined)));
+      serverIds.forEach((serverId, index) => this.#localStates.set(serverId, rows[index].newDocumentState));
+      return masterWrite(rows).finally(() => serverIds.forEach((serverId) => this.#localStates.delete(serverId)));
+    };
+    const writeStates = metaInstance.bulkWrite.bind(metaInstance);
+    metaInstance.bulkWrite = async (rows, context) => {
+      const sentRows = context === 'replication-up-write-meta' ? rows.filter(({ document }) => !this.#unsentIds.delete(document.itemId)) : rows;
+      const response = sentRows.length > 0 ? await writeStates(sentRows, context) : { error: [] };
+      // Only this state shows that RxDB has resolved a conflict, and `replication.remove()` deletes it.
+      if (context === 'replication-up-write-conflict-meta') await this.store.updateRecords(rows.map(({ document }) => document.itemId));
+      return response;
+    };
+  }
+
+  /** Returns the server's documents that conflict with `pushRows`. @param {PushRow[]} pushRows */
+  async pushRows(pushRows) {
+    const rowsById = new Map(pushRows.map((pushRow) => [this.#getLocalState(pushRow)[this.store.primaryPath], pushRow]));
+    rowsById.forEach((_, id) => this.#unsentIds.add(id));
+    const conflicts = [];
+    await retryChangedDocuments([...rowsById.keys()], async (ids) => {
+      const writes = await this.#prepareWrites(ids, rowsById);
+      const conflicting = writes.filter((write) => this.#isConflict(write));
+      await recordDownloads(this.store, await Promise.all(conflicting.map(({ winner }) => parseDownload(this.store, winner))));
+      conflicts.push(...conflicting.map((write) => this.#getServerState(write)));
+      const sendable = writes.filter((write) => !conflicting.includes(write));
+      const denyInvalidWrite = async (write, error) => this.#denyWrites([[write, { reason: error.message }]]).then(() => []);
+      return sendable.length === 0 ? [] : isolateInvalidItems(sendable, (batch) => this.#sendWrites(batch), denyInvalidWrite);
+    });
+    return conflicts;
+  }
+
+  /** @param {PushRow} pushRow */
+  #getLocalState({ newDocumentState }) {
+    return this.#localStates.get(newDocumentState[this.store.primaryPath]) ?? newDocumentState;
+  }
+
+  /** Returns the writes that no purge affects. @param {string[]} ids @param {Map<string, PushRow>} rowsById @returns {Promise<Write[]>} */
+  async #prepareWrites(ids, rowsById) {
+    const { store } = this;
+    // RxDB repeats its rows after a failure. A document that has changed since gets another push, and an erased one none.
+    const digests = await Promise.all(ids.map((id) => store.computeDigest(this.#getLocalState(rowsById.get(id)))));
+    const entries = (await store.loadEntries(ids)).filter(({ digest }, index) => digest === digests[index]);
+    const getServerId = ({ id }) => rowsById.get(id).newDocumentState[store.primaryPath];
+    const winners = new Map((await fetchWinners(store.replication, entries.map(getServerId), UPLOAD_INIT)).map((winner) => [winner._id, winner]));
+    for (const entry of entries) {
+      entry.record.serverId = getServerId(entry);
+      if (winners.has(entry.record.serverId)) addDownload(entry.record, await parseDownload(store, winners.get(entry.record.serverId)));
+    }
+    // This follows the read of the winners, so it includes each purge that removed one.
+    const writes = (await decideActions(store, this.options, entries))
+      .map((decision) => ({ ...decision, pushRow: rowsById.get(decision.entry.id), winner: winners.get(decision.serverId) }));
+    if (writes.some(({ action }) => action === 'remove')) this.requestCheck();
+    await this.#denyWrites(writes.filter(({ action }) => action === 'withhold').map((write) => [write, { reason: WITHHELD_REASON }]));
+    return writes.filter(({ action }) => action === 'keep');
+  }
+
+  /** @param {Write} write */
+  #isConflict(write) {
+    const { entry, winner, pushRow: { assumedMasterState } } = write;
+    const { base } = entry.record;
+    // After a restore, the winner may precede the local revision.
+    if (!winner || (base && (winner._rev === base.rev || hasAncestor(base, winner._rev)))) return false;
+    return !assumedMasterState || !this.store.collection.conflictHandler.isEqual(this.#getServerState(write), assumedMasterState, 'couchdb-push-1');
+  }
+
+  /** An empty tombstone gets the local fields, which the schema may require. @param {Write} write */
+  #getServerState({ winner: { _revisions, ...winner }, pushRow }) {
+    const state = couchDBDocToRxDocData(this.store.primaryPath, winner);
+    return isEmptyTombstone(winner) ? { ...pushRow.newDocumentState, ...pushRow.assumedMasterState, ...state } : state;
+  }
+
+  /** Returns the ids whose winner has changed. @param {Write[]} writes */
+  async #sendWrites(writes) {
+    const isStored = ({ entry, winner }) => winner && (winner._deleted ? entry.doc._deleted : winner._rev === entry.record.base?.rev && entry.digest === entry.record.base.digest);
+    const sent = writes.filter((write) => !isStored(write));
+    const rows = sent.length > 0 ? await this.#postWrites(sent) : [];
+    const results = [...sent.map((write, index) => [write, rows[index]]), ...writes.filter(isStored).map((write) => [write, { ok: true, rev: write.winner._rev }])];
+
+    const stored = results.filter(([, row]) => row.ok);
+    await this.#updateRecords(stored, (record, { entry, serverId, winner }, { rev }) => {
+      const ancestors = listAncestors(winner?._revisions.ids.slice(rev === winner._rev ? 1 : 0));
+      setBase(record, { rev, digest: entry.digest, ancestors, isEmpty: rev === winner?._rev && winner._deleted });
+      Object.assign(record, { serverId, uploads: undefined, denial: undefined });
+    });
+    stored.forEach(([{ entry }]) => this.#unsentIds.delete(entry.id));
+    const conflicting = results.filter(([, row]) => row.error === 'conflict');
+    const denied = results.filter(([, row]) => PERMANENT_ERRORS.has(row.error));
+    await this.#forgetUploads([...conflicting, ...denied].map(([write]) => write));
+    await this.#denyWrites(denied);
+    const [, failure] = results.find((result) => ![stored, conflicting, denied].some((group) => group.includes(result))) ?? [];
+    if (failure) throw new Error(`POST _bulk_docs returned the error ${failure.error}: ${failure.reason}`);
+    return conflicting.map(([{ entry }]) => entry.id);
+  }
+
+  /** Records `writes` before it sends them, because the response may be lost. @param {Write[]} writes */
+  async #postWrites(writes) {
+    const { store } = this;
+    const serverDigests = await Promise.all(writes.map(({ pushRow }) => store.computeDigest(pushRow.newDocumentState)));
+    await this.#updateRecords(writes.map((write, index) => [write, serverDigests[index]]), (record, { entry, serverId, row }, serverDigest) => {
+      if (entry.record.base) setBase(record, entry.record.base);
+      const upload = { digest: entry.digest, serverDigest, purgeState: row.purge_state, purgedGeneration: row.purged_generation };
+      Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
+    });
+    const docs = writes.map(({ pushRow, winner }) => couchSwapPrimaryToId(store.primaryPath, { ...pushRow.newDocumentState, _rev: winner?._deleted ? undefined : winner?._rev }));
+    try {
+      return await postJson(store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
+    } catch (error) {
+      if (error.status < 500) await this.#forgetUploads(writes);
+      // RxDB repeats the request until the user may write again.
+      if (error.status === 403) await this.#denyWrites(writes.map((write) => [write, { reason: error.message }]));
+      throw error;
+    }
+  }
+
+  /** Restores the uploads that preceded `writes`, which the server has not stored. @param {Write[]} writes */
+  #forgetUploads(writes) {
+    return this.#updateRecords(writes.map((write) => [write]), (record, { entry }) => { record.uploads = entry.record.uploads; });
+  }
+
+  /** Reports each local revision once. @param {[Write, {reason: string}][]} denials */
+  async #denyWrites(denials) {
+    await this.#updateRecords(denials, recordDenial);
+    for (const [{ entry }, row] of denials) if (entry.record.denial?.localRev !== entry.doc._rev) reportDenial(this.options, { ...row, id: entry.id });
+  }
+
+  /** @template T @param {[Write, T?][]} results @param {(record: import('./rxdb-store').SyncRecord, write: Write, value: T) => void} modifyRecord */
+  async #updateRecords(results, modifyRecord) {
+    const resultsById = new Map(results.map((result) => [result[0].entry.id, result]));
+    if (results.length > 0) await this.store.updateRecords([...resultsById.keys()], ({ id, record }) => modifyRecord(record, ...resultsById.get(id)));
+  }
+}
+
+module.exports = { RxDbUploader };

@@ -1,0 +1,61 @@
+'use strict';
+
+// Fixtures for the tests of devices.
+
+const assert = require('node:assert/strict');
+const fs = require('node:fs/promises');
+const os = require('node:os');
+const { test } = require('node:test');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { createRxDatabase } = require('rxdb');
+const { replicateCouchDB } = require('rxdb/plugins/replication-couchdb');
+const { getRxStorageMemory } = require('rxdb/plugins/storage-memory');
+const { createDatabase, runCommand } = require('./client');
+
+function defineTest(name, runTest, options) {
+  test(`devices: ${name}`, { timeout: 120000, ...options }, async (context) => {
+    const database = await createDatabase(context, process.env.COUCH_URL, '?partitioned=true&q=1');
+    await runTest({ context, database, clinic: database.getPartition('c1') });
+  });
+}
+
+async function waitUntil(condition) {
+  const deadlineMs = Date.now() + 100000;
+  while (!(await condition())) {
+    assert.ok(Date.now() < deadlineMs, `timeout while waiting for ${condition}`);
+    await sleep(50);
+  }
+}
+
+/** Returns a function that reads the receipt, once the order is saved. */
+async function saveOrder(endpoint, ids, members) {
+  const { id } = await endpoint.fetchJson('POST', '/_erasures', { ids, reference: 'case 1', ...members });
+  const readReceipt = () => endpoint.fetchJson('GET', `/_erasures/${id}`);
+  await waitUntil(async () => (await readReceipt()).state !== 'running');
+  return readReceipt;
+}
+
+/** Returns a collection, and a function that starts its replication. */
+async function createRxDbDevice(context, clinic) {
+  const device = await createRxDatabase({ name: clinic.name, storage: getRxStorageMemory(), multiInstance: false });
+  context.after(() => device.close());
+  const schema = { version: 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } } };
+  const { records } = await device.addCollections({ records: { schema } });
+  const sendRequest = (url, init) => fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } });
+  const startReplication = (options) => replicateCouchDB({
+    replicationIdentifier: 'clinic', collection: records, url: `${clinic.url}/`, live: true, pull: {}, push: {}, fetch: sendRequest, ...options,
+  });
+  return { records, sendRequest, startReplication };
+}
+
+/** Returns functions that back up `database`, and replace it with that backup. */
+async function createBackupActions(context, database) {
+  const directory = await fs.mkdtemp(`${os.tmpdir()}/purgedb-devices-`);
+  context.after(() => fs.rm(directory, { recursive: true }));
+  return {
+    createBackup: () => runCommand('backup', database.name, `${directory}/backup`),
+    restoreBackup: () => runCommand('restore', `${directory}/backup`, '--replace', '--drop-unresolved'),
+  };
+}
+
+module.exports = { createBackupActions, createRxDbDevice, defineTest, saveOrder, waitUntil };

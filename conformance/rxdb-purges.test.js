@@ -1,0 +1,308 @@
+'use strict';
+
+// The purge helper of RxDB after refusals, faults and restores.
+
+const assert = require('node:assert/strict');
+const { followRxDbPurges } = require('../clients/node/rxdb');
+const { createLeaf, createRevision } = require('./client');
+const { createBackupActions, createRxDbDevice, defineTest, saveOrder, waitUntil } = require('./device-fixtures');
+
+/** Returns a device whose checks run only on request. */
+async function createDevice(context, clinic) {
+  const { records, sendRequest, startReplication } = await createRxDbDevice(context, clinic);
+  const device = {
+    records,
+    sendRequest,
+    startReplication,
+    deniedIds: new Set(),
+    startSync(options) {
+      device.replication = startReplication({ retryTime: 20, ...options });
+      device.follower = followRxDbPurges(device.replication, { deviceName: 'tablet', onDenied: ({ id }) => device.deniedIds.add(id) });
+      device.follower.cancel();
+      return device.replication.awaitInSync();
+    },
+    async syncOnce(options) {
+      await device.startSync(options);
+      await device.replication.cancel();
+    },
+    /** Returns whether the check was confirmed. */
+    async runCheck() {
+      await device.follower.checkPurges();
+      const [{ started_at: startedAt, confirmed_at: confirmedAt }] = (await clinic.fetchJson('GET', '/_devices')).devices;
+      return startedAt === confirmedAt;
+    },
+    /** Syncs until the server has stored an upload, whose response does not arrive. */
+    async loseResponse() {
+      const { promise, resolve } = createDeferred();
+      let isOffline = false;
+      device.startSync({
+        async fetch(url, init) {
+          const response = isOffline || await sendRequest(url, init);
+          isOffline ||= url.includes('_bulk_docs');
+          if (!isOffline) return response;
+          resolve();
+          throw new TypeError('the device is offline');
+        },
+      });
+      await promise;
+      await device.replication.cancel();
+    },
+    setNote: (id, note) => records.incrementalUpsert({ id, note }),
+    getNote: async (id) => (await records.findOne(id).exec())?.note,
+  };
+  return device;
+}
+
+function createDeferred() {
+  const deferred = {};
+  deferred.promise = new Promise((resolve) => { deferred.resolve = resolve; });
+  return deferred;
+}
+
+async function listNotes(clinic) {
+  return (await clinic.fetchJson('GET', '/_all_docs?include_docs=true')).rows.map(({ doc }) => doc.note);
+}
+
+function defineValidation(database) {
+  const source = 'function (doc) { if (doc.note === "forbidden") throw { forbidden: "no" }; if (doc.note === "unauthorized") throw { unauthorized: "no" }; }';
+  return database.fetchJson('PUT', '/_design/rules', { validate_doc_update: source });
+}
+
+for (const note of ['forbidden', 'unauthorized', 'unpaired \ud800']) {
+  defineTest(`RxDB keeps and reports the write ${JSON.stringify(note)}, and uploads the next one`, async ({ context, database, clinic }) => {
+    await defineValidation(database);
+    await clinic.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:1', note: 'first' }, { _id: 'c1:purged' }] });
+    const device = await createDevice(context, clinic);
+    await device.syncOnce();
+    await device.records.bulkUpsert([{ id: 'c1:1', note }, { id: 'c1:2', note: 'other' }]);
+    await database.fetchJson('POST', '/_purge', { 'c1:purged': '*' });
+
+    await device.startSync();
+
+    assert.equal(await device.runCheck(), true);
+    assert.deepEqual([[...device.deniedIds], await device.getNote('c1:1'), await device.records.count().exec()], [['c1:1'], note, 2]);
+    await device.setNote('c1:1', 'valid');
+    await device.replication.awaitInSync();
+    assert.deepEqual(await listNotes(clinic), ['valid', 'other']);
+  });
+}
+
+defineTest('RxDB resolves a refused edit against a later revision of the server', async ({ context, database, clinic }) => {
+  await defineValidation(database);
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.startSync();
+  await device.setNote('c1:1', 'forbidden');
+  await waitUntil(() => device.deniedIds.size > 0);
+
+  await clinic.fetchJson('PUT', '/c1:1', { _rev: rev, note: 'later' });
+
+  await waitUntil(async () => await device.getNote('c1:1') === 'later');
+});
+
+defineTest('RxDB purges while its uploads get 403, and then uploads only the valid edit', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:purged', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.records.bulkUpsert([{ id: 'c1:purged', note: 'secret edit' }, { id: 'c1:valid', note: 'valid' }]);
+  let mayWrite = false;
+  const sync = device.startSync({ fetch: async (url, init) => (mayWrite || !url.includes('_bulk_docs') ? device.sendRequest(url, init) : new Response('{}', { status: 403 })) });
+  await waitUntil(() => device.deniedIds.size === 2);
+  await database.fetchJson('POST', '/_purge', { 'c1:purged': '*' });
+
+  assert.equal(await device.runCheck(), true);
+
+  assert.equal(await device.getNote('c1:purged'), undefined);
+  mayWrite = true;
+  await sync;
+  assert.deepEqual(await listNotes(clinic), ['valid']);
+});
+
+defineTest('RxDB keeps the unsent deletions of a paused replication', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:purged' }, { _id: 'c1:deleted', note: 'deleted' }] });
+  const device = await createDevice(context, clinic);
+  await device.startSync();
+  await device.replication.pause();
+  await device.records.bulkRemove(['c1:deleted']);
+  await database.fetchJson('POST', '/_purge', { 'c1:purged': '*' });
+
+  await device.runCheck();
+  await device.replication.start();
+
+  assert.deepEqual(await device.records.storageInstance.findDocumentsById(['c1:purged'], true), []);
+  await waitUntil(async () => (await listNotes(clinic)).length === 0);
+});
+
+defineTest('RxDB does not write a purged document back after a lost response or a reset checkpoint', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:downloaded', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:uploaded', 'secret');
+  await device.loseResponse();
+  await device.replication.remove();
+  await database.fetchJson('POST', '/_purge', { 'c1:downloaded': '*', 'c1:uploaded': '*' });
+
+  await device.startSync();
+
+  assert.equal(await device.runCheck(), true);
+  assert.deepEqual([await listNotes(clinic), await device.records.find().exec()], [[], []]);
+});
+
+defineTest('RxDB uploads an edit after a lost response or a reset checkpoint', async ({ context, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:1', 'second');
+  await device.loseResponse();
+
+  await device.setNote('c1:1', 'third');
+  await device.syncOnce();
+  assert.deepEqual(await listNotes(clinic), ['third']);
+
+  await device.replication.remove();
+  await device.setNote('c1:1', 'fourth');
+  await device.syncOnce();
+  assert.deepEqual(await listNotes(clinic), ['fourth']);
+});
+
+defineTest('after a restore, RxDB removes a purged revision and keeps a document that was created again', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:named', 'ca', { note: 'secret' }), createLeaf('c1:again', 'a')] });
+  await database.fetchJson('POST', '/_purge', { 'c1:again': '*' });
+  const device = await createDevice(context, clinic);
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await createBackup();
+  await clinic.fetchJson('PUT', '/c1:again', { note: 'valid' });
+  await device.syncOnce();
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:named', 'ba')] });
+  await database.fetchJson('POST', '/_purge', { 'c1:named': [createRevision(2, 'c')] });
+  await restoreBackup();
+  await device.setNote('c1:named', 'secret edit');
+
+  await device.startSync();
+
+  assert.equal(await device.runCheck(), false);
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:named'), await device.getNote('c1:again'), [...device.deniedIds]], [[], undefined, 'valid', ['c1:again']]);
+  await device.records.bulkRemove(['c1:again']);
+  assert.equal(await device.runCheck(), true);
+});
+
+defineTest('RxDB resends what a restore has removed', async ({ context, database, clinic }) => {
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'in the backup' });
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await createBackup();
+  await clinic.fetchJson('PUT', '/c1:1', { _rev: rev, note: 'after the backup' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.records.bulkUpsert([{ id: 'c1:1', note: 'edited' }, { id: 'c1:2', note: 'created' }]);
+  await device.syncOnce();
+  await device.runCheck();
+  await restoreBackup();
+
+  await device.startSync();
+  await device.runCheck();
+
+  await waitUntil(async () => String(await listNotes(clinic)) === 'edited,created');
+  assert.equal(await device.getNote('c1:1'), 'edited');
+});
+
+defineTest('RxDB applies the deletion of a document that it has received and not yet stored', async ({ context, clinic }) => {
+  const device = await createDevice(context, clinic);
+  const upload = createDeferred();
+  const feedRows = [];
+  await device.startSync({
+    async fetch(url, init) {
+      if (url.includes('_bulk_docs')) await upload.promise;
+      const response = await device.sendRequest(url, init);
+      if (url.includes('longpoll')) feedRows.push(...(await response.clone().json()).results);
+      return response;
+    },
+  });
+  await clinic.fetchJson('PUT', '/c1:first', {});
+  await waitUntil(async () => (await device.records.findOne('c1:first').exec()) !== null);
+  // RxDB stores no pull during a push.
+  await device.setNote('c1:pushed', 'valid');
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'deleted' });
+  await waitUntil(() => feedRows.some(({ id }) => id === 'c1:1'));
+  await clinic.fetchJson('DELETE', `/c1:1?rev=${rev}`);
+  await waitUntil(() => feedRows.some(({ deleted }) => deleted));
+  await clinic.fetchJson('PUT', '/c1:last', { note: 'last' });
+  await waitUntil(() => feedRows.some(({ id }) => id === 'c1:last'));
+
+  upload.resolve();
+
+  await waitUntil(() => device.getNote('c1:last'));
+  assert.equal(await device.getNote('c1:1'), undefined);
+});
+
+defineTest('RxDB purges with a replication that is not live', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  followRxDbPurges(device.startReplication({ live: false }));
+
+  await waitUntil(async () => await device.getNote('c1:1') === undefined);
+});
+
+defineTest('RxDB keeps no purged or erased body in a tombstone', async ({ context, database, clinic }) => {
+  const docs = [createLeaf('c1:purged', 'ca', { note: 'secret 1' }), createLeaf('c1:purged', 'ba', { _deleted: true }), createLeaf('c1:erased', 'a', { note: 'secret 2' })];
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await database.fetchJson('POST', '/_purge', { 'c1:purged': [createRevision(2, 'c')] });
+  await clinic.fetchJson('DELETE', `/c1:erased?rev=${createRevision(1, 'a')}`);
+  await saveOrder(clinic, undefined, { selector: { note: 'secret 2' } });
+  await device.startSync();
+
+  assert.equal(await device.runCheck(), true);
+
+  const ids = ['c1:purged', 'c1:erased'];
+  const rows = [await device.records.storageInstance.findDocumentsById(ids, true), await device.replication.metaInstance.findDocumentsById(ids.map((id) => `${id}|0`), true)];
+  assert.doesNotMatch(JSON.stringify(rows), /secret/);
+  await device.setNote('c1:purged', 'new');
+  await device.replication.awaitInSync();
+  assert.deepEqual(await listNotes(clinic), ['new']);
+});
+
+defineTest('RxDB does not upload a refused match after the release of its order', async ({ context, clinic }) => {
+  const readReceipt = await saveOrder(clinic, undefined, { selector: { note: 'secret' } });
+  const device = await createDevice(context, clinic);
+  await device.setNote('c1:1', 'secret');
+  await device.syncOnce();
+  assert.equal(await device.runCheck(), false);
+
+  await clinic.fetchJson('POST', `/_erasures/${(await readReceipt()).id}/release?confirm=true`, {});
+  await device.replication.remove();
+  await device.syncOnce();
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1'), [...device.deniedIds]], [[], 'secret', ['c1:1']]);
+});
+
+defineTest('RxDB purges with modifiers that map the ids', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:pulled', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  const options = { pull: { modifier: (doc) => ({ ...doc, id: doc.id.slice(3) }) }, push: { modifier: (doc) => ({ ...doc, id: `c1:${doc.id}` }) } };
+  await device.records.bulkInsert([{ id: 'pushed', note: 'secret' }, { id: 'kept', note: 'valid' }]);
+  await device.syncOnce(options);
+  await device.setNote('pushed', 'secret edit');
+  await database.fetchJson('POST', '/_purge', { 'c1:pulled': '*', 'c1:pushed': '*' });
+
+  await device.syncOnce(options);
+
+  assert.equal(await device.runCheck(), true);
+  assert.deepEqual([await listNotes(clinic), (await device.records.find().exec()).map(({ id }) => id)], [['valid'], ['kept']]);
+});
+
+defineTest('RxDB purges without a push, also what it pulled before it had the helper', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:earlier' }, { _id: 'c1:kept' }] });
+  const device = await createDevice(context, clinic);
+  await device.startReplication({ live: false, push: undefined }).awaitInSync();
+  await clinic.fetchJson('PUT', '/c1:later', {});
+  await device.startSync({ push: undefined });
+  await database.fetchJson('POST', '/_purge', { 'c1:earlier': '*', 'c1:later': '*' });
+
+  assert.equal(await device.runCheck(), true);
+
+  assert.deepEqual((await device.records.find().exec()).map(({ id }) => id), ['c1:kept']);
+});

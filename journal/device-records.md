@@ -1,0 +1,36 @@
+# The purge helpers record what the server has seen
+
+**Problem.** Independent tests, run by models, found some twenty bugs in the helpers of 0.5.0. Most had one cause: a helper inferred from its store's internal state whether the server had held a document, and which revision.
+The contract is now: remove only what the server proves purged, upload nothing purged, report the rest, and confirm a check only if nothing is undecided.
+
+## RxDB
+
+| Where the server's revision is recorded | Verdict |
+|---|---|
+| In the replication state | `replication.remove()` deletes it |
+| In the document's `_meta` | Recording an upload would give the document a new local revision, so the application's next `patch` gets 409 |
+| In a storage with a schema of its own | RxDB's schema migration throws for a connected storage of another kind, and an unconnected one outlives the collection |
+| In a connected storage with the schema of a replication state, as checkpoints | Built. RxDB migrates and removes it |
+
+RxDB may skip a pulled document, so a download is recorded first as a candidate with the digest of its content. It becomes the *base* once the collection or the replication state has that digest.
+An upload is recorded before it is sent, with the id's `purge_state`. After a lost response, the same content on the server identifies it, and a changed state without a proof withholds the document.
+
+Filtering the responses of RxDB's push handler corrupted its state, and could not keep a purged edit from the conflict handler. The helper now has its own handler, and drops the state writes of unsent documents.
+
+A document from before the records gets its base from the server's winner if the contents are equal. Otherwise it is removed if its id is wholly purged, and else withheld if an edit of it could return purged content.
+
+## PouchDB
+
+Its `purge` needs several transactions, deletes shared attachments, leaves the deleted flag stale, and hangs beside a second one. Repairs around it were not crash-safe, so the helper edits the adapter's record in one transaction.
+A marker in that transaction makes the next check finish the views and fetch the server's leaves. The cost is a dependence on the record format of PouchDB 9, and on three private methods.
+
+## What the model test found
+
+`conformance/device-model.test.js` runs both helpers in Chromium through edits, conflicts, refusals, purges, orders, lost responses, interrupted checks, reset checkpoints and a restore. In the first version of the rewrite it found:
+
+- A base that was only derived from the replication state, after a conflict or a replacement. A reset checkpoint then returned a purged record, or removed a valid edit, in 6 of 200 RxDB histories.
+- Purged content in the replication state of a document that was created again.
+- View rows that stayed if the remaining winner had generation 1.
+- A push that never ended for the attachment of a losing revision.
+
+Afterwards 300 histories of each store passed. CI runs 8 of each. The model does not overlap an edit with a check, and does not kill the browser.
