@@ -6,16 +6,16 @@
 
 **Cause.** Its request and decision named former keys and shards, so its job gave up. The scope depended only on the submission.
 
-**Fix.** An order by ids converts its keys when it resumes. For selector orders, the reshard's last step converts the request, and completes a stored decision in the copy before that serves:
+**Fix.** The reshard's last step converts the request, and completes a stored decision in the copy before that serves:
 the shards that lacked the decision would otherwise admit matches, which its rule would then drop uncounted. The converted documents have the form that 0.5.0 reads.
-A failed order now claims only the scope `targets`.
+A failed order now has the scope `partial`.
 
 | Rejected | Reason |
 |---|---|
 | Waiting for the orders before the freeze | A steady stream of orders would starve the reshard, and a held order can last for years |
 | Applying the decision through the rule protocol | The first attempt. Both databases refuse edits then, so the changes travel as states of the stream |
 
-**Cost.** The freeze includes one read for each unfinished order, and for each target of a decided one. A resumed order by ids purges one key in each child shard.
+**Cost.** The freeze includes one read for each unfinished order, and for each target of a running one. An id without a document is purged in each child shard.
 A selector order still fails if it was decided before a restore and is undecided again at the reshard.
 
 **Test.** `ReshardedOrderTest.reshardFailsNoOrder`.

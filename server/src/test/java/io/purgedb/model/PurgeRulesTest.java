@@ -108,15 +108,18 @@ class PurgeRulesTest {
     assertThat(entry.covers().coversExactly("other".getBytes(UTF_8), tip)).isFalse();
   }
 
-  @Test
-  void scanOfErasureRecordsExportsNoCoverOfADocument() {
+  @ParameterizedTest
+  @EnumSource(names = {"ERASURE_RECORDS", "DEVICES"})
+  void scanOfErasureRecordsExportsNoCoverOfADocument(StateScan.Scope scope) {
     Document stored = conflicted.applyCovers(new Covers(0, List.of(root, tip)));
 
-    assertThat(StateScan.projectStates(List.of(stored), StateScan.Scope.ERASURE_RECORDS)).isEmpty();
+    assertThat(StateScan.projectStates(List.of(stored), scope)).isEmpty();
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ERASURE_RECORDS")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"ERASURE_RECORDS", "DEVICES"})
   void exportedLegacyCoverConfirmsARevisionOnlyWithItsDocumentId(StateScan.Scope scope) {
     Document stored = conflicted.applyCovers(new Covers(0, List.of(root, tip)));
 

@@ -178,11 +178,14 @@ final class ReshardCopy implements ChangeStream.Target, ReshardedOrders.CopyWrit
   }
 
   @Override
+  public CompletableFuture<Document> readState(DocumentKey key) {
+    return context.writer().readState(source, key);
+  }
+
+  @Override
   public CompletableFuture<?> storeChange(DocumentKey key, UnaryOperator<Document> change) {
     long timeline = source.computeTimeline(context.metadata().getCurrent().clusterId());
-    return context
-        .writer()
-        .readState(source, key)
+    return readState(key)
         .thenCompose(
             state -> storeStates(List.of(Timelines.exportState(change.apply(state), timeline))));
   }

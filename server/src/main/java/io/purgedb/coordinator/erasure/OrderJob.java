@@ -350,7 +350,7 @@ final class OrderJob
       return page;
     }
     OrderRecord.Outcome progress =
-        order.outcome().withPurgedCount(order.outcome().purgedCount() + endIndex);
+        order.outcome().withPurgedCount(request.countPurgedTargets(endIndex));
     return page.thenCompose(
         hasDeferred ->
             (hasDeferred

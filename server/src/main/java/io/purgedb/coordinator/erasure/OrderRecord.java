@@ -296,21 +296,12 @@ record OrderRecord(
         .withRetention(getRetention().withHeldAt(time));
   }
 
-  /**
-   * Records an attempt to purge the retained targets.
-   *
-   * @param position that of its purges, if it made any in a partitioned database
-   * @param lossMarker the marker from before the attempt. It covers all purges of a held order,
-   *     because every copy has the others
-   */
-  OrderRecord withPurgedTargets(
-      Retention remaining, @Nullable OrderPosition position, @Nullable String lossMarker) {
+  /** Records an attempt to purge the retained targets, and the {@code position} of its purges. */
+  OrderRecord withPurgedTargets(Retention remaining, @Nullable OrderPosition position) {
     OrderRecord updated = withRetention(remaining.mergeRetention(getRetention()));
-    if (!(phase instanceof Saved saved)) {
-      return updated;
-    }
-    Saved marked = isHeld() ? saved.withLossMarker(lossMarker) : saved;
-    return updated.withPhase(position == null ? marked : marked.withPosition(position));
+    return position != null && phase instanceof Saved saved
+        ? updated.withPhase(saved.withPosition(position))
+        : updated;
   }
 
   /**
@@ -321,7 +312,6 @@ record OrderRecord(
     if (marker == null
         || !(phase instanceof Saved saved)
         || marker.equals(saved.lossMarker)
-        || isHeld()
         || outcome.hasNoRule) {
       return this;
     }

@@ -100,6 +100,17 @@ record OrderRequest(
         || (selector == null && ShardSplit.canSplit(split.shardCount(), split.newShardCount()));
   }
 
+  /**
+   * Returns how many of the order's counted targets are purged once the first {@code endIndex}
+   * elements of {@code targets} are. After a reshard, those start with further keys of absent ids.
+   */
+  long countPurgedTargets(int endIndex) {
+    OrderRecord.Outcome outcome = order.outcome();
+    int furtherKeyCount =
+        Math.clamp(targets.size() - (outcome.targetCount() - outcome.purgedCount()), 0, endIndex);
+    return outcome.purgedCount() + endIndex - furtherKeyCount;
+  }
+
   /** Returns a range of the targets, each under every key that it can have in {@code database}. */
   List<Target> listTargets(DatabaseInfo database, int startIndex, int endIndex) {
     ShardSplit split = createSplit(database);
@@ -119,11 +130,13 @@ record OrderRequest(
         database.getShardCount());
   }
 
-  /** Returns the request with the shards and keys of {@code database}. */
-  OrderRequest convertRequest(DatabaseInfo database) {
+  /**
+   * Returns the request with the shards of {@code database}, and {@code newTargets} for its keys.
+   */
+  OrderRequest convertRequest(DatabaseInfo database, List<Target> newTargets) {
     return new OrderRequest(
         order.withShardCount(database.getShardCount()),
-        listTargets(database, 0, targets.size()),
+        newTargets,
         selector,
         maxMatchCount,
         targetProduct,

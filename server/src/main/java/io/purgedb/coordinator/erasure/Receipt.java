@@ -88,7 +88,9 @@ public record Receipt(
     /** Those of the documents that it purged. */
     TARGETS,
     /** Also those that match its selector. */
-    TARGETS_AND_MATCHES
+    TARGETS_AND_MATCHES,
+    /** Some of those, because shards may lack the purges or the selector of the failed order. */
+    PARTIAL
   }
 
   static Receipt describeOrder(OrderRecord order) {
@@ -96,11 +98,6 @@ public record Receipt(
     OrderRecord.Outcome outcome = order.outcome();
     OrderRecord.Release release = order.release();
     boolean hasSelector = submission.kind() == Kind.SELECTOR;
-    // Some shards may lack the selector of a failed order.
-    StandingScope scope =
-        hasSelector && !submission.isLeavesOnly() && outcome.error() == null
-            ? StandingScope.TARGETS_AND_MATCHES
-            : StandingScope.TARGETS;
     OrderRecord.Saved saved =
         switch (order.phase()) {
           case OrderRecord.Accepted _ -> null;
@@ -121,7 +118,7 @@ public record Receipt(
         hasSelector ? submission.isLeavesOnly() : null,
         outcome.error() != null ? State.FAILED : state,
         order.isStanding(),
-        order.isStanding() ? scope : null,
+        order.isStanding() ? computeScope(order) : null,
         submission.createdAt(),
         saved == null ? null : saved.savedAt(),
         saved == null ? null : saved.position(),
@@ -144,5 +141,14 @@ public record Receipt(
         saved == null ? List.of() : saved.owed(),
         saved == null ? List.of() : saved.unerasedDisks(),
         outcome.error());
+  }
+
+  private static StandingScope computeScope(OrderRecord order) {
+    if (order.outcome().error() != null) {
+      return StandingScope.PARTIAL;
+    }
+    return order.submission().kind() == Kind.SELECTOR && !order.submission().isLeavesOnly()
+        ? StandingScope.TARGETS_AND_MATCHES
+        : StandingScope.TARGETS;
   }
 }

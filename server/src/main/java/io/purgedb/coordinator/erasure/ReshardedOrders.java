@@ -8,22 +8,28 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
+import io.purgedb.model.ShardSplit;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleTarget;
 import io.purgedb.runtime.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the unfinished selector orders of a frozen database continue in its complete copy with more
- * shards, which does not serve yet. Idempotent.
+ * Lets the unfinished orders of a frozen database continue in its complete copy with more shards,
+ * which does not serve yet. Idempotent.
  */
 public final class ReshardedOrders {
   /** Writes to the copy. The keys and shards are those of the frozen database. */
   public interface CopyWriter {
+    /** Returns the state that the frozen database has for {@code key}. */
+    CompletableFuture<Document> readState(DocumentKey key);
+
     /** Stores {@code change} of the state that the frozen database has for {@code key}. */
     CompletableFuture<?> storeChange(DocumentKey key, UnaryOperator<Document> change);
 
@@ -89,13 +95,13 @@ public final class ReshardedOrders {
         .thenCompose(
             request ->
                 request
-                    .filter(each -> each.selector() != null && each.isValidIn(source.database()))
-                    .map(this::convertSelectorOrder)
+                    .filter(each -> each.createSplit(source.database()).isIdentity())
+                    .map(this::convertRequest)
                     .orElse(completedFuture(null)));
   }
 
   /** An order without a decision has had no effect, and scans again. */
-  private CompletableFuture<Void> convertSelectorOrder(OrderRequest request) {
+  private CompletableFuture<Void> convertRequest(OrderRequest request) {
     String orderId = request.order().getId();
     return source
         .findDecision(orderId)
@@ -105,10 +111,53 @@ public final class ReshardedOrders {
         .thenCompose(
             canContinue ->
                 canContinue
-                    ? replaceBody(
-                        OrderRecords.createRequestId(orderId),
-                        request.convertRequest(copy.database()))
+                    ? convertTargets(request)
+                        .thenCompose(
+                            targets ->
+                                replaceBody(
+                                    OrderRecords.createRequestId(orderId),
+                                    request.convertRequest(copy.database(), targets)))
                     : completedFuture(null));
+  }
+
+  /**
+   * Returns the targets with their new keys, as {@link OrderRequest#countPurgedTargets} expects.
+   */
+  private CompletableFuture<List<Target>> convertTargets(OrderRequest request) {
+    ShardSplit split = request.createSplit(copy.database());
+    List<Target> furtherTargets = new ArrayList<>();
+    List<Target> countedTargets = new ArrayList<>();
+    return Futures.runInSequence(
+            Target.groupBySize(request.targets()),
+            group ->
+                Futures.collectAll(
+                        group.stream()
+                            .map(target -> convertTarget(request, split, target))
+                            .toList())
+                    .thenAccept(
+                        results -> {
+                          for (List<Target> candidates : results) {
+                            countedTargets.add(candidates.getFirst());
+                            furtherTargets.addAll(candidates.subList(1, candidates.size()));
+                          }
+                        }))
+        .thenApply(_ -> Stream.concat(furtherTargets.stream(), countedTargets.stream()).toList());
+  }
+
+  /** Without its id, a document may be in any child. Those have its covers if it is purged. */
+  private CompletableFuture<List<Target>> convertTarget(
+      OrderRequest request, ShardSplit split, Target target) {
+    return writer
+        .readState(target.key())
+        .thenApply(
+            state ->
+                split.convertState(state).stream()
+                    .limit(
+                        state.covers().orderIds().contains(request.order().getRuleId())
+                            ? 1
+                            : Long.MAX_VALUE)
+                    .map(each -> new Target(each.key(), target.largeSizeBytes(), target.epoch()))
+                    .toList());
   }
 
   /**

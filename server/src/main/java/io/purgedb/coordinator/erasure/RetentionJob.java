@@ -2,7 +2,6 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
@@ -92,21 +91,18 @@ record RetentionJob(
                     .queries()
                     .getMetadata()
                     .readFromQuorum(records.getCurrentDatabase())
-                    .thenApplyAsync(_ -> records.getCurrentDatabase(), resources.loop())
+                    .thenApplyAsync(_ -> records.getCurrentDatabase().getHolds(), resources.loop())
                     .thenCompose(
-                        database ->
+                        holds ->
                             new TargetPurger(resources, records, order)
                                 .purgeDeferredTargets()
-                                .thenCompose(
-                                    retention ->
-                                        saveRetention(
-                                            order, retention, AcceptedLosses.getMarker(database)))
-                                .thenApply(updated -> new Purged(updated, database.getHolds()))));
+                                .thenCompose(retention -> saveRetention(order, retention))
+                                .thenApply(updated -> new Purged(updated, holds))));
   }
 
   /** A device that confirmed the earlier purges of {@code order} must also confirm the new ones. */
   private CompletableFuture<OrderRecord> saveRetention(
-      OrderRecord order, OrderRecord.Retention retention, @Nullable String lossMarker) {
+      OrderRecord order, OrderRecord.Retention retention) {
     CompletableFuture<Optional<OrderPosition>> raised =
         retention.retainedCount() < order.getRetention().retainedCount()
             ? records.raisePosition()
@@ -114,8 +110,7 @@ record RetentionJob(
     return raised.thenCompose(
         position ->
             records.updateRecord(
-                orderId,
-                stored -> stored.withPurgedTargets(retention, position.orElse(null), lossMarker)));
+                orderId, stored -> stored.withPurgedTargets(retention, position.orElse(null))));
   }
 
   private void pollHolds(AwaitRelease release, CompletableFuture<Event> event) {

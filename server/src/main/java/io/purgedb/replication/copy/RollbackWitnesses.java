@@ -147,9 +147,7 @@ public final class RollbackWitnesses {
     try {
       file =
           parent.openFile(
-              metadata.getCurrent().clusterId(),
-              rpc.getLocalNodeId(),
-              copies.identity.workerIndex());
+              metadata.getCurrent(), rpc.getLocalNodeId(), copies.identity.workerIndex());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -188,7 +188,7 @@ function describeRetention({retained_count: retainedCount, legal_holds: holdName
 /** @type {(receipt: Receipt) => string[]} */
 function describeStanding({standing_scope: scope, released_at: releasedAt, released_by: releasedBy}) {
   if (scope) {
-    return [`Standing: it refuses writes of its ${scope.replaceAll('_', ' ')}.`];
+    return [`Standing: it refuses ${scope === 'partial' ? 'some writes' : `writes of its ${scope.replaceAll('_', ' ')}`}.`];
   }
   return releasedAt ? [`Released by ${releasedBy} at ${formatTime(releasedAt)}.`] : [];
 }

@@ -3,9 +3,11 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.selector.Selector;
@@ -16,6 +18,7 @@ import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,9 +59,33 @@ class OrderAfterLossTest extends RestoreTestBase {
     assertThat(ids).allMatch(id -> !readRevisions(id).isEmpty());
     assertThat(listReceipts())
         .isNotEmpty()
+        .allMatch(receipt -> receipt.standingScope() == Receipt.StandingScope.PARTIAL)
         .allMatch(receipt -> receipt.state() == Receipt.State.FAILED && receipt.erasedAt() != null);
     fixture.waitUntilErased(saveOrder(createScope(ids.getFirst(), hasSelector)));
     assertThat(readRevisions(ids.getFirst())).isEmpty();
+  }
+
+  @Test
+  void acceptedLossFailsAHeldOrder() {
+    startSixNodes();
+    saveDocument("a", null, MATCH);
+    LegalHoldService.HoldRequest hold =
+        new LegalHoldService.HoldRequest("case", "", "admin", false, List.of("a"), null, null);
+    fixture.callAnyNode(node -> openHolds(node).placeHold(cluster.getDatabase(), hold));
+    String orderId = saveIdOrder("a");
+    assertThat(fixture.waitForState(orderId, Receipt.State.HELD).error()).isNull();
+
+    AcceptedLosses.recordLosses(cluster.metadata, List.of(cluster.getDatabase().name())).join();
+    fixture.callAnyNode(node -> openHolds(node).releaseHold(cluster.getDatabase(), "case"));
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(listReceipts()).extracting(Receipt::state).containsExactly(Receipt.State.FAILED);
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  private LegalHoldService openHolds(SimulatedNode node) {
+    return new LegalHoldService(
+        node.getWorkers().getFirst().getLoop(), node.metadata, fixture.getErasures(node));
   }
 
   private void startSixNodes() {

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
+import io.purgedb.model.ShardSplit;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Orders of every kind are at every step when a reshard freezes their database. */
 final class ReshardedOrderTest {
@@ -83,6 +88,37 @@ final class ReshardedOrderTest {
     region.releaseHold();
     assertThat(region.readBodies(listIds(2).getFirst())).isEmpty();
     region.waitForState(orderId, Receipt.State.ERASED);
+  }
+
+  @Test
+  void resumedOrderPurgesOneKeyOfADocumentAndEachKeyOfAnAbsentId() {
+    startCluster(1);
+    List<String> ids = IntStream.range(0, 600).mapToObj(index -> "p" + index + ":a").toList();
+    String storedId = ids.getLast();
+    region.saveBody(storedId, "patient");
+    DocumentKey formerKey = region.readState(storedId).key();
+    byte[] hashKey = region.cluster.getDatabase().hashKey();
+    String orderId = region.submitOrder(new ErasureService.IdScope(ids));
+    // No node searches for abandoned orders in the first seconds after its start.
+    region.cluster.nodes.forEach(SimulatedNode::crashProcess);
+    region.cluster.nodes.forEach(SimulatedNode::start);
+    beginReshard();
+    fixture.waitUntil(() -> region.cluster.getDatabase().getShardCount() == 8);
+    assertThat(region.readBodies(storedId)).as("the order is unfinished").isNotEmpty();
+
+    assertThat(region.waitForState(orderId, Receipt.State.ERASED).purgedCount())
+        .isEqualTo(ids.size());
+
+    assertThatThrownBy(() -> region.saveBody(ids.get(598), "new")).hasMessageContaining(orderId);
+    assertThat(new ShardSplit(hashKey, 2, 8).listNewKeys(formerKey))
+        .filteredOn(key -> !readState(key).covers().isEmpty())
+        .containsExactly(region.readState(storedId).key());
+  }
+
+  private Document readState(DocumentKey key) {
+    return region.runRequest(
+        services ->
+            services.backups().getContext().writer().readState(services.getDatabase(), key));
   }
 
   private void startCluster(long seed) {

@@ -1,0 +1,11 @@
+# C21: an order by ids that resumes after a reshard purges every possible key
+
+**Found by** an independent test of an earlier fix, run by a model.
+
+**Symptom.** An order of 20,000 ids that ran during a reshard from 1 to 128 shards was still running after two minutes.
+
+**Cause.** The first fix of [R12](R12-order-fails-in-reshard.md) purged each target in all 128 children, because a request has keys and no ids.
+
+**Fix.** The reshard reads each target in the frozen database. A document's id gives its one new key, and a purged target needs nothing. Only an absent id still takes one purge in each child.
+
+**Test.** `ReshardedOrderTest.resumedOrderPurgesOneKeyOfADocumentAndEachKeyOfAnAbsentId`.
