@@ -194,13 +194,12 @@ public final class RuleSet {
 
   /** Returns whether an order has yet to purge {@code document}, even if it is released. */
   boolean awaitsDeferredPurge(Document document) {
-    long idHash = document.key().low();
     return !deferredTargetsById.isEmpty()
-        && index.findDeferringIds(idHash).stream()
+        && index.findDeferringIds(document.key().low()).stream()
             .anyMatch(
                 id ->
                     getDeferredTargets(id).outlastsRelease()
-                        && getDeferredTargets(id).containsIdHash(idHash)
+                        && getDeferredTargets(id).containsIdHash(document.key().low())
                         && !document.covers().orderIds().contains(id));
   }
 
