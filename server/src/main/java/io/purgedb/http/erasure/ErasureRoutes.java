@@ -100,10 +100,14 @@ public final class ErasureRoutes {
       throw DatabaseException.createBadRequest(
           "An order has only the members `ids`, `selector`, `max_matches`, `leaves_only`, `standing`, `reference`, `preview_token` and `dry_run`, and the parameter `dry_run`.");
     }
-    boolean isDryRun = parseFlag(body, "dry_run", false);
+    boolean isRequestedByParameter = request.getParameters().getBoolean("dry_run", false);
+    boolean isDryRun = parseFlag(body, "dry_run", false) || isRequestedByParameter;
     boolean isStanding = parseFlag(body, "standing", true);
     ErasureService.Scope scope = parseScope(body, PartitionPaths.findPartition(request));
-    if (request.getParameters().getBoolean("dry_run", false) || isDryRun) {
+    if (isDryRun || body.has("preview_token")) {
+      DryRunRights.checkScope(request, scope);
+    }
+    if (isDryRun) {
       return erasures
           .previewOrder(request.getDatabase(), scope)
           .thenApply(ErasureRoutes::createResponse);
