@@ -385,11 +385,16 @@ public final class RequestResources implements Executor {
     return buffers;
   }
 
-  /** A feed's batches are short, and one user may hold all feeds. */
+  /**
+   * The feeds of one database queue for their batches as one tenant, because each device may be a
+   * user. Their states have no tenant, so that one database may hold all feeds.
+   */
   private Reservation createTenantReservation(MemoryPool pool) {
-    return getShare(pool)
-        .createReservation(
-            request == null || resultPool == MemoryPool.FEED ? null : request.getTenant());
+    Tenant tenant = request == null ? null : request.getTenant();
+    if (tenant != null && resultPool == MemoryPool.FEED) {
+      tenant = pool == MemoryPool.FEED ? new Tenant(null, tenant.databaseName()) : null;
+    }
+    return getShare(pool).createReservation(tenant);
   }
 
   private MemoryShare getShare(MemoryPool pool) {

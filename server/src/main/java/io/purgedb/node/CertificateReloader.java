@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,13 @@ final class CertificateReloader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CertificateReloader.class);
   private static final long POLL_PERIOD_SECONDS = 2;
 
+  /** A certificate may become valid later. */
+  private static final int POLLS_PER_RETRY = 30;
+
+  private interface Check {
+    void run() throws IOException;
+  }
+
   private final NodeConfig config;
   private final Path baseDirectory;
   private final ScheduledExecutorService executor =
@@ -33,6 +41,8 @@ final class CertificateReloader implements AutoCloseable {
   private volatile TlsContexts contexts;
   private volatile Map<String, Instant> expiryTimes;
   private List<ByteBuffer> fileContents;
+  private boolean hasRefusedFiles;
+  private int pollCount;
 
   /** Throws {@link ConfigException} if the files are unusable. */
   CertificateReloader(NodeConfig config, Path baseDirectory) throws IOException {
@@ -69,18 +79,49 @@ final class CertificateReloader implements AutoCloseable {
     executor.close();
   }
 
-  private void reloadChangedFiles() {
+  synchronized void reloadChangedFiles() {
     List<ByteBuffer> currentContents = readFiles(config.security(), baseDirectory);
-    if (currentContents.equals(fileContents)) {
+    boolean isRetryDue = hasRefusedFiles && ++pollCount % POLLS_PER_RETRY == 0;
+    if (currentContents.equals(fileContents) && !isRetryDue) {
       return;
     }
     fileContents = currentContents;
-    try {
-      contexts = TlsContexts.load(config, baseDirectory);
-      expiryTimes = CertificateValidity.readExpiryTimes(config.security(), baseDirectory);
+    hasRefusedFiles = false;
+    if (tryCheck(this::replaceUsableContexts) && !hasRefusedFiles) {
       LOGGER.info("The TLS files were reloaded");
+    }
+  }
+
+  /** An unusable certificate of one listener does not block the renewal of the other's. */
+  private void replaceUsableContexts() throws IOException {
+    TlsContexts loaded = TlsContexts.load(config, baseDirectory);
+    Map<String, Instant> loadedTimes =
+        new TreeMap<>(CertificateValidity.readExpiryTimes(config.security(), baseDirectory));
+    boolean isHttpUsable =
+        tryCheck(() -> CertificateValidity.checkHttpCertificate(config.security(), baseDirectory));
+    boolean isClusterUsable =
+        tryCheck(() -> loaded.checkClusterCertificate(config.findLocalMember()));
+    contexts =
+        new TlsContexts(
+            (isHttpUsable ? loaded : contexts).http(),
+            (isClusterUsable ? loaded : contexts).cluster());
+    expiryTimes.forEach(
+        (setting, formerTime) -> {
+          if (!(setting.startsWith("http_tls") ? isHttpUsable : isClusterUsable)) {
+            loadedTimes.put(setting, formerTime);
+          }
+        });
+    expiryTimes = loadedTimes;
+  }
+
+  private boolean tryCheck(Check check) {
+    try {
+      check.run();
+      return true;
     } catch (IOException | RuntimeException failure) {
       LOGGER.warn("The changed TLS files are not used: {}", failure.getMessage());
+      hasRefusedFiles = true;
+      return false;
     }
   }
 

@@ -60,6 +60,21 @@ final class CertificateValidity {
     return expiryTimes;
   }
 
+  /** Throws {@link ConfigException} unless the HTTP listener's own certificate is valid now. */
+  static void checkHttpCertificate(SecurityConfig security, Path baseDirectory) throws IOException {
+    if (!security.httpTls().hasFiles()) {
+      return;
+    }
+    try {
+      readCertificates(baseDirectory.resolve(security.httpTls().certificateFile()))
+          .getFirst()
+          .checkValidity();
+    } catch (CertificateException failure) {
+      throw new ConfigException(
+          "security.http_tls.certificate_file is not valid now: " + failure.getMessage());
+    }
+  }
+
   private static List<X509Certificate> readCertificates(Path file) throws IOException {
     List<X509Certificate> certificates = new ArrayList<>();
     Matcher matcher = PEM_CERTIFICATE.matcher(Files.readString(file, ISO_8859_1));

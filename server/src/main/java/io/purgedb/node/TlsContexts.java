@@ -6,6 +6,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
@@ -97,28 +98,46 @@ record TlsContexts(@Nullable SslContext http, @Nullable MutualTls cluster) {
     return new MutualTls(() -> serverContext, () -> clientContext);
   }
 
-  /** Runs a handshake in memory. A context accepts any key, and would fail each connection. */
+  /** Throws {@link ConfigException} if a peer with the same authorities would refuse this node. */
+  void checkClusterCertificate(NodeConfig.Member member) {
+    if (cluster != null) {
+      runHandshake(
+          cluster
+              .clientContext()
+              .get()
+              .newHandler(ByteBufAllocator.DEFAULT, member.host(), member.port()),
+          cluster.serverContext().get(),
+          "security.cluster_tls.certificate_file must be valid now, be signed by ca_file, and name the host "
+              + member.host());
+    }
+  }
+
+  /** A context accepts any key, and would fail each connection. */
   private static void checkKeyPair(String setting, File certificate, File key) {
-    EmbeddedChannel client =
-        new EmbeddedChannel(
-            buildContext(
-                    setting,
-                    () ->
-                        SslContextBuilder.forClient()
-                            .trustManager(InsecureTrustManagerFactory.INSTANCE))
-                .newHandler(ByteBufAllocator.DEFAULT));
+    runHandshake(
+        buildContext(
+                setting,
+                () ->
+                    SslContextBuilder.forClient()
+                        .trustManager(InsecureTrustManagerFactory.INSTANCE))
+            .newHandler(ByteBufAllocator.DEFAULT),
+        buildContext(setting, () -> SslContextBuilder.forServer(certificate, key)),
+        "security." + setting + ".key_file is not the key of certificate_file");
+  }
+
+  /** Runs a handshake in memory, and throws {@link ConfigException} if it fails. */
+  private static void runHandshake(
+      SslHandler clientHandler, SslContext serverContext, String failureMessage) {
+    EmbeddedChannel client = new EmbeddedChannel(clientHandler);
     EmbeddedChannel server =
-        new EmbeddedChannel(
-            buildContext(setting, () -> SslContextBuilder.forServer(certificate, key))
-                .newHandler(ByteBufAllocator.DEFAULT));
+        new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
     try {
       while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
         transferOutput(client, server);
         transferOutput(server, client);
       }
     } catch (DecoderException failure) {
-      throw new ConfigException(
-          "security." + setting + ".key_file is not the key of certificate_file");
+      throw new ConfigException(failureMessage);
     } finally {
       client.close();
       server.close();

@@ -9,6 +9,8 @@ import io.purgedb.index.view.ViewRow;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.Partition;
 import io.purgedb.transport.Codec;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Returns the first rows or groups of a view, without loading a document. */
@@ -18,6 +20,9 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
           191,
           new Codec<>(ViewEvaluator::writeRequest, ViewEvaluator::readRequest),
           new Codec<>(ViewEvaluator::writePage, ViewEvaluator::readPage));
+
+  private static final int MAY_BLOCK_READS = 1;
+  private static final int DEFERS_LARGE_VALUES = 2;
 
   private final IndexManager indexes;
 
@@ -32,9 +37,22 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
 
   @Override
   public CompletableFuture<ViewPage> evaluate(Evaluation evaluation, ViewRequest request) {
+    List<ViewPage> pages = new ArrayList<>();
     return evaluation
-        .<ViewPage>mapCopies(copy -> indexes.scanView(copy, request).thenApply(page -> page))
-        .thenApply(pages -> ViewPage.mergePages(pages, request.isDescending()));
+        .<Void>mapCopies(
+            copy ->
+                indexes.scanView(copy, request).thenAccept(page -> addPage(pages, page, request)))
+        .thenApply(_ -> ViewPage.mergePages(pages, request.isDescending()));
+  }
+
+  /** Merges after each large value, so that they do not add up. */
+  private static void addPage(List<ViewPage> pages, ViewPage page, ViewRequest request) {
+    pages.add(page);
+    if (!page.isComplete() && page.rows().getLast().value().length > request.maxBytes()) {
+      ViewPage merged = ViewPage.mergePages(pages, request.isDescending());
+      pages.clear();
+      pages.add(merged);
+    }
   }
 
   private static void writeRequest(ByteBuf buffer, ViewRequest request) {
@@ -52,7 +70,9 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
         });
     buffer.writeBoolean(request.isDescending()).writeInt(request.groupLevel());
     buffer.writeInt(request.maxRowCount()).writeInt(request.maxBytes());
-    buffer.writeBoolean(request.mayBlockReads());
+    buffer.writeByte(
+        (request.mayBlockReads() ? MAY_BLOCK_READS : 0)
+            | (request.defersLargeValues() ? DEFERS_LARGE_VALUES : 0));
   }
 
   private static ViewRequest readRequest(ByteBuf buffer) {
@@ -65,7 +85,8 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
         buffer.readInt(),
         buffer.readInt(),
         buffer.readInt(),
-        buffer.readBoolean());
+        (buffer.getByte(buffer.readerIndex()) & MAY_BLOCK_READS) != 0,
+        (buffer.readByte() & DEFERS_LARGE_VALUES) != 0);
   }
 
   private static void writePage(ByteBuf buffer, ViewPage page) {

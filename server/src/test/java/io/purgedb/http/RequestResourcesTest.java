@@ -2,6 +2,11 @@ package io.purgedb.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
@@ -30,6 +35,37 @@ class RequestResourcesTest {
     for (MemoryPool pool : MemoryPool.values()) {
       assertThat(getShare(pool).getStatistics().reservedBytes()).as("%s", pool).isZero();
     }
+  }
+
+  @Test
+  void feedOfAnotherDatabaseDoesNotQueueBehindStalledFeeds() {
+    InMemoryMetadataService metadata = new InMemoryMetadataService(1);
+    DatabaseInfo busy = metadata.createDatabase("busy", 1);
+    List<RequestResources> stalled = Stream.generate(() -> createFeed(busy)).limit(1000).toList();
+    stalled.forEach(RequestResources::reserveBatch);
+    CompletableFuture<Void> grant = createFeed(metadata.createDatabase("other", 1)).reserveBatch();
+
+    stalled.subList(0, 2).forEach(RequestResources::releaseAll);
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(grant).isCompleted();
+  }
+
+  private RequestResources createFeed(DatabaseInfo database) {
+    Request request =
+        new Request(
+            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/db/_changes"), null);
+    request.database = database;
+    RequestResources resources =
+        new RequestResources(
+            loop,
+            WorkClass.BULK,
+            MemoryPool.REQUEST,
+            new RequestSlots(1, "requests"),
+            new BatchSizeEstimates());
+    resources.setRequest(request);
+    resources.convertToFeed(new RequestSlots(1, "feeds"));
+    return resources;
   }
 
   private MemoryShare getShare(MemoryPool pool) {

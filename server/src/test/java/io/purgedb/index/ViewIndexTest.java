@@ -144,6 +144,28 @@ class ViewIndexTest {
     assertMatchesModel();
   }
 
+  @Test
+  void rowsWithEqualLongKeysTakeLittleHeap() {
+    fixture = new IndexFixture(1, IndexFixture.createConfig(40, 200, 1000));
+    String map =
+        "function (doc) { for (var row = 0; row < 20; row++) emit(['x'.repeat(2000), row], doc.number); }";
+    ViewDefinition view = new ViewDefinition(map, Script.NO_MODULES, "_sum", true, false);
+    fixture.setDefinitions(
+        List.of(
+            new IndexDefinition(
+                INDEX_ID, "_design/a", "a", IndexDefinition.Type.VIEW, view.formatFields())));
+    for (int number = 0; number < 100; number++) {
+      writeDocument("d" + number, number, 0);
+    }
+    assertThat(scanView(0)).singleElement().asString().endsWith(" 99000");
+
+    fixture.await(fixture.compactIndexes());
+    fixture.waitUntilIdle();
+
+    assertThat(fixture.getStatus(INDEX_ID).heapSizeBytes()).isLessThan(2000 * 100);
+    assertThat(scanView(2)).hasSize(20).allMatch(row -> row.endsWith(" 4950"));
+  }
+
   private void openFixture(long seed, int bufferCount, String reduce) {
     fixture = new IndexFixture(seed, IndexFixture.createConfig(bufferCount, 200, 1000));
     ViewDefinition view = new ViewDefinition(MAP, Script.NO_MODULES, reduce, true, false);
@@ -178,7 +200,15 @@ class ViewIndexTest {
   private List<String> scanView(int groupLevel) {
     ViewRequest request =
         new ViewRequest(
-            INDEX_ID, null, List.of(ViewRange.ALL), false, groupLevel, 10_000, 1 << 20, false);
+            INDEX_ID,
+            null,
+            List.of(ViewRange.ALL),
+            false,
+            groupLevel,
+            10_000,
+            1 << 20,
+            false,
+            false);
     return fixture.await(fixture.manager.scanView(fixture.copy, request)).rows().stream()
         .map(
             row ->

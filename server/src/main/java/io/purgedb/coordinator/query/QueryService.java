@@ -49,6 +49,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -203,7 +204,11 @@ public final class QueryService {
    * view.
    */
   public CompletableFuture<ViewReader> openView(
-      DatabaseInfo database, String designId, String name, ViewOptions options) {
+      DatabaseInfo database,
+      String designId,
+      String name,
+      ViewOptions options,
+      LongFunction<CompletableFuture<Void>> reserveMemory) {
     return queryIndex(
         database,
         designId,
@@ -212,7 +217,8 @@ public final class QueryService {
         options.partition() != null,
         index -> {
           ViewReader reader =
-              new ViewReader(fanOut, scripts, synchronizer, metadata, database, index, options);
+              new ViewReader(
+                  fanOut, scripts, synchronizer, metadata, database, index, options, reserveMemory);
           return reader.readPage().thenApply(_ -> reader);
         });
   }

@@ -11,6 +11,7 @@ import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.index.view.BuiltInReducer;
 import io.purgedb.index.view.Reducer;
+import io.purgedb.index.view.ReductionPlan;
 import io.purgedb.index.view.ScriptReducer;
 import io.purgedb.index.view.ViewDefinition;
 import io.purgedb.index.view.ViewPage;
@@ -19,6 +20,7 @@ import io.purgedb.index.view.ViewRequest;
 import io.purgedb.index.view.ViewRow;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.rule.HoldSet;
@@ -32,6 +34,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +60,9 @@ public final class ViewReader {
 
   private static final int MAX_SCANNED_BYTES = 8 << 20;
 
+  /** Bounds the reductions of one group in all shards together. */
+  private static final int MAX_GROUP_BYTES = 32 << 20;
+
   private final FanOut fanOut;
   private final ScriptQueue scripts;
   private final DatabaseInfo database;
@@ -68,6 +74,7 @@ public final class ViewReader {
   private final DocumentService documents;
   private final MetadataService metadata;
   private final DocumentFetcher fetcher;
+  private final LongFunction<CompletableFuture<Void>> reserveMemory;
   private boolean mayBlockReads;
 
   /** Follows the number of rows whose documents fit in a page, because the others are discarded. */
@@ -84,7 +91,11 @@ public final class ViewReader {
   private long offset;
   private List<Row> rows = List.of();
 
-  /** Throws status 400 if {@code options} do not fit the view. */
+  /**
+   * Throws status 400 if {@code options} do not fit the view.
+   *
+   * @param reserveMemory completes once the reader may hold that many bytes besides a usual page
+   */
   public ViewReader(
       FanOut fanOut,
       ScriptQueue scripts,
@@ -92,7 +103,9 @@ public final class ViewReader {
       MetadataService metadata,
       DatabaseInfo database,
       IndexDefinition index,
-      ViewOptions options) {
+      ViewOptions options,
+      LongFunction<CompletableFuture<Void>> reserveMemory) {
+    this.reserveMemory = reserveMemory;
     this.fanOut = fanOut;
     this.scripts = scripts;
     this.documents = documents;
@@ -195,21 +208,57 @@ public final class ViewReader {
             isReduced ? options.groupLevel() : ViewRequest.NO_REDUCTION,
             Math.min(shardLimit, maxShardLimit),
             MAX_SCANNED_BYTES / shards.cardinality(),
-            mayBlockReads);
-    return fanOut
-        .run(new ShardQuery<>(database, ViewEvaluator.METHOD, shards, _ -> request))
+            mayBlockReads,
+            metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6));
+    return runRequest(request)
         .thenCompose(
-            answers -> {
-              ViewPage page =
-                  ViewPage.mergePages(
-                      answers.stream().map(ShardQuery.Answer::result).toList(),
-                      options.isDescending());
+            page -> {
+              if (page.rows().stream().anyMatch(ViewRow::isDeferred)) {
+                return resolveDeferredRow(request, page)
+                    .thenCompose(
+                        resolved ->
+                            resolved.rows().isEmpty()
+                                ? scanShards(ranges, pageSize, shardLimit)
+                                : acceptPage(resolved, ranges.size()));
+              }
               return !page.isComplete()
                       && page.rows().size() < pageSize
                       && shardLimit < maxShardLimit
                   ? scanShards(ranges, pageSize, maxShardLimit)
                   : acceptPage(page, ranges.size());
             });
+  }
+
+  private CompletableFuture<ViewPage> runRequest(ViewRequest request) {
+    return fanOut
+        .run(new ShardQuery<>(database, ViewEvaluator.METHOD, shards, _ -> request))
+        .thenApply(
+            answers ->
+                ViewPage.mergePages(
+                    answers.stream().map(ShardQuery.Answer::result).toList(),
+                    options.isDescending()));
+  }
+
+  /**
+   * Returns the rows before the deferred last row or group of {@code page}, or if there are none, a
+   * new page with its value. That is empty if the row was removed meanwhile.
+   */
+  private CompletableFuture<ViewPage> resolveDeferredRow(ViewRequest request, ViewPage page) {
+    List<ViewRow> deferred = splitGroups(page.rows()).getLast();
+    if (deferred.size() < page.rows().size()) {
+      return completedFuture(
+          page.withLeadingRows(page.rows().subList(0, page.rows().size() - deferred.size())));
+    }
+    long sizeBytes = deferred.stream().mapToLong(ViewRow::getValueLength).sum();
+    if (isReduced && sizeBytes > MAX_GROUP_BYTES) {
+      throw ReductionPlan.createOverflowError(
+          "The total of a group's reductions in all shards", sizeBytes, MAX_GROUP_BYTES);
+    }
+    // The reservation of a batch follows the size of the response, which covers a single row.
+    return reserveMemory
+        .apply(isReduced ? sizeBytes : 0)
+        .thenCompose(_ -> runRequest(request.createRequestThrough(deferred.getFirst())))
+        .thenApply(loaded -> loaded.withLeadingRows(loaded.rows()));
   }
 
   private CompletableFuture<Void> acceptPage(ViewPage page, int rangeCount) {
@@ -346,22 +395,13 @@ public final class ViewReader {
 
   private static List<ViewRow> combineShards(List<List<ViewRow>> groups, Reducer reducer) {
     Iterator<byte[]> combined =
-        reducer
-            .reduceInputs(
-                groups.stream()
-                    .filter(group -> group.size() > 1)
-                    .map(
-                        group ->
-                            new Reducer.Input(
-                                List.of(), group.stream().map(ViewRow::value).toList()))
-                    .toList())
+        ReductionPlan.combineGroups(
+                groups.stream().map(group -> group.stream().map(ViewRow::value).toList()).toList(),
+                reducer)
             .iterator();
     List<ViewRow> reduced = new ArrayList<>(groups.size());
     for (List<ViewRow> group : groups) {
-      ViewRow first = group.getFirst();
-      reduced.add(
-          first.withValue(
-              reducer.finishReduction(group.size() > 1 ? combined.next() : first.value())));
+      reduced.add(group.getFirst().withValue(reducer.finishReduction(combined.next())));
     }
     return reduced;
   }

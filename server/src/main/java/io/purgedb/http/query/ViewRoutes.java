@@ -66,7 +66,12 @@ final class ViewRoutes {
             .thenCompose(
                 token ->
                     queries
-                        .openView(database, designId, viewName, options)
+                        .openView(
+                            database,
+                            designId,
+                            viewName,
+                            options,
+                            request.getResources()::awaitReaderState)
                         .thenApply(
                             reader -> new ViewRenderer(reader, documents, token.orElse(null))))
             .thenCompose(documents::createResponse);

@@ -19,6 +19,15 @@ final class SegmentWriter {
   /** About 3% of the absent stems then pass. */
   private static final int MIN_FILTER_BITS_PER_STEM = 8;
 
+  /**
+   * Separators stay in the heap, so a long one needs a block with many terms or bytes. These three
+   * parts add up to its limit.
+   */
+  private static final int MAX_SEPARATOR_BYTES_PER_BLOCK = 64;
+
+  private static final int MAX_SEPARATOR_BYTES_PER_TERM = 16;
+  private static final int BLOCK_BYTES_PER_SEPARATOR_BYTE = 64;
+
   private final RegionWriter output;
   private final PostingWriter postings;
   private final int blockSizeBytes;
@@ -64,12 +73,13 @@ final class SegmentWriter {
   }
 
   private void appendTerm(byte[] term, int offset, int length) throws IOException {
-    if (block.size >= blockSizeBytes) {
-      finishBlock();
-    }
+
     int sharedLength =
         Bytes.countCommonPrefix(
             previousTerm.bytes, 0, term, offset, Math.min(previousTerm.size, length));
+    if (block.size >= blockSizeBytes && sharedLength < getMaxSeparatorLength()) {
+      finishBlock();
+    }
     if (bloomWords.length > 0 && sharedLength < length - suffixLength) {
       stemHashes[stemCount++ % HASH_GROUP_SIZE] =
           Bytes.computeHash(term, offset, length - suffixLength, 0);
@@ -92,6 +102,13 @@ final class SegmentWriter {
     position = Encoding.writeVarLong(bytes, position, restLength);
     Bytes.copyPadded(term, offset + sharedLength, bytes, position, restLength);
     block.size = position + restLength;
+  }
+
+  private int getMaxSeparatorLength() {
+    int blockTermCount = termCount - firstTermIndexes.getInt(firstTermIndexes.size() - 1);
+    return MAX_SEPARATOR_BYTES_PER_BLOCK
+        + blockTermCount * MAX_SEPARATOR_BYTES_PER_TERM
+        + block.size / BLOCK_BYTES_PER_SEPARATOR_BYTE;
   }
 
   /** The cache misses of a group of hashes overlap. */

@@ -112,6 +112,7 @@ final class PartCursor {
       int childEnd = Math.min(end, (childStart / step + 1) * step);
       if (countLive(childStart, childEnd) > 0) {
         children.add(reduceRanks(childStart, childEnd, plan));
+        plan.combineIfLarge(children);
       }
       childStart = childEnd;
     }
@@ -134,6 +135,7 @@ final class PartCursor {
       }
       if (!rows.isEmpty()) {
         reductions.add(plan.reduceRows(rows));
+        plan.combineIfLarge(reductions);
       }
     }
     return reductions;

@@ -31,4 +31,9 @@ public record ViewPage(List<ViewRow> rows, boolean isComplete, long totalRowCoun
         pages.stream().mapToLong(ViewPage::totalRowCount).sum(),
         pages.stream().mapToLong(ViewPage::offset).sum());
   }
+
+  /** Returns an incomplete page of {@code leadingRows}. */
+  public ViewPage withLeadingRows(List<ViewRow> leadingRows) {
+    return new ViewPage(leadingRows, false, totalRowCount, offset);
+  }
 }

@@ -15,6 +15,14 @@ public record ViewRange(byte[] lower, byte[] upper) {
     return new ViewRange(prefix, upper);
   }
 
+  /** Returns the part that a scan visits up to the end of the row or group at {@code position}. */
+  ViewRange endAfter(byte[] position, boolean isDescending) {
+    byte[] end = createForPrefix(position).upper;
+    return isDescending
+        ? new ViewRange(Arrays.compareUnsigned(position, lower) > 0 ? position : lower, upper)
+        : new ViewRange(lower, Arrays.compareUnsigned(end, upper) < 0 ? end : upper);
+  }
+
   /** Returns the part that a scan visits after the row or group at {@code position}. */
   public ViewRange resumeAfter(byte[] position, boolean isDescending) {
     return isDescending

@@ -1,6 +1,7 @@
 package io.purgedb.index.view;
 
 import io.purgedb.model.Partition;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     in each range, or {@link #NO_REDUCTION}
  * @param maxBytes the size after which no further row starts
  * @param mayBlockReads whether a legal hold may block the reads of a document in the view
+ * @param defersLargeValues whether a value above {@code maxBytes} is replaced by its size; see
+ *     {@link ViewRow#deferValue}. It needs feature level 6
  */
 public record ViewRequest(
     long indexId,
@@ -20,6 +23,24 @@ public record ViewRequest(
     int groupLevel,
     int maxRowCount,
     int maxBytes,
-    boolean mayBlockReads) {
+    boolean mayBlockReads,
+    boolean defersLargeValues) {
   public static final int NO_REDUCTION = -1;
+
+  /** Returns the request for the value of {@code deferred}, which was the first row. */
+  public ViewRequest createRequestThrough(ViewRow deferred) {
+    List<ViewRange> leadingRanges = new ArrayList<>(ranges.subList(0, deferred.rangeIndex()));
+    leadingRanges.add(
+        ranges.get(deferred.rangeIndex()).endAfter(deferred.position(), isDescending));
+    return new ViewRequest(
+        indexId,
+        partition,
+        leadingRanges,
+        isDescending,
+        groupLevel,
+        1,
+        maxBytes,
+        mayBlockReads,
+        /* defersLargeValues= */ false);
+  }
 }

@@ -1,5 +1,6 @@
 package io.purgedb.index.view;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -10,7 +11,7 @@ import java.util.Comparator;
  * @param position bytes in the order of the view; see {@link ViewTerms}
  * @param id the UTF-8 document id, which is empty for a group
  * @param key JSON
- * @param value JSON
+ * @param value JSON, or the result of {@link #deferValue}
  */
 public record ViewRow(int rangeIndex, byte[] position, byte[] id, byte[] key, byte[] value) {
   private static final int OVERHEAD_BYTES = 96;
@@ -24,6 +25,20 @@ public record ViewRow(int rangeIndex, byte[] position, byte[] id, byte[] key, by
 
   public ViewRow withValue(byte[] newValue) {
     return new ViewRow(rangeIndex, position, id, key, newValue);
+  }
+
+  /** Replaces the value by a zero byte, with which no JSON starts, and its length. */
+  ViewRow deferValue() {
+    return withValue(ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, value.length).array());
+  }
+
+  public boolean isDeferred() {
+    return value.length > 0 && value[0] == 0;
+  }
+
+  /** Returns the length of the JSON value, also if that is deferred. */
+  public int getValueLength() {
+    return isDeferred() ? ByteBuffer.wrap(value).getInt(1) : value.length;
   }
 
   public int getSizeBytes() {

@@ -72,7 +72,20 @@ final class ViewScan {
     if (plan != null) {
       plan.computePending();
     }
-    return Optional.of(new ViewPage(rows, isComplete, totalRowCount, offset));
+    return Optional.of(endAtLargeValue(new ViewPage(rows, isComplete, totalRowCount, offset)));
+  }
+
+  /** A merge of such pages keeps the large value of only one row or group. */
+  private ViewPage endAtLargeValue(ViewPage page) {
+    for (int index = 0; index < rows.size(); index++) {
+      ViewRow row = rows.get(index);
+      if (row.value().length > request.maxBytes()) {
+        List<ViewRow> leadingRows = new ArrayList<>(rows.subList(0, index));
+        leadingRows.add(request.defersLargeValues() ? row.deferValue() : row);
+        return page.withLeadingRows(leadingRows);
+      }
+    }
+    return page;
   }
 
   private byte @Nullable [] findLiveTerm(byte[] prefix, Predicate<byte[]> filter)
@@ -119,6 +132,9 @@ final class ViewScan {
     while (!queue.isEmpty() && isInGroup(getNextRow(queue.element()), group)) {
       PartCursor cursor = queue.remove();
       reductions.add(cursor.reduceGroup(ViewRange.createForPrefix(group.position()), plan));
+      if (plan != null) {
+        plan.combineIfLarge(reductions);
+      }
       queueCursor(queue, cursor);
     }
     int rowIndex = rows.size();

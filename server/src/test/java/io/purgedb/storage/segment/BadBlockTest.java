@@ -72,7 +72,7 @@ class BadBlockTest {
 
   @Test
   void eraserDiscardsNoNeighborBeforeThePeersPermitIt() {
-    fixture.write("purged", "purged-body");
+    fixture.write("purged", "purged-body" + "x".repeat(10_000));
     fixture.write("neighbor", "neighbor-body");
     fixture.sync();
     fixture.write("purged", "successor");

@@ -20,10 +20,12 @@ class FullDirectoryTest {
       fixture.write("id" + index, "x".repeat(2000));
       fixture.sync();
     }
-    fixture.runMaintenance();
-    fixture.fileSystem.fillDirectories();
 
-    fixture.scheduler.await(fixture.store.compact());
+    for (int index = 0; index < 500; index++) {
+      fixture.fileSystem.fillDirectories();
+      fixture.write("id" + index % 50, "y".repeat(2000));
+      fixture.sync();
+    }
 
     fixture.restart();
     assertThat(fixture.store.hasDamagedLog()).isFalse();
