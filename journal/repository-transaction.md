@@ -16,4 +16,7 @@ The format is unchanged, except for optional members of the manifest. So 0.5.0 s
 
 **A wrong first design** looked for foreign covers after it had applied the registry to the earlier versions. A full backup ends every current version, so that destroyed the live documents in all but the newest backup.
 
+**A defect that `RepositoryDifferentialTest` found** in 12 of 80 seeds, and in none of the first four: covers were applied to a current version only if its key had two.
+A purge of the whole document during the same scan adds no second version, so its content stayed decryptable. `-Drepository.seeds=N` runs more seeds.
+
 Only the choices were built, and their cost was not measured.

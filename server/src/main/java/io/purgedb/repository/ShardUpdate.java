@@ -116,7 +116,7 @@ public final class ShardUpdate implements AutoCloseable {
                 || purgedKeys.contains(key)
                 || version.endBackup() == backupNumber;
         remainder = purger.purgeVersion(version, needsEntry ? purges.get(key) : null, rules);
-      } else if (currentCounts.getOrDefault(key, 0) > 1) {
+      } else if (purgedKeys.contains(key) || currentCounts.getOrDefault(key, 0) > 1) {
         // The cluster has applied its covers and rules to only the newest state of the key.
         remainder = purger.purgeVersion(version, changedEntries.get(key), rules);
       }
@@ -130,7 +130,7 @@ public final class ShardUpdate implements AutoCloseable {
         new Manifest.Shard(
             repository.writeObject(table.encodeTable()), position.issuer(), position.sequences()),
         table.collectPackNames(),
-        currentCounts.size());
+        versions.stream().filter(Version::isCurrent).map(Version::documentKey).distinct().count());
   }
 
   @Override

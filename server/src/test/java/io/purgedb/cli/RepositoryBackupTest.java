@@ -50,6 +50,18 @@ final class RepositoryBackupTest extends RepositoryTestBase {
   }
 
   @Test
+  void purgeBeforeARepeatedPageDestroysTheVersionOfTheSameBackup() throws Exception {
+    List<String> ids = List.of("stored", "unread");
+    ids.forEach(id -> node.saveDocument(id, "text"));
+    runAtRequest("chunk", 2, () -> ids.forEach(node::purgeDocument));
+
+    runBackup();
+
+    assertThat(readVersions(null)).isEmpty();
+    assertThat(readManifest().backups().getLast().documentCount()).isZero();
+  }
+
+  @Test
   void orderDuringABackupStandsOnceABackupHasItsReceipt() throws Exception {
     node.saveDocument("erased", "text");
     List<RuleId> orderIds = new ArrayList<>();
