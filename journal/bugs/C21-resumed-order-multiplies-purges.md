@@ -6,6 +6,9 @@
 
 **Cause.** The first fix of [R12](R12-order-fails-in-reshard.md) purged each target in all 128 children, because a request has keys and no ids.
 
-**Fix.** The reshard reads each target in the frozen database. A document's id gives its one new key, and a purged target needs nothing. Only an absent id still takes one purge in each child.
+**Fix.** The reshard reads each target in the frozen database. A document's id gives its one new key, and a purged target needs nothing. Those purges run first.
+
+**Remains.** An absent id still takes one purge in each child, because its cover must refuse it there. The test's order has 19,000 such ids, so it still runs for minutes, with its documents gone.
+Storing those covers during the freeze would refuse all writes for about as long.
 
 **Test.** `ReshardedOrderTest.resumedOrderPurgesOneKeyOfADocumentAndEachKeyOfAnAbsentId`.

@@ -22,6 +22,7 @@ import io.purgedb.transport.Rpc;
 import io.purgedb.transport.tcp.TcpTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -188,9 +189,10 @@ public final class Node implements AutoCloseable {
     Path path = config.resolveWitnessDirectory(baseDirectory);
     try {
       fileSystem.createDirectories(path);
+      path.getFileSystem().provider().checkAccess(path, AccessMode.WRITE);
     } catch (IOException failure) {
       throw new ConfigException(
-          "witness_directory %s cannot be created (%s). Create it for this user, or set another one"
+          "witness_directory %s is not writable (%s). Create it for this user, or set another one"
               .formatted(path, failure));
     }
     return path;

@@ -101,8 +101,9 @@ record OrderRequest(
   }
 
   /**
-   * Returns how many of the order's counted targets are purged once the first {@code endIndex}
-   * elements of {@code targets} are. After a reshard, those start with further keys of absent ids.
+   * Returns at least how many of the order's counted targets are purged once the first {@code
+   * endIndex} elements of {@code targets} are. After a reshard, those include further keys of
+   * absent ids.
    */
   long countPurgedTargets(int endIndex) {
     OrderRecord.Outcome outcome = order.outcome();

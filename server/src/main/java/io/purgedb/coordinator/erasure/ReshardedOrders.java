@@ -121,12 +121,12 @@ public final class ReshardedOrders {
   }
 
   /**
-   * Returns the targets with their new keys, as {@link OrderRequest#countPurgedTargets} expects.
+   * Returns the targets with their new keys. The stored documents go first, and the one counted key
+   * of each absent id last, as {@link OrderRequest#countPurgedTargets} expects.
    */
   private CompletableFuture<List<Target>> convertTargets(OrderRequest request) {
     ShardSplit split = request.createSplit(copy.database());
-    List<Target> furtherTargets = new ArrayList<>();
-    List<Target> countedTargets = new ArrayList<>();
+    List<List<Target>> keyLists = new ArrayList<>();
     return Futures.runInSequence(
             Target.groupBySize(request.targets()),
             group ->
@@ -134,14 +134,15 @@ public final class ReshardedOrders {
                         group.stream()
                             .map(target -> convertTarget(request, split, target))
                             .toList())
-                    .thenAccept(
-                        results -> {
-                          for (List<Target> candidates : results) {
-                            countedTargets.add(candidates.getFirst());
-                            furtherTargets.addAll(candidates.subList(1, candidates.size()));
-                          }
-                        }))
-        .thenApply(_ -> Stream.concat(furtherTargets.stream(), countedTargets.stream()).toList());
+                    .thenAccept(keyLists::addAll))
+        .thenApply(
+            _ ->
+                Stream.of(
+                        keyLists.stream().filter(keys -> keys.size() == 1).map(List::getFirst),
+                        keyLists.stream().flatMap(keys -> keys.stream().skip(1)),
+                        keyLists.stream().filter(keys -> keys.size() > 1).map(List::getFirst))
+                    .flatMap(targets -> targets)
+                    .toList());
   }
 
   /** Without its id, a document may be in any child. Those have its covers if it is purged. */
