@@ -78,7 +78,7 @@ unlinked, because they may have hard links.
 ## File systems that keep overwritten data
 
 With `tune2fs -o journal_data`, the mount table showed no `data=journal`; only `/proc/fs/ext4` did. A node on such an image
-listed itself in its receipt. Unknown types are not flagged, because every container's overlay would be.
+listed itself in its receipt. Unknown types, such as a container's overlay, are [flagged too](bugs/J7-unknown-file-system-counts-as-erased.md).
 
 ## The systemd unit
 

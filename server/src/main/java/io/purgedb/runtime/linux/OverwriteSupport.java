@@ -11,10 +11,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Detects file systems on which an overwrite keeps the former data, or needs an extra flush. */
+/** Detects file systems on which an overwrite may keep the former data, or needs an extra flush. */
 final class OverwriteSupport {
-  private static final Set<String> OUT_OF_PLACE_TYPES =
-      Set.of("bcachefs", "btrfs", "f2fs", "jffs2", "nilfs2", "ubifs", "zfs");
+  private static final Set<String> IN_PLACE_TYPES = Set.of("ext2", "ext3", "ext4", "tmpfs", "xfs");
   private static final String JOURNAL_OPTION = "data=journal";
 
   /** The attribute of {@code chattr +j}, which new files inherit from their directory. */
@@ -64,8 +63,8 @@ final class OverwriteSupport {
   }
 
   static @Nullable String findLimitation(String type, List<String> mountOptions, int inodeFlags) {
-    if (OUT_OF_PLACE_TYPES.contains(type)) {
-      return type + " writes changed data to new blocks";
+    if (!IN_PLACE_TYPES.contains(type)) {
+      return type + " is not known to overwrite data in place";
     }
     if (mountOptions.contains(JOURNAL_OPTION)) {
       return type + " with " + JOURNAL_OPTION + " copies data to its journal";

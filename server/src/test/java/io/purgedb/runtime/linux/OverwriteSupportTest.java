@@ -35,6 +35,9 @@ class OverwriteSupportTest {
     "ext4, data=journal, 0x80000, true",
     "ext4, data=ordered, 0x84000, true",
     "btrfs, rw, 0, true",
+    "overlay, rw, 0, true",
+    "nfs4, rw, 0, true",
+    "fuse.s3fs, rw, 0, true",
     "zfs, rw, 0, true"
   })
   void detectsFileSystemsThatKeepOverwrittenData(
