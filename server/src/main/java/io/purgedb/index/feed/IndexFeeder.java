@@ -13,7 +13,10 @@ import io.purgedb.index.segment.IndexResources;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +73,9 @@ public final class IndexFeeder {
 
   /** Whether the running background batches were queued for so long that the worker is behind. */
   private boolean isLate;
+
+  /** A call of {@link #removePurgedAhead} that waits for the running batch. */
+  private @Nullable CompletableFuture<Void> earlyRemoval;
 
   /** That of the last durable commit. */
   private @Nullable Origin committedOrigin;
@@ -161,6 +167,32 @@ public final class IndexFeeder {
     } else {
       listener.finishWait(createUnavailable("has " + WaiterQueue.MAX_COUNT + " waiting requests"));
     }
+  }
+
+  /**
+   * Removes the documents with a purge that the scan has not reached, before the next batch. The
+   * scan adds what remains of them. The result does not complete if no batch follows.
+   */
+  CompletableFuture<Void> removePurgedAhead() {
+    earlyRemoval = earlyRemoval == null ? new CompletableFuture<>() : earlyRemoval;
+    return earlyRemoval;
+  }
+
+  private CompletableFuture<Void> removePurgedAfter(long sequence) {
+    PurgeScan scan = PurgeScan.scanChanges(copy, consumer, sequence);
+    return consumer
+        .applyBatch(new Batch(scan.ordinals(), IntList.of(), LongList.of(), List.of(), 0, position))
+        .thenCompose(
+            _ ->
+                scan.isComplete()
+                    ? CompletableFuture.completedFuture(null)
+                    : resources
+                        .queueTask(WorkClass.MAINTENANCE)
+                        .thenCompose(
+                            _ ->
+                                checkValidity()
+                                    ? removePurgedAfter(scan.lastSequence())
+                                    : CompletableFuture.completedFuture(null)));
   }
 
   /** Starts the background work that is due. */
@@ -326,6 +358,11 @@ public final class IndexFeeder {
   private CompletableFuture<Void> feedBatch() {
     if (!checkValidity()) {
       return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> removal = earlyRemoval;
+    if (removal != null) {
+      earlyRemoval = null;
+      return removePurgedAfter(position.updateSequence()).thenRun(() -> removal.complete(null));
     }
     if (consumer.isStalled() || resources.loadedBatchBytes > MAX_LOADED_BYTES) {
       return resources.loop.delay(STALL_RETRY_NANOS);

@@ -280,6 +280,13 @@ public final class ManagedIndex {
     CompletableFuture<Void> catchUp =
         Futures.awaitAll(
             List.copyOf(copies).stream().map(ManagedIndex::awaitCurrentOrRemoval).toList());
+    resources.loop.schedule(
+        resources.config.erasureDeadlineNanos() / 10,
+        () -> {
+          if (!catchUp.isDone() && !isClosed) {
+            handleOutcome(eraseAheadOfScan());
+          }
+        });
     return catchUp
         .exceptionally(_ -> null)
         .thenCompose(_ -> segments.expungePurged(includesSuperseded))
@@ -292,6 +299,22 @@ public final class ManagedIndex {
               rebuildNanos = OptionalLong.empty();
               releases.forEach(Runnable::run);
             });
+  }
+
+  /**
+   * Meets the deadline while a build or a backlog delays the regular pass. Only a complete batch
+   * advances the purge sequence, so this rewrites every file with a removed document.
+   */
+  private CompletableFuture<Void> eraseAheadOfScan() {
+    return Futures.awaitAll(
+            List.copyOf(copies).stream()
+                .map(
+                    copy ->
+                        CompletableFuture.anyOf(
+                            copy.feeder.removePurgedAhead(), awaitCurrentOrRemoval(copy)))
+                .toList())
+        .thenCompose(_ -> segments.expungePurged(true))
+        .thenCompose(_ -> commitIfChanged());
   }
 
   private static CompletableFuture<Void> awaitCurrentOrRemoval(FedCopy copy) {

@@ -80,6 +80,9 @@ public interface IndexConsumer {
   /** Classifies the change of {@code ordinal}, which now has the {@code ShardStore} flags. */
   Action classifyChange(int ordinal, int flags);
 
+  /** Returns whether a purge may have removed the indexed state of the changed {@code ordinal}. */
+  boolean mayHoldPurgedState(int ordinal, int flags);
+
   /** Returns whether batches must wait for background work. */
   boolean isStalled();
 

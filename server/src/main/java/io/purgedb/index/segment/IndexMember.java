@@ -107,6 +107,13 @@ public final class IndexMember implements IndexConsumer {
   }
 
   @Override
+  public boolean mayHoldPurgedState(int ordinal, int flags) {
+    return locations.containsOrdinal(ordinal)
+        && (!analyzer.acceptsFlags(flags)
+            || (analyzer.dependsOnContent() && (flags & ShardStore.HAS_COVERS) != 0));
+  }
+
+  @Override
   public boolean isStalled() {
     return index.isStalled();
   }
