@@ -4,15 +4,21 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +92,34 @@ class AttachmentErasureTest {
       assertDownload(node, "retained/scan", createBytes("RETAINED", LARGE_SIZE_BYTES));
     }
     cluster.getNode(0).runCommand(0, "verify");
+  }
+
+  @Test
+  void onlyAnUploadWithTheRightDigestReachesTheFiles() throws Exception {
+    byte[] accepted = createBytes("ACCEPTED", LARGE_SIZE_BYTES);
+    String digest =
+        Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(accepted));
+
+    assertThat(putWithDigest(createBytes("REFUSED", LARGE_SIZE_BYTES), digest)).isEqualTo(400);
+    assertThat(putWithDigest(accepted, digest)).isEqualTo(201);
+
+    for (TestNode node : cluster.getNodes()) {
+      waitUntilFilesHold(node, List.of("ACCEPTED", "REFUSED"), List.of("ACCEPTED"));
+      assertDownload(node, "chart/scan", accepted);
+    }
+  }
+
+  private int putWithDigest(byte[] bytes, String digest) throws Exception {
+    HttpEndpoint endpoint = cluster.getNode(1).getEndpoint();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(endpoint.getUrl() + database.getPath("chart/scan")))
+            .header("Authorization", endpoint.getAuthorization())
+            .header("Content-MD5", digest)
+            .PUT(BodyPublishers.ofByteArray(bytes))
+            .build();
+    try (HttpClient client = HttpEndpoint.createClient()) {
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
   }
 
   @Test

@@ -41,7 +41,12 @@ public final class DeferredChunks {
     owner = chunkOwner;
   }
 
-  /** Adds {@code bytes} and returns true if an earlier chunk was refused. May block. */
+  /** Defers every later chunk, so that a write which fails before its admission stores none. */
+  public void deferAllChunks(Document chunkOwner) {
+    owner = chunkOwner;
+  }
+
+  /** Adds {@code bytes} and returns true if chunks are deferred. May block. */
   public boolean tryDeferChunk(byte[] bytes) {
     if (owner == null) {
       return false;

@@ -156,6 +156,10 @@ final class UploadStream extends InputStream {
       InputStream input,
       DeferredChunks deferred)
       throws IOException {
+    // Only the end of the body shows whether it has its digest.
+    if (request.findHeader(HttpHeaderNames.CONTENT_MD5) != null) {
+      deferred.deferAllChunks(owner.toRegistryEntry());
+    }
     AttachmentUpload upload =
         attachments.startUpload(request.getDatabase(), owner, deferred, declared);
     for (byte[] chunk = input.readNBytes(attachments.getChunkSizeBytes());
