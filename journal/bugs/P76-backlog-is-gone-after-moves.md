@@ -21,6 +21,10 @@ A mistake in this rule gives a 410 or a delay, never a skipped purge. A commit n
 - Mapping the cursor of a consumer that has caught up to the new copy's head. The target can pull an unsaved purge from a holder that then loses its disk.
   No holder shows a backlog, the target spreads the purge after the cut-over, and the mapped cursor skips it. This was reasoned, not run.
 
-**Open.** A consumer that has caught up, and then does not read while all three copies move, still gets 410.
+**A consumer that has caught up** still got 410 in 0.5.0 if it did not read while all three copies moved. From feature level 6 the copies store its committed cursor.
+Before a cut-over, the guard reads the shard from that cursor, and commits the result if there was no id to deliver. A read that would get 410 continues from the stored cursor, unless it precedes the commit.
+Unlike the rejected mapping, this is an ordinary read, so it passes a new copy's records only once a holder has applied them. It costs one attribute write for each changed shard of a commit.
 
-**Tests.** `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy` and the tests after it. `noMoveWaitsForAConsumerThatHasCaughtUp` has the expected failure.
+**Limit.** No move waits or reads while a node is lost, so a consumer can then still get 410.
+
+**Tests.** `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy` and the tests after it, among them `noMoveWaitsForAConsumerThatHasCaughtUp`.

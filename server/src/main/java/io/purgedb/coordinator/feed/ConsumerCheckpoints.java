@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.feed;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
@@ -21,6 +22,9 @@ public final class ConsumerCheckpoints {
 
   private static final String INTEGRITY_ATTRIBUTE = "purge_log_integrity";
 
+  /** Follows the name of a checkpoint in that of the attribute with its {@link CommittedCursor}. */
+  private static final String CURSOR_SUFFIX = "/cursor";
+
   private ConsumerCheckpoints() {}
 
   /**
@@ -36,11 +40,13 @@ public final class ConsumerCheckpoints {
           && !names.contains(checkpoint.consumer())) {
         log.removeCheckpoint(checkpoint.consumer());
         copy.setAttribute(checkpoint.consumer(), new byte[0]);
+        removeCursor(copy, checkpoint.consumer());
       }
     }
     long intactSequence = updateIntactSequence(copy);
     for (Registration registration : registrations) {
       if (findCheckpoint(copy, registration) == null) {
+        removeCursor(copy, registration.formatCheckpointName());
         writeAttribute(copy, registration, intactSequence);
         log.registerCheckpoint(registration.formatCheckpointName(), log.getFloor());
       }
@@ -88,6 +94,30 @@ public final class ConsumerCheckpoints {
       writeAttribute(copy, registration, intactSequence);
     }
     return Math.max(intactSequence, copy.getPurgeLog().getFloor());
+  }
+
+  /** The checkpoint of {@code registration} must exist. */
+  static @Nullable CommittedCursor findCursor(ShardStore copy, Registration registration) {
+    byte[] json = copy.getAttribute(registration.formatCheckpointName() + CURSOR_SUFFIX);
+    return json == null || json.length == 0
+        ? null
+        : AdminJson.MAPPER.readValue(json, CommittedCursor.class);
+  }
+
+  static void mergeCursor(ShardStore copy, Registration registration, CommittedCursor cursor) {
+    CommittedCursor stored = findCursor(copy, registration);
+    CommittedCursor merged = stored == null ? cursor : stored.mergeCursor(cursor);
+    if (!merged.equals(stored)) {
+      copy.setAttribute(
+          registration.formatCheckpointName() + CURSOR_SUFFIX,
+          AdminJson.MAPPER.writeValueAsBytes(merged));
+    }
+  }
+
+  private static void removeCursor(ShardStore copy, String checkpointName) {
+    if (copy.getAttribute(checkpointName + CURSOR_SUFFIX) != null) {
+      copy.setAttribute(checkpointName + CURSOR_SUFFIX, new byte[0]);
+    }
   }
 
   private static void writeAttribute(

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.Move;
 import io.purgedb.coordinator.admin.AdminJson;
@@ -15,14 +16,17 @@ import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the backlog of each consumer readable on two copies. The target of a move learns earlier
  * purges without their ids, and accepts a cursor only after the consumer has read a peer to its
- * head. Until then the shard's next move must not cut over.
+ * head. Until then the shard's next move must not cut over. For a consumer without a backlog, the
+ * guard makes that read itself.
  */
 public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
   record Request(long databaseId, int shardIndex, List<Registration> registrations) {}
@@ -37,8 +41,12 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
    * @param hasLocalSequence the checkpoint is a sequence that this copy issued
    * @param hasBacklog the log has records after the checkpoint
    */
-  record Progress(boolean hasAllIds, boolean hasLocalSequence, boolean hasBacklog) {
-    static final Progress NO_CHECKPOINT = new Progress(false, false, false);
+  record Progress(
+      boolean hasAllIds,
+      boolean hasLocalSequence,
+      boolean hasBacklog,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CommittedCursor committed) {
+    static final Progress NO_CHECKPOINT = new Progress(false, false, false, null);
   }
 
   private static final Method<Request, Response> READ_PROGRESS =
@@ -73,12 +81,36 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
             database.placement().get(shard.index()).stream()
                 .map(nodeId -> parts.rpc().call(nodeId, READ_PROGRESS, request, TIMEOUT_NANOS))
                 .toList())
+        .thenCompose(
+            responses ->
+                Futures.awaitAll(
+                        IntStream.range(0, registrations.size())
+                            .mapToObj(
+                                index -> advanceIdleConsumer(database, request, responses, index))
+                            .toList())
+                    .handleAsync((_, _) -> responses, parts.loop()))
         .thenApply(
             responses ->
                 IntStream.range(0, registrations.size())
                     .filter(index -> isAwaited(responses, index, move.copyIndex()))
                     .mapToObj(index -> registrations.get(index).formatCheckpointName())
                     .toList());
+  }
+
+  /** A failure leaves the consumer at its former position, so it does not stop the move. */
+  private CompletableFuture<?> advanceIdleConsumer(
+      DatabaseInfo database, Request request, List<Response> responses, int consumerIndex) {
+    CommittedCursor committed =
+        responses.stream()
+            .map(response -> response.consumers.get(consumerIndex).committed)
+            .filter(Objects::nonNull)
+            .reduce(CommittedCursor::mergeCursor)
+            .orElse(null);
+    return committed == null
+        ? completedFuture(null)
+        : new PurgeFeed(List.of(parts))
+            .advanceIdleConsumer(
+                database, request.registrations.get(consumerIndex), request.shardIndex, committed);
   }
 
   /** {@code responses} are ordered by copy index. */
@@ -111,6 +143,7 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
         sequence >= ConsumerCheckpoints.computeMinSequence(copy, registration)
             && sequence >= parts.replication().getReseededPurgeSequence(copy.getShard()),
         parts.replication().clampSequence(copy.getShard(), sequence) != 0,
-        copy.getPurgeLog().getRecordCount(sequence) > 0);
+        copy.getPurgeLog().getRecordCount(sequence) > 0,
+        ConsumerCheckpoints.findCursor(copy, registration));
   }
 }

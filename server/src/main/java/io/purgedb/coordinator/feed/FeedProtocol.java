@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.feed;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Method;
@@ -7,11 +8,20 @@ import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between the coordinator of a feed request and the workers that hold its copies. */
 final class FeedProtocol {
-  /** The copy with {@code copyIndex} of a shard, and a purge sequence of that copy. */
-  record Position(int shard, int copyIndex, long sequence) {}
+  /**
+   * The copy with {@code copyIndex} of a shard, and a purge sequence of that copy.
+   *
+   * @param committed what a commit stores, from feature level 6
+   */
+  record Position(
+      int shard,
+      int copyIndex,
+      long sequence,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CommittedCursor committed) {}
 
   /** {@code maxCount} bounds the records that a read examines in each shard. */
   record Request(
@@ -34,6 +44,7 @@ final class FeedProtocol {
    * @param lacksIds whether a record had no id
    * @param peerCursors if {@code isAtHead}, how far the copy had applied the log of each copy index
    * @param incarnations if the status is OK, the latest that the copy knew of each copy index
+   * @param committed if the status is GONE, the one that the copy stores
    */
   record Page(
       Status status,
@@ -42,13 +53,17 @@ final class FeedProtocol {
       boolean lacksIds,
       boolean isAtHead,
       List<Long> peerCursors,
-      List<Integer> incarnations) {
+      List<Integer> incarnations,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CommittedCursor committed) {
     static final Page UNAVAILABLE = createEmpty(Status.UNAVAILABLE, 0, List.of());
     static final Page EXPIRED = createEmpty(Status.EXPIRED, 0, List.of());
-    static final Page GONE = createEmpty(Status.GONE, 0, List.of());
+
+    static Page createGone(@Nullable CommittedCursor committed) {
+      return new Page(Status.GONE, List.of(), 0, false, false, List.of(), List.of(), committed);
+    }
 
     static Page createEmpty(Status status, long sequence, List<Integer> incarnations) {
-      return new Page(status, List.of(), sequence, false, false, List.of(), incarnations);
+      return new Page(status, List.of(), sequence, false, false, List.of(), incarnations, null);
     }
   }
 

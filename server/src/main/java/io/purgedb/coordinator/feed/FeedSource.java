@@ -128,7 +128,8 @@ public final class FeedSource {
     }
     if (start < ConsumerCheckpoints.computeMinSequence(copy, request.registration())
         || !isOfThisDisk(copy, start)) {
-      return completedFuture(Page.GONE);
+      return completedFuture(
+          Page.createGone(ConsumerCheckpoints.findCursor(copy, request.registration())));
     }
     PurgeLog log = copy.getPurgeLog();
     // Both values describe the records that exist at the start of the read.
@@ -150,7 +151,8 @@ public final class FeedSource {
                       .toList();
               boolean lacksIds = records.stream().anyMatch(record -> record.id().length == 0);
               Page page =
-                  new Page(Status.OK, ids, end, lacksIds, reachesHead, peerCursors, incarnations);
+                  new Page(
+                      Status.OK, ids, end, lacksIds, reachesHead, peerCursors, incarnations, null);
               return records.isEmpty()
                   ? completedFuture(page)
                   : awaitReplication(copy.getShard(), page, MAX_REPLICATION_POLL_COUNT);
@@ -179,6 +181,9 @@ public final class FeedSource {
     PurgeCheckpoint checkpoint = getCheckpoint(request, copy);
     if (checkpoint.isExpired() && !renews) {
       return Page.EXPIRED;
+    }
+    if (position.committed() != null) {
+      ConsumerCheckpoints.mergeCursor(copy, request.registration(), position.committed());
     }
     PurgeLog log = copy.getPurgeLog();
     // A sequence of a former holder or of a lost disk confirms none of this log's records.

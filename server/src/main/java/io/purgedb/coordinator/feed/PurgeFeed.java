@@ -11,6 +11,7 @@ import io.purgedb.coordinator.feed.FeedProtocol.Page;
 import io.purgedb.coordinator.feed.FeedProtocol.Position;
 import io.purgedb.coordinator.feed.FeedProtocol.Status;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -31,6 +32,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers the id of every purge that is saved after a consumer's registration, at least once. A
@@ -48,10 +50,12 @@ public final class PurgeFeed {
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final int MAX_IDLE_READ_COUNT = 1000;
+
   private final List<WorkerParts> workers;
   private final MetadataService metadata;
 
-  /** {@code workers} are all those of this node, in order. */
+  /** {@code workers} are some or all of those of this node, in order. */
   public PurgeFeed(List<WorkerParts> workers) {
     this.workers = workers;
     this.metadata = workers.getFirst().metadata();
@@ -94,9 +98,61 @@ public final class PurgeFeed {
       DatabaseInfo database, String name, String cursorText, int limit) {
     return resolveCursor(database, name, cursorText)
         .thenCompose(
-            cursor ->
-                new BatchRead(database, cursor, Math.max(1, limit / database.getShardCount()))
-                    .start());
+            cursor -> readBatch(database, cursor, Math.max(1, limit / database.getShardCount())));
+  }
+
+  /**
+   * Where the copies that issued {@code cursor} have moved, it continues from the committed one.
+   */
+  private CompletableFuture<Batch> readBatch(
+      DatabaseInfo database, FeedCursor cursor, int maxCount) {
+    BatchRead read = new BatchRead(database, cursor, maxCount);
+    return read.start()
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.hasStatus(failure, 410)
+                        && !read.replacements.equals(cursor.shards())
+                    ? readBatch(
+                        database,
+                        new FeedCursor(cursor.registration(), read.replacements),
+                        maxCount)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Reads one shard for a consumer, and commits the result if there was no id to deliver. */
+  CompletableFuture<?> advanceIdleConsumer(
+      DatabaseInfo database, Registration registration, int shard, CommittedCursor committed) {
+    BatchRead read =
+        new BatchRead(
+            database,
+            new FeedCursor(
+                registration, Collections.nCopies(database.getShardCount(), committed.cursor())),
+            MAX_IDLE_READ_COUNT);
+    return read.runRound(List.of(shard), 0)
+        .thenCompose(
+            batch -> {
+              if (!batch.ids().isEmpty()) {
+                return completedFuture(null);
+              }
+              ShardCursor end = read.ends.get(shard);
+              CommittedCursor next = new CommittedCursor(committed.committedSequences(), end);
+              return batch.hasMore()
+                  ? advanceIdleConsumer(database, registration, shard, next).thenRun(() -> {})
+                  : callCopies(
+                          database,
+                          registration,
+                          FeedProtocol.COMMIT,
+                          listPositions(shard, end, next),
+                          0)
+                      .thenRun(() -> {});
+            });
+  }
+
+  private static List<Position> listPositions(
+      int shard, ShardCursor cursor, @Nullable CommittedCursor committed) {
+    return IntStream.range(0, cursor.sequences().size())
+        .mapToObj(index -> new Position(shard, index, cursor.sequences().get(index), committed))
+        .toList();
   }
 
   /** Completes once the checkpoint of each shard is durable on a majority of its copies. */
@@ -155,10 +211,15 @@ public final class PurgeFeed {
       DatabaseInfo database, FeedCursor cursor) {
     List<Position> positions = new ArrayList<>();
     for (int shard = 0; shard < cursor.shards().size(); shard++) {
-      List<Long> sequences = cursor.shards().get(shard).sequences();
-      for (int copyIndex = 0; copyIndex < sequences.size(); copyIndex++) {
-        positions.add(new Position(shard, copyIndex, sequences.get(copyIndex)));
-      }
+      ShardCursor position = cursor.shards().get(shard);
+      boolean isStored =
+          position.requiredCopies() == 0
+              && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
+      positions.addAll(
+          listPositions(
+              shard,
+              position,
+              isStored ? new CommittedCursor(position.sequences(), position) : null));
     }
     return callCopies(database, cursor.registration(), FeedProtocol.COMMIT, positions, 0)
         .thenCompose(
@@ -286,6 +347,9 @@ public final class PurgeFeed {
     private final int maxCount;
     private final List<ShardCursor> ends;
 
+    /** The shards of {@code start}, or the committed cursors that may replace them. */
+    private final List<ShardCursor> replacements;
+
     /** For each shard, one bit for each copy index that can never answer this cursor. */
     private final int[] goneCopies;
 
@@ -302,6 +366,7 @@ public final class PurgeFeed {
       this.start = start;
       this.maxCount = maxCount;
       this.ends = new ArrayList<>(start.shards());
+      this.replacements = new ArrayList<>(start.shards());
       this.goneCopies = new int[ends.size()];
       this.expiredCounts = new int[ends.size()];
     }
@@ -332,7 +397,7 @@ public final class PurgeFeed {
               : createUnavailableError(shard);
         }
         int copyIndex = cursor.listCandidates().get(roundIndex);
-        positions.add(new Position(shard, copyIndex, cursor.sequences().get(copyIndex)));
+        positions.add(new Position(shard, copyIndex, cursor.sequences().get(copyIndex), null));
       }
       return callCopies(database, start.registration(), FeedProtocol.READ, positions, maxCount)
           .thenCompose(
@@ -352,6 +417,10 @@ public final class PurgeFeed {
     private boolean acceptPage(Position position, Page page) {
       int shard = position.shard();
       ShardCursor cursor = ends.get(shard);
+      CommittedCursor committed = page.committed();
+      if (committed != null && committed.replacesCursor(replacements.get(shard))) {
+        replacements.set(shard, committed.cursor());
+      }
       if (page.status() == Status.GONE || page.status() == Status.EXPIRED) {
         expiredCounts[shard] += page.status() == Status.EXPIRED ? 1 : 0;
         goneCopies[shard] |= 1 << position.copyIndex();
