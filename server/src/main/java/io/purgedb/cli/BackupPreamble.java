@@ -76,8 +76,7 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Scanne
       DatabaseScanner scanner, BackupFile.Writer writer, Set<RuleId> orderIds, boolean isBackup)
       throws IOException, InterruptedException {
     ScannedRules writtenRules = new ScannedRules();
-    scanner.scanStates(
-        StateScan.Scope.RULES,
+    DatabaseScanner.PageConsumer consumer =
         (shardIndex, records) -> {
           RuleBatch batch = writtenRules.selectRules(shardIndex, records);
           List<Rule> rules =
@@ -88,7 +87,10 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Scanne
           RuleBatch written = new RuleBatch(shardIndex, rules);
           writer.writeFrame(FrameType.RULES, encodeBody(RuleBatch.CODEC, written));
           writtenRules.addBatch(written);
-        });
+        };
+    scanner.scanStates(StateScan.Scope.RULES, consumer);
+    // If the scan found a rule in only some shards, shard 0 has the deferred targets of the others.
+    scanner.scanShard(0, StateScan.Scope.RULES, consumer);
     return writtenRules;
   }
 

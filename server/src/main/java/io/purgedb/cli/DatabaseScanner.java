@@ -78,6 +78,12 @@ final class DatabaseScanner {
     }
   }
 
+  /** As {@link #scanStates}, for one shard. */
+  void scanShard(int shardIndex, StateScan.Scope scope, PageConsumer consumer)
+      throws IOException, InterruptedException {
+    new ShardScan(shardIndex, scope, ShardPosition.INITIAL, consumer).readPages();
+  }
+
   /**
    * As {@link #scanStates}, for the changes of one shard. Returns the next scan's {@code since}.
    */

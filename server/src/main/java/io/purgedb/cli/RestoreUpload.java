@@ -1,12 +1,15 @@
 package io.purgedb.cli;
 
 import io.purgedb.cluster.lifecycle.RestorePhase;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.backup.LaterOrders;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 /** Uploads a backup to the restore job of a cluster, and reports its result. */
 final class RestoreUpload {
   @Mixin ConnectionOptions connection = new ConnectionOptions();
+  @Mixin ErasedSelectorOptions erasedSelectors = new ErasedSelectorOptions();
 
   @Option(names = "--name", description = "The new name. Default: the name in the backup.")
   @Nullable String name;
@@ -87,13 +91,27 @@ final class RestoreUpload {
         }
         restore.sendRequest("finish_registry");
 
-        long entryCount = uploader.uploadDocuments(documents, expectedCount);
+        LaterOrders.Summary laterOrders =
+            AdminJson.MAPPER.readValue(
+                restore.sendRequest("later_orders", encodeOrderRequest(header, Set.of())),
+                LaterOrders.Summary.class);
+        LaterOrderFilter filter =
+            new LaterOrderFilter(
+                erasedSelectors.createRules(header.hashKey(), laterOrders.erasedSelectors()),
+                laterOrders.releasedIds());
+        long entryCount =
+            uploader.uploadDocuments(
+                documents.stream().map(filter::filterPart).toList(), expectedCount);
         report.printDocuments(keepIds);
         if (report.hasUnresolvedDocuments() && !dropsUnresolved) {
           throw new ConfigException(
               "nothing was restored, because the documents above may have been purged; list those to restore in --keep FILE, and add --drop-unresolved (or --drop-ambiguous) to omit the others");
         }
         JsonNode orderIds = restore.sendRequest("unfinished_orders");
+        JsonNode repeatedIds =
+            Json.parse(
+                restore.sendRequest(
+                    "repeated_orders", encodeOrderRequest(header, filter.getReleasedIds())));
         finishRestore(restore);
         System.out.printf(
             "Restored %s from %d entries of %s.%n", targetName, entryCount, header.time());
@@ -102,11 +120,21 @@ final class RestoreUpload {
               "Erasure order %s was unfinished. Submit it again if its receipt becomes failed.%n",
               orderId.asString());
         }
+        repeatedIds.forEachEntry(
+            (releasedId, newId) ->
+                System.out.printf(
+                    "The released erasure order %s stands again as %s. Release that before clients connect if its documents may be written.%n",
+                    releasedId, newId.asString()));
       } finally {
         abortRestore(client, targetName);
         removeHook(abortHook);
       }
     }
+  }
+
+  private static byte[] encodeOrderRequest(BackupProtocol.Header header, Set<String> orderIds) {
+    return AdminJson.MAPPER.writeValueAsBytes(
+        Map.of("backup_time_millis", header.time().toEpochMilli(), "ids", orderIds));
   }
 
   /** {@code sourceName} holds the purges until the time of {@code registry}. */

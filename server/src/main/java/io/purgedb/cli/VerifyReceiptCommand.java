@@ -212,13 +212,16 @@ final class VerifyReceiptCommand implements Callable<Integer> {
     return receipts.stream().mapToLong(receipt -> receipt.path("target_count").asLong()).sum();
   }
 
-  private static void checkSelector(List<ObjectNode> receipts, Path file) throws IOException {
-    Selector selector;
+  static Selector readSelector(Path file) throws IOException {
     try {
-      selector = Selector.parseExact(Json.parse(Files.readAllBytes(file)));
+      return Selector.parseExact(Json.parse(Files.readAllBytes(file)));
     } catch (DatabaseException error) {
       throw new ConfigException(file + " is not a selector: " + error.getReason());
     }
+  }
+
+  private static void checkSelector(List<ObjectNode> receipts, Path file) throws IOException {
+    Selector selector = readSelector(file);
     for (ObjectNode receipt : receipts) {
       if (!getDigestKey(receipt).matchesSelector(selector, getString(receipt, "selector_digest"))) {
         throw createError(receipt, "is for another selector than " + file);

@@ -39,6 +39,9 @@ public final class LegacyOrders {
   private static final String UNFINISHED_ERROR =
       "An earlier release purged the matches, but had not finished its search for unacknowledged ones. Submit the order again.";
 
+  private static final String UNKNOWN_KIND_ERROR =
+      "Release 0.1.0 purged the targets, but did not record whether the order had ids or a selector. Submit a selector order again; an order by ids is complete once `erased_at` is set.";
+
   /** Without these, a comparison of code points matches no document that collation does not. */
   private static final List<String> COLLATED_OPERATORS =
       List.of("$lt", "$lte", "$gt", "$gte", "$ne", "$nin", "$not", "$nor");
@@ -148,7 +151,7 @@ public final class LegacyOrders {
       case "saved" -> {
         // Without a rule, no copy can tell an unacknowledged match from a later write.
         if (hasSelector && !outcome.hasNonNull("error")) {
-          outcome.put("error", UNFINISHED_ERROR);
+          outcome.put("error", receipt.hasNonNull("kind") ? UNFINISHED_ERROR : UNKNOWN_KIND_ERROR);
         }
         copyMembers(receipt, phase.put("name", "Saved"), "saved_at", "unerased_disks");
         phase

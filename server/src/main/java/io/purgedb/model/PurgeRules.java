@@ -5,6 +5,7 @@ import io.purgedb.model.PurgeMarker.HistoryGap;
 import io.purgedb.model.PurgeMarker.MarkerType;
 import io.purgedb.model.PurgeMarker.Origin;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -104,6 +105,27 @@ public final class PurgeRules {
           new Mutation.AddCovers(EMPTY_TARGET_ID, covers), computeResult(document, covers));
     }
     return createVerdict(purge, covers, computeResult(document, covers), isComplete);
+  }
+
+  /**
+   * Returns whether a purge record with {@code recordId} would hide a purge of the document when it
+   * takes {@code previous} to {@code merged}. A record has the covers of all earlier ones, so it
+   * can overtake the one that has the document's id.
+   */
+  public static boolean hidesEarlierPurge(byte[] recordId, Document previous, Covers merged) {
+    if (!Arrays.equals(recordId, EMPTY_TARGET_ID) || merged.equals(previous.covers())) {
+      return false;
+    }
+    List<RuleId> newOrderIds = new ArrayList<>(merged.orderIds());
+    newOrderIds.removeAll(previous.covers().orderIds());
+    if (!previous.leaves().isEmpty() || newOrderIds.size() != 1) {
+      return true;
+    }
+    int epoch = previous.covers().getRootEpoch();
+    Covers ownCovers =
+        Covers.createClosed(
+            epoch, computePurgedGeneration(previous.covers(), epoch), newOrderIds.getFirst());
+    return !previous.covers().merge(ownCovers).equals(merged);
   }
 
   static boolean isOrderApplied(Document document, Edit.PurgeAll purge) {

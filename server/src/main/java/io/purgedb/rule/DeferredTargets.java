@@ -22,6 +22,8 @@ public record DeferredTargets(List<DocumentKey> keys, boolean outlastsRelease) {
 
   private static final Comparator<DocumentKey> ID_HASH_ORDER =
       Comparator.comparingLong(DocumentKey::low);
+  private static final Comparator<DocumentKey> KEY_ORDER =
+      ID_HASH_ORDER.thenComparing(Comparator.naturalOrder());
 
   public static DeferredTargets fromKeys(Stream<DocumentKey> keys) {
     return NONE.withKeys(keys);
@@ -54,7 +56,7 @@ public record DeferredTargets(List<DocumentKey> keys, boolean outlastsRelease) {
   }
 
   private static List<DocumentKey> sortKeys(Stream<DocumentKey> keys) {
-    return keys.distinct().sorted(ID_HASH_ORDER.thenComparing(Comparator.naturalOrder())).toList();
+    return keys.distinct().sorted(KEY_ORDER).toList();
   }
 
   public boolean isEmpty() {
@@ -66,7 +68,9 @@ public record DeferredTargets(List<DocumentKey> keys, boolean outlastsRelease) {
   }
 
   DeferredTargets mergeTargets(DeferredTargets other) {
-    return other.isEmpty() || equals(other)
+    return (outlastsRelease || !other.outlastsRelease)
+            && other.keys.stream()
+                .allMatch(key -> Collections.binarySearch(keys, key, KEY_ORDER) >= 0)
         ? this
         : new DeferredTargets(
             sortKeys(Stream.concat(keys.stream(), other.keys.stream())),

@@ -80,7 +80,8 @@ public final class HoldSet {
       hashedSelectors.mergeRule(
           new Rule(
               new RuleId(0, selectorCandidates.size()),
-              RulePhase.ENFORCED,
+              // A decided rule would skip empty tombstones.
+              RulePhase.BLOCKED,
               new RuleSelector.Hashed(hashedJson.getBytes(UTF_8)),
               scope.partitionHash()));
       selectorCandidates.addAll(candidate);

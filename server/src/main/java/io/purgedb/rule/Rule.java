@@ -40,6 +40,16 @@ public record Rule(
     return new Rule(id, phase, selector, partitionHash, targets);
   }
 
+  /** Returns the encoded size of the selector and the deferred targets. */
+  public long estimateSizeBytes() {
+    return selector.json().length + 2L * Long.BYTES * deferredTargets.keys().size();
+  }
+
+  /** Returns the rule with only those deferred targets that belong to one shard. */
+  public Rule selectShard(int shardIndex, int shardCount) {
+    return withDeferredTargets(deferredTargets.selectShard(shardIndex, shardCount));
+  }
+
   /** Returns whether only the shard of one partition has the rule. */
   public boolean hasPartition() {
     return partitionHash != ALL_PARTITIONS;

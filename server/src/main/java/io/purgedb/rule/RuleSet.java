@@ -76,7 +76,9 @@ public final class RuleSet {
   /** Creates a set of {@code rules} with an index of its own. */
   public RuleSet(byte[] hashKey, List<Rule> rules) {
     this(new RuleIndex(hashKey));
-    rules.forEach(this::mergeRule);
+    Map<RuleId, Rule> rulesById = new LinkedHashMap<>();
+    rules.forEach(rule -> rulesById.merge(rule.id(), rule, Rule::mergeRule));
+    rulesById.values().forEach(this::mergeRule);
   }
 
   /** Merges {@code rule} into the set, and returns whether that changed the set. */

@@ -40,8 +40,13 @@ public record SplitSelector(@Nullable String hashedJson, @Nullable String plainJ
   private static void collectConjuncts(JsonNode selector, List<JsonNode> conjuncts) {
     selector.forEachEntry(
         (name, argument) -> {
-          if (name.equals("$and")) {
+          if (name.equals("$and") && !argument.isEmpty()) {
             argument.forEach(operand -> collectConjuncts(operand, conjuncts));
+          } else if (!name.startsWith("$") && argument.isObject() && !argument.isEmpty()) {
+            List<JsonNode> nested = new ArrayList<>();
+            collectConjuncts(argument, nested);
+            nested.forEach(
+                each -> conjuncts.add(JsonNodeFactory.instance.objectNode().set(name, each)));
           } else {
             conjuncts.add(JsonNodeFactory.instance.objectNode().set(name, argument));
           }

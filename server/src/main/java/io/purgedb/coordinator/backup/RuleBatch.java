@@ -108,10 +108,11 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
 
   private static Rule convertRule(Rule rule, ShardSplit split, int childIndex) {
     return rule.withDeferredTargets(
-        DeferredTargets.fromKeys(
-            rule.deferredTargets().keys().stream()
-                .flatMap(key -> split.listNewKeys(key).stream())
-                .filter(key -> key.getShardIndex(split.newShardCount()) == childIndex)));
+        rule.deferredTargets()
+            .withKeys(
+                rule.deferredTargets().keys().stream()
+                    .flatMap(key -> split.listNewKeys(key).stream())
+                    .filter(key -> key.getShardIndex(split.newShardCount()) == childIndex)));
   }
 
   public List<Rule> listSelectorRules() {

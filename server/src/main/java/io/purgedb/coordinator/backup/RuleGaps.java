@@ -50,7 +50,7 @@ record RuleGaps(StateReader reader, StateWriter writer) {
                         .mapToObj(
                             index ->
                                 Futures.runInSequence(
-                                    createBatches(index, gaps),
+                                    createBatches(index, target.getShardCount(), gaps),
                                     batch ->
                                         writer.storeShardRules(
                                             target, batch, RestoreProtocol.Mode.STORE_ALL)))
@@ -67,7 +67,7 @@ record RuleGaps(StateReader reader, StateWriter writer) {
                     : findGaps(database, splitShards, false, _ -> false));
   }
 
-  private static List<RuleBatch> createBatches(int shardIndex, List<RuleGap> gaps) {
+  private static List<RuleBatch> createBatches(int shardIndex, int shardCount, List<RuleGap> gaps) {
     List<RuleBatch> batches = new ArrayList<>();
     long sizeBytes = MAX_BATCH_BYTES;
     for (RuleGap gap : gaps) {
@@ -76,7 +76,7 @@ record RuleGaps(StateReader reader, StateWriter writer) {
           batches.add(new RuleBatch(shardIndex, new ArrayList<>()));
           sizeBytes = 0;
         }
-        Rule rule = gap.rule();
+        Rule rule = gap.rule().selectShard(shardIndex, shardCount);
         batches.getLast().rules().add(rule);
         sizeBytes +=
             rule.selector().json().length

@@ -142,7 +142,10 @@ public final class StateWriter {
         batch.listSelectorRules().stream().filter(rule -> !rule.hasPartition()).toList();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (int index = 0; index < target.getShardCount(); index++) {
-      List<Rule> rules = index == batch.shardIndex() ? batch.rules() : selectorRules;
+      int shardIndex = index;
+      List<Rule> rules =
+          (index == batch.shardIndex() ? batch.rules() : selectorRules)
+              .stream().map(rule -> rule.selectShard(shardIndex, target.getShardCount())).toList();
       if (!rules.isEmpty()) {
         calls.add(
             storeShardRules(target, new RuleBatch(index, rules), RestoreProtocol.Mode.STORE_ALL));

@@ -220,7 +220,7 @@ public final class ErasureService {
   public CompletableFuture<Receipt> releaseOrder(
       DatabaseInfo database, String orderId, String user) {
     OrderRecords records = openRecords(database);
-    return readRecord(records, orderId)
+    return readOrRestoreRecord(records, orderId)
         .thenComposeAsync(
             order -> {
               if (order.isRunning()) {
@@ -239,6 +239,21 @@ public final class ErasureService {
             },
             loop)
         .thenCompose(_ -> readReceipt(database, orderId));
+  }
+
+  /** As {@link #readReceipt}, after any {@link LostRecordRepair} that the release needs. */
+  public CompletableFuture<Receipt> readReceiptForRelease(DatabaseInfo database, String orderId) {
+    return readOrRestoreRecord(openRecords(database), orderId)
+        .thenCompose(_ -> readReceipt(database, orderId));
+  }
+
+  private CompletableFuture<OrderRecord> readOrRestoreRecord(OrderRecords records, String orderId) {
+    return readRecord(records, orderId)
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.hasStatus(failure, 404) && OrderIds.isValid(orderId)
+                    ? new LostRecordRepair(scheduler.resources, records, orderId).restoreRecord()
+                    : failedFuture(failure));
   }
 
   /** Purges the targets that saved orders retain only under released holds. */
@@ -274,6 +289,10 @@ public final class ErasureService {
   /** Fails with status 503 while the repair runs. Call it again until it succeeds. */
   public CompletableFuture<Void> repairRule(DatabaseInfo database, RuleGap gap) {
     return new RuleGapRepair(scheduler, openRecords(database), gap).repairRule();
+  }
+
+  public RestoredOrders openRestoredOrders(DatabaseInfo staging) {
+    return new RestoredOrders(openRecords(staging));
   }
 
   /** See {@link ReshardedOrders}. */

@@ -7,6 +7,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
 import io.purgedb.rule.HoldScope;
 import io.purgedb.rule.LegalHold;
@@ -53,7 +54,26 @@ public final class LegalHoldService {
   public CompletableFuture<PlacedHold> placeHold(DatabaseInfo database, HoldRequest request) {
     return erasures
         .previewOrder(database, createCountScope(request))
-        .thenComposeAsync(count -> loop.offload(() -> createHold(database, request, count)), loop)
+        .thenCompose(
+            count ->
+                submitHold(metadata.getCurrent(), database, request, count)
+                    .exceptionallyCompose(
+                        failure -> {
+                          // An overlapping request may have stored the same hold with its own time.
+                          DatabaseException.requireStatus(failure, 409);
+                          return metadata
+                              .readLatest()
+                              .thenCompose(latest -> submitHold(latest, database, request, count));
+                        }));
+  }
+
+  private CompletableFuture<PlacedHold> submitHold(
+      ClusterMetadata state,
+      DatabaseInfo database,
+      HoldRequest request,
+      ErasureService.DryRun count) {
+    return CompletableFuture.completedFuture(state.getCurrentState(database))
+        .thenComposeAsync(current -> loop.offload(() -> createHold(current, request, count)), loop)
         .thenCompose(
             placed ->
                 submitChange(database, request.name, placed.hold.formatJson())
@@ -98,8 +118,7 @@ public final class LegalHoldService {
         request.ids.isEmpty()
             ? HoldScope.createForMatches(database.hashKey(), request.partition, request.selector)
             : HoldScope.createForIds(database.hashKey(), request.ids);
-    LegalHold hold =
-        metadata.getCurrent().getCurrentState(database).getHolds().findHold(request.name);
+    LegalHold hold = database.getHolds().findHold(request.name);
     if (hold == null) {
       hold =
           new LegalHold(

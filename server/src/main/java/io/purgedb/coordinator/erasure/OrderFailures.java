@@ -29,6 +29,9 @@ final class OrderFailures {
   static final String PREVIEW_OUTDATED =
       "The matches or the database differ from those of `preview_token`, so nothing was erased. Preview the order again.";
 
+  static final String RECORD_LOST =
+      "An accepted loss removed the record of the order, so its reference and its counts are unknown, and its documents may be back.";
+
   private OrderFailures() {}
 
   static DatabaseException createMatchLimitError(int maxMatchCount) {

@@ -258,7 +258,10 @@ final class OrderJob
             .thenCompose(
                 request ->
                     request.filter(each -> each.isValidIn(records.database())).isPresent()
-                        ? runRequest(order, request.get(), Map.of())
+                        ? runRequest(
+                            order,
+                            request.get(),
+                            request.get().computeFeedIdsByKey(records.database()))
                         : records.readRecord(orderId).thenCompose(this::failIfRunning));
   }
 
@@ -267,12 +270,13 @@ final class OrderJob
     return order.isRunning()
         ? resources
             .mergeSelector(records.database(), order, new RuleSelector.None())
+            .thenCompose(_ -> new TargetPurger(resources, records, order).purgeDeferredTargets())
             .thenCompose(
-                _ ->
+                retention ->
                     finishPurges(
                         order,
                         order.outcome().withError(OrderFailures.INCOMPLETE_FILE, false),
-                        OrderRecord.Retention.NONE))
+                        retention))
         : completedFuture(new Reloaded(order));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.document.ReadWindow;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.rule.RulePreparer;
@@ -37,7 +38,7 @@ record OrderPlanner(
    * An order to store.
    *
    * @param feedIdsByKey the ids that no copy can supply to the purge feed, without those that an
-   *     earlier order erases; it stays in memory
+   *     earlier order erases
    */
   record Plan(OrderRequest request, Map<DocumentKey, String> feedIdsByKey) {}
 
@@ -138,7 +139,7 @@ record OrderPlanner(
             false,
             records.database().getShardCount());
     long matchedCount = candidates.stream().filter(Candidate::isMatch).count();
-    return new Plan(
+    OrderRequest request =
         new OrderRequest(
             OrderRecord.createAccepted(submission, candidates.size(), matchedCount),
             candidates.stream().map(Candidate::target).toList(),
@@ -146,9 +147,17 @@ record OrderPlanner(
             0,
             records.deriveDigestKey(orderId).multiplyIds(BigInteger.ONE, ids),
             records.computeDatabaseInstance(),
-            records.database().getHolds().getVersion()),
-        candidates.stream()
-            .filter(each -> !each.isMatch() && !each.hasEarlierOrder)
+            records.database().getHolds().getVersion());
+    List<Candidate> feedCandidates =
+        candidates.stream().filter(each -> !each.isMatch() && !each.hasEarlierOrder).toList();
+    boolean hasConsumer =
+        records.database().properties().keySet().stream()
+            .anyMatch(name -> name.startsWith(MetadataCommand.SetConsumer.PROPERTY_PREFIX));
+    return new Plan(
+        hasConsumer && hasLevel6()
+            ? request.withFeedIds(listIds(feedCandidates, _ -> true))
+            : request,
+        feedCandidates.stream()
             .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())));
   }
 

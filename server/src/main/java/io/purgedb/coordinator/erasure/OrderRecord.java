@@ -323,7 +323,8 @@ record OrderRecord(
   OrderRecord withSavedOutcome(Outcome finalOutcome, Saved saved, Retention retained) {
     return new OrderRecord(
         submission,
-        finalOutcome,
+        // A failed order may not have counted the targets that it retains.
+        finalOutcome.withPurgedCount(Math.max(finalOutcome.purgedCount, retained.retainedCount)),
         saved,
         submission.isStanding || finalOutcome.hasNoRule
             ? null

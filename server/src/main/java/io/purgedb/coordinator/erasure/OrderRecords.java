@@ -88,6 +88,16 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return createOpenId(orderId, REQUEST_SUFFIX);
   }
 
+  static byte[] createEntryId(HashedPartition partition, String orderId) {
+    return HiddenIds.createId(formatEntryPrefix(partition) + orderId);
+  }
+
+  /** Equal contents get equal revisions, so a repeated creation adds no conflict. */
+  List<Revision> createRootPath(Content content) {
+    DocumentKey hash = DocumentKey.compute(database.hashKey(), content.body());
+    return List.of(new Revision(1, hash.high(), hash.low()));
+  }
+
   static byte[] createDecisionId(String orderId) {
     return createOpenId(orderId, DECISION_SUFFIX);
   }
@@ -134,7 +144,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     CompletableFuture<?> entry =
         partition == null
             ? completedFuture(null)
-            : createDocument(HiddenIds.createId(formatEntryPrefix(partition) + orderId), Map.of());
+            : createDocument(createEntryId(partition, orderId), Map.of());
     return entry
         .thenCompose(_ -> createOpenDocument(orderId, REQUEST_SUFFIX, request))
         .thenCompose(_ -> mergeRecord(request.order()));
@@ -241,7 +251,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return next;
   }
 
-  private static Content createContent(Object body) {
+  static Content createContent(Object body) {
     return new Content(false, AdminJson.MAPPER.writeValueAsBytes(body), new byte[0]);
   }
 
@@ -440,10 +450,8 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   private CompletableFuture<?> createDocument(byte[] id, Object body) {
     Content content = createContent(body);
-    DocumentKey hash = DocumentKey.compute(database.hashKey(), content.body());
-    List<Revision> path = List.of(new Revision(1, hash.high(), hash.low()));
     return documents
-        .edit(database, new Edit.Replicate(id, path, content))
+        .edit(database, new Edit.Replicate(id, createRootPath(content), content))
         .exceptionally(
             failure -> {
               DatabaseException.requireStatus(failure, 403);

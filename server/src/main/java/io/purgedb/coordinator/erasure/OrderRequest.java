@@ -1,17 +1,22 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardSplit;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an order needs until it is saved. It has only keys and hashes, except for the selector of a
- * {@code leaves_only} order.
+ * What an order needs until it is saved. It has only keys and hashes, except for {@code feedIds}
+ * and the selector of a {@code leaves_only} order.
  *
  * @param order the first record, whose counts include {@code targets} as not purged
  * @param targets the documents to purge, before any batch
@@ -25,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     documents that match it now; null otherwise. It needs feature level 6
  * @param previewToken if not null, the order is cancelled unless its matches have this token. It
  *     needs feature level 6
+ * @param feedIds the ids that no copy can supply to the purge feed, if it has a consumer; null
+ *     otherwise. It needs feature level 6
  */
 record OrderRequest(
     OrderRecord order,
@@ -35,7 +42,8 @@ record OrderRequest(
     @Nullable String databaseInstance,
     @Nullable Long holdVersion,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean sparesMatches,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previewToken) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previewToken,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> feedIds) {
   OrderRequest(
       OrderRecord order,
       List<Target> targets,
@@ -53,6 +61,7 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         null,
+        null,
         null);
   }
 
@@ -66,7 +75,8 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         true,
-        previewToken);
+        previewToken,
+        feedIds);
   }
 
   OrderRequest withPreviewToken(@Nullable String token) {
@@ -79,7 +89,27 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         sparesMatches,
-        token);
+        token,
+        feedIds);
+  }
+
+  OrderRequest withFeedIds(List<String> ids) {
+    return new OrderRequest(
+        order,
+        targets,
+        selector,
+        maxMatchCount,
+        targetProduct,
+        databaseInstance,
+        holdVersion,
+        sparesMatches,
+        previewToken,
+        ids);
+  }
+
+  Map<DocumentKey, String> computeFeedIdsByKey(DatabaseInfo database) {
+    return Objects.requireNonNullElse(feedIds, List.<String>of()).stream()
+        .collect(Collectors.toMap(id -> database.computeKey(id.getBytes(UTF_8)), id -> id));
   }
 
   boolean purgesMatches() {
@@ -144,7 +174,8 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         sparesMatches,
-        previewToken);
+        previewToken,
+        feedIds);
   }
 
   /** The order must have a selector. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,9 +27,10 @@ final class RuleChanges {
 
   private final DatabaseInfo database;
   private final Map<ShardId, List<RuleTarget>> targetsByShard = new HashMap<>();
-  private final Map<Integer, List<Rule>> decidedRulesByShard = new TreeMap<>();
+  private final SortedMap<Integer, List<Rule>> decidedRulesByShard = new TreeMap<>();
   private final Map<Integer, List<Rule>> releasedRulesByShard = new TreeMap<>();
   private final List<OrderRequest> deferringRequests = new ArrayList<>();
+  private boolean hasDeferredTargets;
 
   RuleChanges(
       DatabaseInfo database,
@@ -49,8 +51,6 @@ final class RuleChanges {
             order,
             new Rule(order.getRuleId(), RulePhase.CANCELLED, new RuleSelector.None()));
       } else {
-        // Every shard gets all deferred targets, because a restore copies a rule from any shard to
-        // all.
         addRule(
             decidedRulesByShard,
             order,
@@ -58,7 +58,10 @@ final class RuleChanges {
                 .createScanRequest()
                 .createRule(request.purgesMatches() ? RulePhase.ENFORCED : RulePhase.RELEASED)
                 .withDeferredTargets(deferred));
-        if (!deferred.isEmpty() && request.purgesMatches()) {
+        hasDeferredTargets |= !deferred.isEmpty();
+        // A failed order has lost its decision, but its rule may have deferred targets.
+        if ((!deferred.isEmpty() || decision.outcome().error() != null)
+            && request.purgesMatches()) {
           deferringRequests.add(request);
         }
         if (!order.submission().isStanding()) {
@@ -76,15 +79,24 @@ final class RuleChanges {
     }
   }
 
-  private static void addRule(Map<Integer, List<Rule>> rulesByShard, OrderRecord order, Rule rule) {
-    order
-        .submission()
-        .listRuleShards()
-        .forEach(index -> rulesByShard.computeIfAbsent(index, _ -> new ArrayList<>()).add(rule));
+  private void addRule(Map<Integer, List<Rule>> rulesByShard, OrderRecord order, Rule rule) {
+    for (int index : order.submission().listRuleShards()) {
+      rulesByShard
+          .computeIfAbsent(index, _ -> new ArrayList<>())
+          .add(index == 0 ? rule : rule.selectShard(index, database.getShardCount()));
+    }
   }
 
+  /**
+   * Each shard gets its own deferred targets, and shard 0 gets all of them before any other has the
+   * rule. A restore copies a rule from any shard to all, so a backup that has it from one finds the
+   * targets of the others in shard 0.
+   */
   CompletableFuture<Void> applyDecisions(Applier store) {
-    return applyRules(store, targetsByShard, decidedRulesByShard);
+    int firstCount = hasDeferredTargets ? 1 : database.getShardCount();
+    return applyRules(store, targetsByShard, decidedRulesByShard.headMap(firstCount))
+        .thenCompose(
+            _ -> applyRules(store, targetsByShard, decidedRulesByShard.tailMap(firstCount)));
   }
 
   /** Returns the requests whose rules have {@link DeferredTargets}. */

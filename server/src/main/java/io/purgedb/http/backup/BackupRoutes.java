@@ -18,10 +18,12 @@ import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.backup.BackupService;
+import io.purgedb.coordinator.backup.LaterOrders;
 import io.purgedb.coordinator.backup.RestoreService;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.http.Access;
 import io.purgedb.http.AuditLog;
+import io.purgedb.http.Json;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
@@ -39,6 +41,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
 /**
  * The private protocol of the backup and restore commands, for the server administrator. Every
@@ -92,6 +95,26 @@ public final class BackupRoutes {
         routes,
         "finish_registry",
         (staging, _) -> acknowledgeStep(restores.finishRegistryUpload(staging)));
+    addStep(
+        routes,
+        "later_orders",
+        (staging, request) ->
+            openLaterOrders(staging, request)
+                .summarizeOrders()
+                .thenApply(
+                    summary -> Response.serializeJson(200, AdminJson.MAPPER.valueToTree(summary))));
+    addStep(
+        routes,
+        "repeated_orders",
+        (staging, request) ->
+            openLaterOrders(staging, request)
+                .repeatOrders(
+                    Json.parse(request.getBody())
+                        .path("ids")
+                        .valueStream()
+                        .map(id -> id.asString(""))
+                        .collect(Collectors.toSet()))
+                .thenApply(ids -> Response.serializeJson(200, ids)));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
     addStep(routes, "documents", this::storeDocuments);
@@ -106,6 +129,15 @@ public final class BackupRoutes {
     addStep(routes, "status", (database, _) -> completedFuture(describePhase(database)));
     addStep(routes, "confirm", (database, _) -> completedFuture(confirmRestore(database)));
     addStep(routes, "abort", (database, _) -> acknowledgeStep(restores.abortRestore(database)));
+  }
+
+  private LaterOrders openLaterOrders(DatabaseInfo staging, Request request) {
+    if (!(staging.getState() instanceof DatabaseState.Staging state
+        && state.phase().acceptsDocuments())) {
+      throw DatabaseException.createConflict("The restore does not accept documents now.");
+    }
+    long timeMillis = Json.parse(request.getBody()).path("backup_time_millis").asLong(0);
+    return new LaterOrders(backups.getContext(), staging, Instant.ofEpochMilli(timeMillis));
   }
 
   private static Response describePhase(DatabaseInfo database) {

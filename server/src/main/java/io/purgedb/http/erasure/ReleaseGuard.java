@@ -24,7 +24,7 @@ public record ReleaseGuard(
     }
     DatabaseInfo database = request.getDatabase();
     return erasures
-        .readReceipt(database, orderId)
+        .readReceiptForRelease(database, orderId)
         .thenCompose(
             receipt ->
                 receipt.standing() && receipt.savedAt() != null

@@ -8,6 +8,7 @@ import io.purgedb.model.FilteredMerge;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
+import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.rule.Rule;
@@ -383,8 +384,8 @@ public final class CopyWriter {
    * large.
    */
   public CompletableFuture<Void> mergeRules(ShardCopy copy, List<Rule> rules) {
-    // The purge record holds a second instance of each selector.
-    long sizeBytes = rules.stream().mapToLong(rule -> 2L * rule.selector().json().length).sum();
+    // The purge record holds a second instance of each rule.
+    long sizeBytes = rules.stream().mapToLong(rule -> 2L * rule.estimateSizeBytes()).sum();
     CompletableFuture<Void> allocation =
         sizeBytes <= MAX_EXEMPT_BYTES ? null : allocateMissingSpace(sizeBytes, true);
     if (allocation != null) {
@@ -492,11 +493,16 @@ public final class CopyWriter {
         merged,
         result.hasDroppedLeaf()
             || (merged.stemsLeafOf(previous) && mayBeUnsaved(copy, previous.key())));
+    boolean hidesPurge =
+        Arrays.equals(id, FieldHistory.RECORD_ID)
+            ? !merged.covers().equals(previous.covers())
+            : PurgeRules.hidesEarlierPurge(id, previous, merged.covers());
+    byte[] idInRecord = hidesPurge ? merged.id() : id;
     put(
         copy,
         previous,
         merged,
-        isOnlyDrop ? DROPPED_LEAF_ID : id,
+        isOnlyDrop ? DROPPED_LEAF_ID : idInRecord,
         isOnlyDrop || merged.requiresErasureAfterMerge(previous),
         () -> {});
     if (result.needsRefetch() || result.hasDroppedLeaf()) {

@@ -107,7 +107,7 @@ final class CopyRuleMutations {
           new SourceMutation(
               "HIDDEN_ID_OF_DROPPED_LEAF",
               "PendingLeafTest#dropAddsNoPurgedIdToTheLog",
-              new Patch(WRITER, "isOnlyDrop ? DROPPED_LEAF_ID : id", "id")),
+              new Patch(WRITER, "isOnlyDrop ? DROPPED_LEAF_ID : idInRecord", "idInRecord")),
           new SourceMutation(
               "REINDEXING_OF_ABSENT_KEY",
               "PendingLeafTest#dropErasesTheTermsAndChunksOfAnOnlyLeaf",

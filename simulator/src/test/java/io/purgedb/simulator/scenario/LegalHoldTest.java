@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
@@ -149,6 +152,89 @@ class LegalHoldTest extends RestoreTestBase {
 
     fixture.waitForState(orderId, Receipt.State.ERASED);
     assertThat(readRevisions("a")).containsExactly(created);
+  }
+
+  @SeededTest
+  void onlyTheFirstShardStoresTheDeferredTargetsOfOtherShards(long seed) {
+    startCluster(seed);
+    IntStream.range(0, 20).forEach(index -> saveDocument("visit" + index, null, MATCH));
+    placeHold("case");
+    saveSelectorOrder();
+
+    RestoreFixture.Backup backup = restores.takeBackup();
+    assertThat(listDeferredKeys(backup.rules().getFirst())).hasSize(20);
+    assertOnlyOwnDeferredKeys(backup.rules().subList(1, backup.rules().size()));
+    releaseHold("case");
+    restores.eraseDatabase();
+
+    // The backup has read the other shards before the order.
+    restores.restoreBackup(
+        new RestoreFixture.Backup(
+            backup.source(), backup.number(), backup.rules().subList(0, 1), backup.states()));
+
+    List<RuleBatch> restoredRules = restores.takeBackup().rules();
+    assertOnlyOwnDeferredKeys(restoredRules.subList(1, restoredRules.size()));
+    assertThat(IntStream.range(0, 20))
+        .allMatch(index -> readRevisions("visit" + index).size() == 1);
+  }
+
+  @SeededTest
+  void holdCoversTheTombstoneThatItCounts(long seed) {
+    startCluster(seed);
+    saveEdit(
+        new Edit.Update(
+            "p1-a".getBytes(UTF_8), saveDocument("p1-a", null, "{}"), Content.TOMBSTONE));
+    Selector selector =
+        Selector.parseExact(
+            "{\"_id\":{\"$beginsWith\":\"p1-\"},\"draft\":{\"$exists\":false}}".getBytes(UTF_8));
+    LegalHoldService.HoldRequest request =
+        new LegalHoldService.HoldRequest("case", "", "admin", false, List.of(), selector, null);
+
+    LegalHoldService.PlacedHold placed =
+        callHoldService(holds -> holds.placeHold(cluster.getDatabase(), request));
+
+    assertThat(placed.hold().matchedCount()).isOne();
+    assertThatThrownBy(() -> purgeId("p1-a")).hasMessageContaining("`case`");
+  }
+
+  @SeededTest
+  void overlappingRequestsForTheSameHoldSucceed(long seed) {
+    startCluster(seed);
+    List<CompletableFuture<LegalHoldService.PlacedHold>> placements =
+        cluster.nodes.stream()
+            .map(
+                node ->
+                    node.call(
+                        () ->
+                            new LegalHoldService(
+                                    node.getWorkers().getFirst().getLoop(),
+                                    node.metadata,
+                                    fixture.getErasures(node))
+                                .placeHold(
+                                    cluster.getDatabase(),
+                                    new LegalHoldService.HoldRequest(
+                                        "case",
+                                        "",
+                                        "admin" + node.id,
+                                        false,
+                                        List.of(),
+                                        SELECTOR,
+                                        null))))
+            .toList();
+
+    assertThat(placements.stream().map(placement -> scheduler.await(placement).hold()).toList())
+        .containsOnly(cluster.getDatabase().getHolds().findHold("case"));
+  }
+
+  private void assertOnlyOwnDeferredKeys(List<RuleBatch> batches) {
+    for (RuleBatch batch : batches) {
+      assertThat(listDeferredKeys(batch))
+          .allMatch(key -> cluster.getDatabase().getShard(key).index() == batch.shardIndex());
+    }
+  }
+
+  private static List<DocumentKey> listDeferredKeys(RuleBatch batch) {
+    return batch.rules().stream().flatMap(rule -> rule.deferredTargets().keys().stream()).toList();
   }
 
   @SeededTest

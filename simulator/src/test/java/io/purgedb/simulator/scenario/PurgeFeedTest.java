@@ -4,19 +4,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.WaitingMove;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
+import io.purgedb.replication.Replication;
+import io.purgedb.replication.copy.CopyWriter;
+import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeLog;
-import io.purgedb.testing.KnownBugs;
+import io.purgedb.storage.PurgeRecord;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -184,10 +185,12 @@ class PurgeFeedTest {
     startClusterWithConsumedPurges(seed);
     moveEveryCopy();
 
-    Throwable failure = catchThrowable(() -> consumeFeed(3));
+    List<String> ids = List.of("later");
+    fixture.purgeDocuments(3, ids);
 
-    assertThat(failure == null || DatabaseException.hasStatus(failure, 410)).isTrue();
-    KnownBugs.expectFailure("P76", () -> assertThat(failure).isNull());
+    consumeFeed(3);
+
+    assertThat(deliveredIds).containsAll(ids);
   }
 
   @SeededTest
@@ -200,6 +203,66 @@ class PurgeFeedTest {
 
     saveOrder(ids);
     consumeFeed(0);
+
+    assertThat(deliveredIds).containsAll(ids);
+  }
+
+  @SeededTest
+  void resumedOrderDeliversIdsWithoutARevision(long seed) {
+    startCluster(seed, 1);
+    List<String> ids = IntStream.range(0, 300).mapToObj(index -> "unknown" + index).toList();
+
+    fixture.callErasures(
+        0,
+        service ->
+            service.submitOrder(
+                fixture.getDatabase(), new ErasureService.IdScope(ids), "case 1", "admin"));
+    fixture.getNode(0).crashProcess();
+    fixture.runForSeconds(30);
+    consumeFeed(1);
+
+    assertThat(deliveredIds).containsAll(ids);
+  }
+
+  @SeededTest
+  void repeatedOrderDoesNotHideThePurgeThatACopyMissed(long seed) {
+    startCluster(seed, 1);
+    SimulatedNode issuer = fixture.getNode(fixture.getDatabase().placement().getFirst().getFirst());
+    SimulatedNode peer = fixture.getNode((issuer.id + 1) % 3);
+    fixture.saveDocument("missed", "{}");
+    fixture.waitForEqualCopies();
+    fixture.network.isolate(issuer.id);
+    // The isolated copy has a leaf of only the first id.
+    List<String> ids = List.of(seed % 2 == 0 ? "missed" : "unseen");
+    for (int orderCount = 0; orderCount < 2; orderCount++) {
+      fixture.callErasures(
+          peer.id,
+          service ->
+              service.submitOrder(
+                  fixture.getDatabase(), new ErasureService.IdScope(ids), "case 1", "admin"));
+      fixture.runForSeconds(2);
+    }
+    PurgeRecord secondRecord =
+        fixture.callNode(peer.id, () -> Scenario.getPurgeLog(peer).read(0, 1000)).stream()
+            .filter(record -> record.state().covers().orderIds().size() == 2)
+            .findFirst()
+            .orElseThrow();
+
+    SimulatedCopy copy = Scenario.getCopy(issuer);
+    Replication replication = copy.worker().getReplication();
+    fixture.callNode(
+        issuer.id,
+        () ->
+            new CopyWriter(copy.worker().getStore(), replication.getContext(), null)
+                .merge(
+                    replication.findCopy(copy.getShard()),
+                    secondRecord.state(),
+                    secondRecord.id(),
+                    MergePolicy.RESTORE));
+    fixture.network.heal();
+    fixture.waitForEqualCopies();
+    fixture.runForSeconds(2);
+    consumeFeed(issuer.id);
 
     assertThat(deliveredIds).containsAll(ids);
   }

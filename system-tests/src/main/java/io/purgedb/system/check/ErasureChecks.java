@@ -172,13 +172,20 @@ final class ErasureChecks {
   }
 
   /**
-   * Returns the exchange from whose start the feed must deliver the id, or null. An order has no id
-   * for a document without a leaf, so the delivery of the purge that removed the last saved
-   * revision suffices.
+   * Returns the exchange from whose start the feed must deliver the id, or null. A selector order,
+   * and one that repeats another order, has no id for a document without a leaf. The delivery of
+   * the purge that removed the last saved revision then suffices.
    */
   private static @Nullable RecordedExchange findDeliveryStart(
       RecordedDocument document, Purge purge, RecordedExchange registration) {
-    if (purge.order() == null) {
+    if (purge.order() == null
+        || (purge.order().getSubject() == null
+            && document.getPurges().stream()
+                .noneMatch(
+                    other ->
+                        other.order() != null
+                            && !other.equals(purge)
+                            && other.mayAffect(purge.exchange())))) {
       return purge.exchange();
     }
     return document.getFirstSaves().entrySet().stream()

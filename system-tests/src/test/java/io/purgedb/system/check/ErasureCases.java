@@ -24,20 +24,26 @@ final class ErasureCases {
           new Case(
               PURGE_FEED_SKIPS_NOTHING,
               "order for a document without a leaf",
-              history -> history.addFeedRegistration(),
               history ->
                   history
+                      .addFeedRegistration()
                       .addPurge("*", 201)
                       .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
                       .addErasureOrder()
-                      .addReceipt("erased")
-                      .addFeedBatch(/* hasId= */ false, /* hasMore= */ false),
+                      .addReceipt("erased"),
+              history -> history.addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
+              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
+          new Case(
+              PURGE_FEED_SKIPS_NOTHING,
+              "order after an earlier delivery",
               history ->
                   history
+                      .addFeedRegistration()
                       .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
                       .addErasureOrder()
-                      .addReceipt("erased")
-                      .addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
+                      .addReceipt("erased"),
+              history -> history.addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
+              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
           new Case(
               PURGE_FEED_SKIPS_NOTHING,
               "order for a re-created document",

@@ -1,0 +1,20 @@
+# K7, J3: a backup that precedes a selector order returns its matches
+
+**Found by** models that reviewed the design; both were documented limits of 0.5.0.
+
+**Symptom.** K7: a restore returned a match of an erased `leaves_only` order, if that document had been corrected before the order. J3: after a restore into a new cluster, a device could push a superseded match of a released order.
+
+**Cause.** The first order has no selector left to test. The second refuses a match only if the database knows its successor, and neither an earlier backup nor a registry export does.
+
+**Fix.** Once it has the registry, a restore lists the orders that were saved after the backup's start (`LaterOrders`).
+
+- For an erased `leaves_only` order it stops, unless it has `--confirm-erased-selectors` or a `--selector` with the order's digest. The command omits the matches itself, so the selector reaches no node.
+- Without the former database or its retained registry, each released selector order is repeated as a new, standing order. Phases only grow, so the original cannot stand again.
+  An order is not repeated if a leaf of the backup is exempt from it, because the repetition would purge that leaf.
+
+**Limits.** The two times come from the clocks of two nodes. A device or a remounted directory can still add a match of an erased selector: to refuse it, the cluster would have to keep that selector.
+A repeated order also refuses the records that were written after the release, and its own release admits the superseded match again.
+
+**Cost** (not measured). A restore reads the receipts and the rules up to three more times.
+
+**Test.** `LaterOrderRestoreTest`.

@@ -1,0 +1,96 @@
+package io.purgedb.cli;
+
+import static io.purgedb.http.backup.BackupProtocol.decodeBody;
+import static io.purgedb.http.backup.BackupProtocol.encodeBody;
+
+import io.purgedb.cli.BackupFile.Frame;
+import io.purgedb.cli.BackupUploader.Part;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.node.ConfigException;
+import io.purgedb.rule.RuleSet;
+import io.purgedb.shard.StateScan;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Tests the documents of a backup against the orders that were saved after its start. Thread-safe.
+ */
+final class LaterOrderFilter {
+  private final RuleSet erasedRules;
+  private final Set<String> releasedIds = ConcurrentHashMap.newKeySet();
+
+  /** {@code erasedRules} have the selectors that the cluster lacks. */
+  LaterOrderFilter(RuleSet erasedRules, List<String> releasedIds) {
+    this.erasedRules = erasedRules;
+    this.releasedIds.addAll(releasedIds);
+  }
+
+  /** Returns {@code part} without the documents of which a leaf matches an erased selector. */
+  Part filterPart(Part part) {
+    if (!erasedRules.hasSelector() && releasedIds.isEmpty()) {
+      return part;
+    }
+    Set<DocumentKey> omittedOwners = new HashSet<>();
+    return new Part(
+        part.shardCount(),
+        consumer -> part.frames().readFrames(frame -> filterFrame(frame, omittedOwners, consumer)));
+  }
+
+  /**
+   * Returns the released orders whose release the filtered documents do not show. A repetition of
+   * any other would purge a match that was written after the release.
+   */
+  Set<String> getReleasedIds() {
+    return releasedIds;
+  }
+
+  private void filterFrame(
+      Frame frame, Set<DocumentKey> omittedOwners, FrameSource.FrameConsumer consumer)
+      throws IOException, InterruptedException {
+    List<Document> states = frame.decodeStates();
+    states.stream()
+        .flatMap(state -> state.leaves().stream())
+        .flatMap(leaf -> leaf.exemptions().stream())
+        .forEach(exemption -> releasedIds.remove(exemption.ruleId().toString()));
+    List<Document> included = states.stream().filter(state -> !matchesErasedRule(state)).toList();
+    if (frame.type() == BackupFile.FrameType.STATES) {
+      consumer.acceptFrame(new Frame(frame.type(), encodeBody(StateScan.DOCUMENTS, included)));
+    } else if (included.size() < states.size()) {
+      omittedOwners.add(states.getFirst().key());
+    } else if (!belongsToOwner(frame, omittedOwners)) {
+      consumer.acceptFrame(frame);
+    }
+  }
+
+  /** Removes an owner from {@code owners} at its last frame. */
+  private static boolean belongsToOwner(Frame frame, Set<DocumentKey> owners) {
+    return !owners.isEmpty()
+        && switch (frame.type()) {
+          case CHUNK -> owners.contains(decodeBody(BackupProtocol.CHUNK, frame.payload()).owner());
+          case OWNER_END ->
+              owners.remove(decodeBody(BackupProtocol.DOCUMENT, frame.payload()).key());
+          default -> false;
+        };
+  }
+
+  private boolean matchesErasedRule(Document state) {
+    return state.leaves().stream()
+        .anyMatch(
+            leaf ->
+                !erasedRules
+                    .findViolatedRules(
+                        state,
+                        leaf,
+                        (ruleId, failure) -> {
+                          throw new ConfigException(
+                              "the selector of the order %s fails on a document of the backup: %s"
+                                  .formatted(ruleId, failure.getReason()));
+                        })
+                    .isEmpty());
+  }
+}
