@@ -9,6 +9,8 @@
 **Fix.** A block ends only where its separator has at most 64 B, plus 16 B for each of its terms, plus 1/64 of its size. That applies to JSON and text indexes too, and the file format is unchanged.
 A limit by size alone was rejected: a block could then hold 25,000 terms, which a descending scan decodes again for each row.
 
-**Test.** `ViewIndexTest.rowsWithEqualLongKeysTakeLittleHeap`.
+With only that, an upgraded node still failed on the files of 0.5.0. `SeparatorLimit` now measures the separators before they are loaded, and an index far above the limit is rebuilt.
 
-**Cost.** A lookup among keys of 4 KiB decodes up to 256 terms instead of one. Segments of JSON indexes from 0.5.0 keep their separators until they are merged.
+**Test.** `ViewIndexTest.rowsWithEqualLongKeysTakeLittleHeap` and `SeparatorLimitTest`.
+
+**Cost.** A lookup among keys of 4 KiB decodes up to 256 terms instead of one. 

@@ -137,6 +137,11 @@ public final class Aggregation {
     return Objects.requireNonNullElse(path.findValue(document), NODES.nullNode());
   }
 
+  /** Returns the size of the JSON values of the rows. Their trees take several times as much. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
   public byte[] encodeRows() {
     return JsonTrees.serialize(NODES.arrayNode().addAll(rowsByKey.values()));
   }

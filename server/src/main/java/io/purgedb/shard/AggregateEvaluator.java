@@ -59,6 +59,11 @@ public final class AggregateEvaluator
 
   private static final int BATCH_SIZE = 2048;
 
+  private static final int MAX_SMALL_RESULT_BYTES = 32 << 10;
+
+  /** Limits the runs with a larger result. The others wait after the batch that exceeded it. */
+  private final TaskLimiter largeRuns = new TaskLimiter(2);
+
   private final IndexManager indexes;
 
   public AggregateEvaluator(IndexManager indexes) {
@@ -72,7 +77,8 @@ public final class AggregateEvaluator
 
   @Override
   public CompletableFuture<byte[]> evaluate(Evaluation evaluation, Parameters parameters) {
-    return new Run(evaluation, parameters).start();
+    Run run = new Run(evaluation, parameters);
+    return run.start().whenComplete((_, _) -> run.completion.complete(null));
   }
 
   private final class Run {
@@ -86,6 +92,8 @@ public final class AggregateEvaluator
     private final TaskLimiter batches = new TaskLimiter(1);
 
     private final BitSet readShards = new BitSet();
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private boolean isLarge;
 
     Run(Evaluation evaluation, Parameters parameters) {
       this.evaluation = evaluation;
@@ -177,8 +185,23 @@ public final class AggregateEvaluator
     private CompletableFuture<Void> addBatch(Supplier<List<Target>> listTargets) {
       return batches.submitTask(
           () ->
-              CompletableFuture.supplyAsync(listTargets, evaluation.getLoop())
+              awaitPermitIfLarge()
+                  .thenApplyAsync(_ -> listTargets.get(), evaluation.getLoop())
                   .thenCompose(this::addDocuments));
+    }
+
+    private CompletableFuture<Void> awaitPermitIfLarge() {
+      if (isLarge || aggregation.getSizeBytes() <= MAX_SMALL_RESULT_BYTES) {
+        return CompletableFuture.completedFuture(null);
+      }
+      isLarge = true;
+      CompletableFuture<Void> permit = new CompletableFuture<>();
+      largeRuns.submitTask(
+          () -> {
+            permit.complete(null);
+            return completion;
+          });
+      return permit;
     }
 
     private CompletableFuture<Void> addDocuments(List<Target> targets) {

@@ -170,6 +170,9 @@ public final class Segment extends IndexPart {
       throw new CorruptIndexException(
           path, "the format version is " + version + ", expected " + getVersion(analyzer), null);
     }
+    if (analyzer.isOrderedByTerm()) {
+      SeparatorLimit.checkFile(path, file, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));
+    }
     byte[] metadata =
         RegionReader.readRegion(
             path, file::read, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));

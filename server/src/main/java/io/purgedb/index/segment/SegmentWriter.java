@@ -19,15 +19,6 @@ final class SegmentWriter {
   /** About 3% of the absent stems then pass. */
   private static final int MIN_FILTER_BITS_PER_STEM = 8;
 
-  /**
-   * Separators stay in the heap, so a long one needs a block with many terms or bytes. These three
-   * parts add up to its limit.
-   */
-  private static final int MAX_SEPARATOR_BYTES_PER_BLOCK = 64;
-
-  private static final int MAX_SEPARATOR_BYTES_PER_TERM = 16;
-  private static final int BLOCK_BYTES_PER_SEPARATOR_BYTE = 64;
-
   private final RegionWriter output;
   private final PostingWriter postings;
   private final int blockSizeBytes;
@@ -104,11 +95,9 @@ final class SegmentWriter {
     block.size = position + restLength;
   }
 
-  private int getMaxSeparatorLength() {
+  private long getMaxSeparatorLength() {
     int blockTermCount = termCount - firstTermIndexes.getInt(firstTermIndexes.size() - 1);
-    return MAX_SEPARATOR_BYTES_PER_BLOCK
-        + blockTermCount * MAX_SEPARATOR_BYTES_PER_TERM
-        + block.size / BLOCK_BYTES_PER_SEPARATOR_BYTE;
+    return SeparatorLimit.computeMaxBytes(1, blockTermCount, block.size);
   }
 
   /** The cache misses of a group of hashes overlap. */

@@ -60,14 +60,14 @@ public final class ReductionPlan {
   }
 
   /**
-   * Replaces {@code parts} by their combination, if their values exceed the size of one reduction.
+   * Replaces {@code parts} by their combination, if their values exceed the size of two reductions.
    */
   void combineIfLarge(List<Reduction> parts) {
     long sizeBytes = 0;
     for (Reduction part : parts) {
       sizeBytes += part.value.isDone() ? part.value.resultNow().length : 0;
     }
-    if (sizeBytes > MAX_REDUCTION_BYTES) {
+    if (sizeBytes > 2 * MAX_REDUCTION_BYTES) {
       Reduction combined = combineReductions(parts);
       computePending();
       parts.clear();
