@@ -20,6 +20,9 @@ public record ScriptResult(Status status, byte[] output) {
 
   private static final String ERROR_NAME = "script_error";
 
+  /** Written by {@code runtime.js}. */
+  private static final String COMPILE_ERROR_PREFIX = "The function does not compile: ";
+
   public static ScriptResult createAborted(String reason) {
     return new ScriptResult(Status.ABORTED, reason.getBytes(UTF_8));
   }
@@ -46,8 +49,13 @@ public record ScriptResult(Status status, byte[] output) {
     return new DatabaseException(500, ERROR_NAME, reason);
   }
 
-  /** Returns whether {@code error} is the failure of a function, after which nothing is stored. */
+  /**
+   * Returns whether {@code error} is the failure of a function on one document, after which nothing
+   * is stored. That excludes a source that does not compile, for which a replicator must not skip
+   * the document.
+   */
   public static boolean isScriptError(DatabaseException error) {
-    return error.getError().equals(ERROR_NAME);
+    return error.getError().equals(ERROR_NAME)
+        && !error.getReason().startsWith(COMPILE_ERROR_PREFIX);
   }
 }

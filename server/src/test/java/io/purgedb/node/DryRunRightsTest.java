@@ -24,6 +24,12 @@ final class DryRunRightsTest extends SingleNodeTestBase {
 
     sendAs(eraser, "POST", PATH, EQUALITY).expectStatus(200);
     sendAs(eraser, "POST", PATH, PATTERN).expectStatus(403);
+    sendAs(
+            eraser,
+            "POST",
+            "/_partition/a/_erasures",
+            PATTERN.replace("{'selector'", "{'reference':'r','selector'"))
+        .expectStatus(403);
     sendAs(reader, "POST", PATH, PATTERN).expectStatus(200);
 
     sendJson("PUT", "/_legal_holds/case", "{'ids':['a:1'],'block_reads':true}", 201);

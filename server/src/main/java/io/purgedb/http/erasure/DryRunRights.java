@@ -12,7 +12,8 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.rule.JsonHasher;
 
 /**
- * Keeps an eraser from deriving values that it may not read from dry runs, which leave no receipt.
+ * Keeps an eraser from deriving values that it may not read from dry runs, and from orders that
+ * fail before any effect.
  */
 final class DryRunRights {
   private DryRunRights() {}
@@ -36,7 +37,7 @@ final class DryRunRights {
       new JsonHasher(database.hashKey()).hashCondition(matches.selector().getCondition());
     } catch (DatabaseException _) {
       throw DatabaseException.createForbidden(
-          "A dry run with other than equality conditions needs the right to read every document of the partition.");
+          "A selector with other than equality conditions needs the right to read every document of the partition.");
     }
   }
 }

@@ -104,9 +104,7 @@ public final class ErasureRoutes {
     boolean isDryRun = parseFlag(body, "dry_run", false) || isRequestedByParameter;
     boolean isStanding = parseFlag(body, "standing", true);
     ErasureService.Scope scope = parseScope(body, PartitionPaths.findPartition(request));
-    if (isDryRun || body.has("preview_token")) {
-      DryRunRights.checkScope(request, scope);
-    }
+    DryRunRights.checkScope(request, scope);
     if (isDryRun) {
       return erasures
           .previewOrder(request.getDatabase(), scope)

@@ -6,19 +6,13 @@ import com.oracle.js.parser.ParserException;
 import com.oracle.js.parser.ScriptEnvironment;
 import com.oracle.js.parser.Source;
 import com.oracle.js.parser.Token;
-import com.oracle.js.parser.ir.CallNode;
 import com.oracle.js.parser.ir.ExpressionStatement;
 import com.oracle.js.parser.ir.FunctionNode;
-import com.oracle.js.parser.ir.IdentNode;
-import com.oracle.js.parser.ir.LexicalContext;
 import com.oracle.js.parser.ir.Statement;
-import com.oracle.js.parser.ir.VarNode;
-import com.oracle.js.parser.ir.visitor.NodeVisitor;
 import com.oracle.truffle.js.runtime.JSConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the source of a {@code Script} into the body of a function that returns its function. As
@@ -54,16 +48,18 @@ final class ProgramRewriter {
     }
     List<Statement> statements = new ArrayList<>(program.getBody().getStatements());
     statements.sort(Comparator.comparingInt(Statement::getFinish));
-    String declaredName = findFinalDeclaration(program, statements);
     ExpressionStatement last = null;
     for (Statement statement : statements) {
       if (statement instanceof ExpressionStatement expression) {
         last = expression;
       }
     }
-    boolean preparesDeclaration =
-        last != null && declaredName != null && last.getExpression().isAssignment();
-    String body = last == null || preparesDeclaration ? source : assignResult(source, last);
+    EntryDeclaration entry = EntryDeclaration.findEntry(statements);
+    String declaredName = entry == null ? null : entry.getName();
+    String body =
+        last == null || (entry != null && entry.isPreparedBy(last))
+            ? source
+            : assignResult(source, last);
     return "%s\n;var %2$s; return typeof %2$s === 'function' ? %2$s : %3$s"
         .formatted(body, RESULT_NAME, declaredName);
   }
@@ -83,36 +79,5 @@ final class ProgramRewriter {
         ? source
         : "%s;%s = (%s);%s"
             .formatted(source.substring(0, start), RESULT_NAME, expression, source.substring(end));
-  }
-
-  /**
-   * Returns the name of the function that the last statement declares, unless another part of
-   * {@code program} calls it. CouchDB refuses a source whose function has a name.
-   */
-  private static @Nullable String findFinalDeclaration(
-      FunctionNode program, List<Statement> statements) {
-    if (statements.isEmpty()
-        || !(statements.getLast() instanceof VarNode declaration)
-        || !declaration.isFunctionDeclaration()) {
-      return null;
-    }
-    String name = declaration.getName().getName();
-    List<CallNode> calls = new ArrayList<>();
-    program.accept(
-        new NodeVisitor<>(new LexicalContext()) {
-          @Override
-          public boolean enterVarNode(VarNode node) {
-            return !node.equals(declaration);
-          }
-
-          @Override
-          public boolean enterCallNode(CallNode call) {
-            if (call.getFunction() instanceof IdentNode callee && callee.getName().equals(name)) {
-              calls.add(call);
-            }
-            return true;
-          }
-        });
-    return calls.isEmpty() ? name : null;
   }
 }

@@ -2,7 +2,9 @@ package io.purgedb.script.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptResult;
 import java.util.List;
@@ -36,6 +38,14 @@ class FunctionSemanticsTest {
         "function (doc) { emit(doc[name]); }; var name = 'code';",
         "name = 'code', function (doc) { emit(doc[name]); }",
         "var api = {}; api.read = (doc) => doc.code; function map(doc) { emit(api.read(doc)); }",
+        "function visit(doc) { doc.parts?.forEach(map); } function map(doc) { emit(doc.code); visit(doc); }",
+        "function apply(map, doc) { map(doc); } function map(doc) { emit(doc.code); }",
+        "function map(doc) { emit(doc[name]); } var name = 'code';",
+        "String.x || (String.x = function () {}); function map(doc) { emit(doc.code); }",
+        "function Rules() {} Object.assign(Rules, {map: 1}); function map(doc) { emit(doc.code); }",
+        "var a, b; a = 1, b = function () {}; function map(doc) { emit(doc.code); }",
+        "(function () { return (doc) => emit(getCode(doc)); })(); HELPER",
+        "function (doc) { emit(doc.code); } HELPER",
         "(function () { return function (doc) { emit(doc.code); }; })()",
         "'use strict'; function map(doc) { try { undeclared = 1; } catch { emit(doc.code); } }",
         "/* 😀 */ class Row { #code = 7n; read() { return Number(this.#code); } }\r\n() => emit(new Row().read(), /;/.x ?? null)",
@@ -59,6 +69,10 @@ class FunctionSemanticsTest {
 
     assertThat(result.status()).isEqualTo(ScriptResult.Status.ABORTED);
     assertThat(result.output()).asString(UTF_8).contains("does not compile");
+    assertThatThrownBy(result::requireOutput)
+        .isInstanceOfSatisfying(
+            DatabaseException.class,
+            error -> assertThat(ScriptResult.isScriptError(error)).isFalse());
   }
 
   @ParameterizedTest

@@ -1,0 +1,119 @@
+package io.purgedb.script.process;
+
+import com.oracle.js.parser.TokenType;
+import com.oracle.js.parser.ir.BinaryNode;
+import com.oracle.js.parser.ir.Expression;
+import com.oracle.js.parser.ir.ExpressionStatement;
+import com.oracle.js.parser.ir.FunctionNode;
+import com.oracle.js.parser.ir.IdentNode;
+import com.oracle.js.parser.ir.LexicalContext;
+import com.oracle.js.parser.ir.LiteralNode;
+import com.oracle.js.parser.ir.Statement;
+import com.oracle.js.parser.ir.VarNode;
+import com.oracle.js.parser.ir.visitor.NodeVisitor;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last function declaration of a source, if it is the function to call and no helper. CouchDB
+ * refuses a source whose function has a name, but earlier releases ran it.
+ */
+record EntryDeclaration(VarNode declaration) {
+  /**
+   * Returns null if the source has no declaration, if it ends with a constant, or if another one
+   * uses the last one without being used by it.
+   *
+   * @param statements those of the program, in source order
+   */
+  static @Nullable EntryDeclaration findEntry(List<Statement> statements) {
+    List<VarNode> declarations =
+        statements.stream()
+            .filter(statement -> statement instanceof VarNode node && node.isFunctionDeclaration())
+            .map(VarNode.class::cast)
+            .toList();
+    if (declarations.isEmpty()
+        || (statements.getLast() instanceof ExpressionStatement last
+            && last.getExpression() instanceof LiteralNode)) {
+      return null;
+    }
+    EntryDeclaration entry = new EntryDeclaration(declarations.getLast());
+    Set<String> usedNames = entry.collectUsedNames(statements);
+    boolean isHelper =
+        declarations.stream()
+            .filter(other -> !usedNames.contains(other.getName().getName()))
+            .anyMatch(entry::isUsedBy);
+    return isHelper ? null : entry;
+  }
+
+  String getName() {
+    return declaration.getName().getName();
+  }
+
+  /**
+   * Returns whether {@code last}, the last expression of the source, only sets something up. Its
+   * value may still be a function, as that of a polyfill or of {@code Object.assign} is.
+   */
+  boolean isPreparedBy(ExpressionStatement last) {
+    Expression expression = last.getExpression();
+    return last.getFinish() < declaration.getFinish()
+        && !isFunctionLiteral(expression)
+        && (expression.isAssignment() || !isUsedBy(last));
+  }
+
+  private static boolean isFunctionLiteral(Expression expression) {
+    return expression instanceof FunctionNode
+        || (expression instanceof BinaryNode sequence
+            && sequence.isTokenType(TokenType.COMMARIGHT)
+            && isFunctionLiteral(sequence.getRhs()));
+  }
+
+  /** Returns the own name, and those that the function uses directly or through others. */
+  private Set<String> collectUsedNames(List<Statement> statements) {
+    Set<String> names = new HashSet<>(Set.of(getName()));
+    for (int previousCount = 0; names.size() > previousCount; ) {
+      previousCount = names.size();
+      for (Statement statement : statements) {
+        if (statement instanceof VarNode node && names.contains(node.getName().getName())) {
+          names.addAll(collectFreeNames(node));
+        }
+      }
+    }
+    return names;
+  }
+
+  private boolean isUsedBy(Statement statement) {
+    return collectFreeNames(statement).contains(getName());
+  }
+
+  /** Omits each name that {@code statement} also declares, in whatever scope. */
+  private static Set<String> collectFreeNames(Statement statement) {
+    Set<String> names = new HashSet<>();
+    Set<String> declaredNames = new HashSet<>();
+    statement.accept(
+        new NodeVisitor<>(new LexicalContext()) {
+          @Override
+          public boolean enterFunctionNode(FunctionNode function) {
+            function.getParameters().forEach(parameter -> declaredNames.add(parameter.getName()));
+            return true;
+          }
+
+          @Override
+          public boolean enterVarNode(VarNode node) {
+            declaredNames.add(node.getName().getName());
+            return true;
+          }
+
+          @Override
+          public boolean enterIdentNode(IdentNode identifier) {
+            if (!identifier.isPropertyName()) {
+              names.add(identifier.getName());
+            }
+            return true;
+          }
+        });
+    names.removeAll(declaredNames);
+    return names;
+  }
+}
