@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,8 +100,7 @@ final class VerifyCommand implements Callable<Integer> {
         AdminJson.MAPPER.treeToValue(client.getJson("/_cluster/status"), ClusterStatus.class);
     List<Copy> copies = new ArrayList<>();
     for (ClusterStatus.Database each : status.databases()) {
-      if (!DatabaseState.hasNamePrefix(each.name())
-          && (database == null || database.equals(each.name()))) {
+      if (isSelected(each.name())) {
         for (int shard = 0; shard < each.placement().size(); shard++) {
           for (int node : each.placement().get(shard)) {
             copies.add(new Copy(each.name(), shard, node));
@@ -112,6 +112,18 @@ final class VerifyCommand implements Callable<Integer> {
       throw new ConfigException("--database " + database + " does not exist");
     }
     return copies;
+  }
+
+  /** A standby and a retained registry count under their names with and without the prefix. */
+  private boolean isSelected(String name) {
+    String publicName =
+        Stream.of(DatabaseState.Linked.NAME_PREFIX, DatabaseState.Retained.NAME_PREFIX)
+            .filter(name::startsWith)
+            .findFirst()
+            .map(prefix -> name.substring(prefix.length()))
+            .orElse(name);
+    return !DatabaseState.hasNamePrefix(publicName)
+        && (database == null || database.equals(name) || database.equals(publicName));
   }
 
   private void verifyCopies(ApiClient client, List<Copy> copies)
@@ -138,9 +150,11 @@ final class VerifyCommand implements Callable<Integer> {
 
   private void verifyCopy(ApiClient client, Copy copy) {
     String path =
-        "/%s/_verify?shard=%d&node=%d&run=%d&cursor="
-            .formatted(
-                ApiClient.encodeComponent(copy.database()), copy.shard(), copy.node(), runId);
+        (DatabaseState.hasNamePrefix(copy.database())
+                    ? "/_cluster/_verify?database=%s&"
+                    : "/%s/_verify?")
+                .formatted(ApiClient.encodeComponent(copy.database()))
+            + "shard=%d&node=%d&run=%d&cursor=".formatted(copy.shard(), copy.node(), runId);
     try {
       Long cursor = 0L;
       while (cursor != null) {

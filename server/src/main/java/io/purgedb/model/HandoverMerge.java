@@ -89,7 +89,7 @@ public record HandoverMerge(Document state, byte[] id, List<Entry> entries) {
             state,
             incoming,
             listLeaves(Resolved.STORED::equals),
-            covers.merge(computeOmissions(covers)));
+            covers.merge(computeRefusals(covers)));
     List<Leaf> replacements = new ArrayList<>();
     for (Leaf leaf : listLeaves(Resolved.RECREATED::equals)) {
       if (next.findDescendant(leaf.revision()) == null) {
@@ -103,17 +103,29 @@ public record HandoverMerge(Document state, byte[] id, List<Entry> entries) {
         .keepDroppedLeaves();
   }
 
-  /** Keeps a device, or a repeated handover, from returning a purged leaf that has no cover. */
-  private Covers computeOmissions(Covers covers) {
-    return Document.isLocalId(id)
-        ? Covers.NONE
-        : Covers.createMarkers(
-            listLeaves(Resolved.PURGED::equals).stream()
-                .filter(leaf -> !covers.covers(id, leaf))
-                .map(
-                    leaf ->
-                        PurgeMarker.MarkerType.OMISSION.createMarker(
-                            id, leaf.revision(), leaf.epoch()))
-                .toList());
+  /**
+   * Keeps a device, or a repeated handover, from returning a purged leaf that {@code covers} lacks.
+   * A cover extends to the leaf's ancestors, so a leaf whose ancestor may remain is only omitted.
+   */
+  private Covers computeRefusals(Covers covers) {
+    List<Leaf> survivors = listLeaves(Resolved.STORED::equals);
+    List<Leaf> covered = new ArrayList<>();
+    List<PurgeMarker> omissions = new ArrayList<>();
+    for (Entry entry : entries) {
+      Leaf leaf = entry.leaf;
+      if (entry.outcome != Resolved.PURGED || covers.covers(id, leaf) || Document.isLocalId(id)) {
+        continue;
+      }
+      if (entry.isIncoming || survivors.stream().anyMatch(each -> leaf.contains(each.revision()))) {
+        omissions.add(
+            PurgeMarker.MarkerType.OMISSION.createMarker(id, leaf.revision(), leaf.epoch()));
+      } else {
+        covered.add(leaf);
+      }
+    }
+    Covers markers = Covers.createMarkers(omissions);
+    return covered.isEmpty()
+        ? markers
+        : markers.merge(RestoreMerge.suppressLeaves(state.withLeaves(covered), _ -> true).covers());
   }
 }

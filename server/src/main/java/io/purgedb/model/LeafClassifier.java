@@ -7,6 +7,7 @@ import io.purgedb.model.LeafOutcome.Unresolved;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -57,6 +58,8 @@ final class LeafClassifier {
       updateOutcomes(Document.isLocalId(id) ? this::selectLastWrite : this::findStemmedAncestor);
     }
     updateOutcomes(entry -> entry.isIncoming() ? entry.outcome() : findSupersession(entry));
+    updateOutcomes(
+        entry -> matchesUnsentRelease(entry) ? Unresolved.RELEASED_ORDER : entry.outcome());
     updateOutcomes(entry -> losesHeldLeaf(entry) ? Unresolved.LEGAL_HOLD : entry.outcome());
     updateOutcomes(entry -> wasKept(entry) ? Resolved.SUPERSEDED : entry.outcome());
     // No operator can name an unlisted document, and a registration outlasts a removal.
@@ -146,17 +149,23 @@ final class LeafClassifier {
     }
     boolean hasRefusedDescendant =
         !entry.isIncoming()
-            && entries.stream()
-                .anyMatch(
-                    other ->
-                        other.isIncoming()
-                            && !isAdded(other)
-                            && other.leaf().mayDescendFrom(revision));
+            && entries.stream().anyMatch(other -> mayBeOnlyDescendant(other, entry));
     return hasCounterpart(entry, leaf -> leaf.contains(revision))
             || (purges.isOutdated(entry.leaf()) && !hasRefusedDescendant)
             || isOverwrittenLocally(entry)
         ? Resolved.SUPERSEDED
         : entry.outcome();
+  }
+
+  /** Returns whether {@code refused} is not added, and no added leaf shares its descent. */
+  private boolean mayBeOnlyDescendant(Entry refused, Entry ancestor) {
+    Revision revision = ancestor.leaf().revision();
+    Revision oldest = refused.leaf().getOldestRevision();
+    return refused.isIncoming()
+        && !isAdded(refused)
+        && refused.leaf().mayDescendFrom(revision)
+        && (oldest.generation() <= revision.generation()
+            || !hasCounterpart(ancestor, leaf -> leaf.contains(oldest)));
   }
 
   /** A local document has one value, so an added leaf replaces those that only this side has. */
@@ -188,7 +197,7 @@ final class LeafClassifier {
 
   /**
    * A standing order of the former primary would have refused this leaf. If it stayed, the
-   * repetition of that order would purge the whole document, with the former primary's correction.
+   * repetition of that order would purge the whole document, with the leaves that do not match.
    */
   private boolean isRefusedConflict(Entry entry) {
     return !entry.isIncoming()
@@ -196,8 +205,20 @@ final class LeafClassifier {
         && !isStoredHeld
         && !isIncomingHeld
         && incoming.findDescendant(entry.leaf().revision()) == null
-        && hasCounterpart(entry, leaf -> !leaf.isDeleted())
-        && listViolatedPhases(entry.leaf()).contains(RulePhase.ENFORCED);
+        && listViolatedPhases(entry.leaf()).contains(RulePhase.ENFORCED)
+        && entries.stream()
+            .anyMatch(
+                other ->
+                    other.outcome() == Resolved.STORED
+                        && !other.leaf().isDeleted()
+                        && !listViolatedPhases(other.leaf()).contains(RulePhase.ENFORCED));
+  }
+
+  /** No stored leaf violates a rule of its own database. */
+  private boolean matchesUnsentRelease(Entry entry) {
+    return !entry.isIncoming()
+        && entry.outcome() == Resolved.STORED
+        && Set.copyOf(listViolatedPhases(entry.leaf())).equals(Set.of(RulePhase.RELEASED));
   }
 
   private boolean exceedsLimits() {
@@ -294,7 +315,7 @@ final class LeafClassifier {
 
   /** Returns an {@link Unresolved} value if the leaf cannot be kept. */
   private LeafOutcome computeKeptOutcome(Entry entry, Unresolved cause) {
-    if (hasOwnHold) {
+    if (hasOwnHold && (entry.isIncoming() || cause != Unresolved.RELEASED_ORDER)) {
       return Unresolved.LEGAL_HOLD;
     }
     if (listViolatedPhases(entry.leaf()).stream().anyMatch(phase -> phase != RulePhase.RELEASED)) {
@@ -311,7 +332,10 @@ final class LeafClassifier {
   }
 
   private boolean changesOwnHeldLeaf(Entry entry) {
-    return hasOwnHold && !entry.isIncoming() && entry.outcome() != Resolved.STORED;
+    return hasOwnHold
+        && !entry.isIncoming()
+        && entry.outcome() != Resolved.STORED
+        && entry.outcome() != Unresolved.RELEASED_ORDER;
   }
 
   private static Leaf addExemptions(Leaf leaf, List<Exemption> exemptions) {

@@ -29,6 +29,8 @@ class VerifyCommandTest {
 
   private static final String REFUSAL = "{\"error\":\"%s\",\"reason\":\"%s\"}";
 
+  private String status = STATUS;
+
   @TempDir private Path directory;
 
   private final List<String> requestedCursors = new CopyOnWriteArrayList<>();
@@ -56,6 +58,13 @@ class VerifyCommandTest {
     assertThat(requestedCursors).containsExactly("0");
   }
 
+  @Test
+  void verifiesTheCopiesOfAStandby() throws IOException {
+    status = STATUS.replaceFirst("\"name\": ?\"", "$0_standby/");
+    String refusal = REFUSAL.formatted("copy_unavailable", "Node 2 did not respond.");
+    assertThat(runVerify(1, refusal)).contains("_standby/", "1 copies are unverified");
+  }
+
   /** Answers the steps with {@code stepBodies} in order, and returns the command's output. */
   private String runVerify(int expectedExitCode, String... stepBodies) throws IOException {
     HttpServer server =
@@ -64,7 +73,7 @@ class VerifyCommandTest {
         "/",
         exchange -> {
           String uri = exchange.getRequestURI().toString();
-          String body = STATUS;
+          String body = status;
           if (uri.contains("_verify")) {
             body = stepBodies[requestedCursors.size()];
             requestedCursors.add(uri.replaceFirst(".*cursor=", ""));

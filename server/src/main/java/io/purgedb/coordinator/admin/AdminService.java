@@ -368,6 +368,18 @@ public final class AdminService {
             parts.loop());
   }
 
+  /**
+   * Returns the database that {@link ClusterStatus} lists as {@code name}, which need not serve.
+   */
+  public DatabaseInfo getListedDatabase(@Nullable String name) {
+    DatabaseInfo database = name == null ? null : metadata.getCurrent().databases().get(name);
+    if (database == null) {
+      throw DatabaseException.createNotFound(
+          "The parameter `database` must be a name that `/_cluster/status` lists.");
+    }
+    return database;
+  }
+
   private CompletableFuture<LossResult> sendDeclaration(
       int lostNodeId, Set<Integer> reachableIds, List<ShardLoss> losses) {
     return callNodes(reachableIds, AdminWorker.DECLARE_LOST, lostNodeId)

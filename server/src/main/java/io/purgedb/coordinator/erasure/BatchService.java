@@ -63,7 +63,7 @@ final class BatchService {
   private final Set<MetadataCommand> pendingCommands = new HashSet<>();
   private final JobRunner jobs;
   private final OrderResources resources;
-  private final RulePreparer preparer;
+  final RulePreparer preparer;
   private final Function<DatabaseInfo, OrderRecords> recordsFactory;
   private final Map<Long, BatchJob> jobsByDatabaseId = new HashMap<>();
   private final Map<Request, CompletableFuture<Response>> responsesByRequest = new HashMap<>();

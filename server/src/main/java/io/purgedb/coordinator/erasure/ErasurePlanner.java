@@ -104,7 +104,13 @@ record ErasurePlanner(WorkerParts parts) {
       ShardStore copy, CopyRules rules, IntList ordinals) {
     CompletableFuture<Void> last = completedFuture(null);
     for (DocumentKey key : ordinals.intStream().mapToObj(copy::getKey).toList()) {
-      last = last.thenComposeAsync(_ -> rules.eraseHistory(parts.store(), key), parts.loop());
+      last =
+          last.thenComposeAsync(
+              _ -> {
+                parts.replication().getRestoreProtocol().recordRewrite(copy, key);
+                return rules.eraseHistory(parts.store(), key);
+              },
+              parts.loop());
     }
     return last;
   }

@@ -5,10 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.rule.RulePreparer;
+import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
@@ -30,13 +34,8 @@ public final class LinkedOrders {
   /** {@code disks} are those that the audit of the standby did not reach. */
   public record ErasedOrder(SavedOrder order, List<UnerasedDisk> disks) {}
 
-  /** The progress of {@link #repeatRule}. Messages between clusters hold the names. */
-  public enum RepetitionState {
-    POSTPONED,
-    RUNNING,
-    SAVED,
-    FAILED
-  }
+  /** The progress of {@link #repeatRule}. {@code sparedKeys} are the matches that remain. */
+  public record Repetition(boolean isRunning, boolean hasFailed, List<DocumentKey> sparedKeys) {}
 
   /** Asks the standby of {@code link} which of {@code orders} it has erased. */
   @FunctionalInterface
@@ -161,18 +160,35 @@ public final class LinkedOrders {
                     }));
   }
 
+  /** Returns the documents of one shard that violate any of {@code rules}. It has no effect. */
+  public CompletableFuture<List<DocumentKey>> findMatches(
+      DatabaseInfo database, int shardIndex, List<Rule> rules) {
+    List<RulePreparer.Candidate> candidates =
+        rules.stream()
+            .map(
+                rule ->
+                    new RulePreparer.Candidate(
+                        rule.withPhase(RulePhase.BLOCKED), ErasureService.MAX_TARGET_COUNT))
+            .toList();
+    return scheduler
+        .batches
+        .preparer
+        .countMatches(new ShardId(database.id(), shardIndex), candidates)
+        .thenApply(
+            result ->
+                result.matches().stream().map(match -> match.target().key()).distinct().toList());
+  }
+
   /**
    * Runs the selector of a former primary's {@code rule} as a new order, whose id is derived from
-   * the original one. If the original is released, the new order only stores the rule: the
-   * documents that match it now were written after that release.
+   * the original one. If the original is released, the new order only stores the rule, and spares
+   * the documents that match it now.
    *
    * @param shardIndex that of a shard with the rule
    * @param receipt the former primary's state of the original's receipt
-   * @param hasAllStates whether {@code database} has every document of the former primary, without
-   *     which only a standing order runs
    */
-  public CompletableFuture<RepetitionState> repeatRule(
-      DatabaseInfo database, int shardIndex, Rule rule, Document receipt, boolean hasAllStates) {
+  public CompletableFuture<Repetition> repeatRule(
+      DatabaseInfo database, int shardIndex, Rule rule, Document receipt) {
     OrderRecords records = recordsFactory.apply(database);
     return records
         .findRecord(rule.id().toString())
@@ -188,11 +204,7 @@ public final class LinkedOrders {
                                         .withShardCount(database.getShardCount())))
                     .reduce(OrderRecord::mergeRecords))
         .thenCompose(original -> createRepetition(records, shardIndex, rule, original))
-        .thenCompose(
-            request ->
-                hasAllStates || request.order().isStanding()
-                    ? runRepetition(records, request)
-                    : completedFuture(RepetitionState.POSTPONED));
+        .thenCompose(request -> runRepetition(records, request));
   }
 
   /** A release that has reached any shard counts, because a client may have written there. */
@@ -205,16 +217,7 @@ public final class LinkedOrders {
                 rule.hasPartition() ? new HashedPartition(rule.partitionHash(), shardIndex) : null);
     List<Integer> shards =
         original.map(order -> order.submission().listRuleShards()).orElse(List.of(shardIndex));
-    return Futures.concatenateAll(
-            shards.stream()
-                .map(
-                    index ->
-                        scheduler
-                            .resources
-                            .rules()
-                            .readRules(
-                                new ShardId(records.database().id(), index), List.of(rule.id())))
-                .toList())
+    return readRules(records, shards, rule.id())
         .thenApply(
             stored -> {
               boolean isStanding =
@@ -234,8 +237,7 @@ public final class LinkedOrders {
             });
   }
 
-  private CompletableFuture<RepetitionState> runRepetition(
-      OrderRecords records, OrderRequest request) {
+  private CompletableFuture<Repetition> runRepetition(OrderRecords records, OrderRequest request) {
     return records
         .findRecord(request.order().getId())
         .thenCompose(
@@ -243,16 +245,36 @@ public final class LinkedOrders {
                 order
                     .map(CompletableFuture::completedFuture)
                     .orElseGet(() -> records.createOrder(request)))
-        .thenApplyAsync(
+        .thenComposeAsync(
             order -> {
               if (order.isRunning()) {
                 scheduler.resumeJob(records.database(), order.getId());
-                return RepetitionState.RUNNING;
               }
-              return order.outcome().error() == null
-                  ? RepetitionState.SAVED
-                  : RepetitionState.FAILED;
+              boolean hasFailed = order.outcome().error() != null;
+              return order.isRunning() || hasFailed || request.purgesMatches()
+                  ? completedFuture(new Repetition(order.isRunning(), hasFailed, List.of()))
+                  : readRules(records, order.submission().listRuleShards(), order.getRuleId())
+                      .thenApply(
+                          rules ->
+                              new Repetition(
+                                  false,
+                                  false,
+                                  rules.stream()
+                                      .flatMap(rule -> rule.deferredTargets().keys().stream())
+                                      .distinct()
+                                      .toList()));
             },
             loop);
+  }
+
+  private CompletableFuture<List<Rule>> readRules(
+      OrderRecords records, List<Integer> shards, RuleId ruleId) {
+    RuleStore store = scheduler.resources.rules();
+    return Futures.concatenateAll(
+        shards.stream()
+            .map(
+                index ->
+                    store.readRules(new ShardId(records.database().id(), index), List.of(ruleId)))
+            .toList());
   }
 }

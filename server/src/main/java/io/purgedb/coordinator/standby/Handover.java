@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.standby;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.MetadataCommand;
@@ -7,15 +8,18 @@ import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.backup.ReplicationCheckpoints;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.backup.StateReader;
-import io.purgedb.coordinator.erasure.LinkedOrders.RepetitionState;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.StateScan;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +28,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -39,6 +45,7 @@ import java.util.stream.Gatherers;
 final class Handover {
   private static final int MAX_CONCURRENT_SCAN_COUNT = 8;
   private static final int MAX_CONCURRENT_REPETITION_COUNT = 32;
+  private static final int MAX_MATCH_BATCH_SIZE = 64;
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A selector rule that the peer lacks in the shard {@code shardIndex}. */
@@ -50,6 +57,7 @@ final class Handover {
   private final HandoverProtocol.Start start;
   private final NavigableMap<String, String> causesById = new ConcurrentSkipListMap<>();
   private final Map<RuleId, UnsentRule> unsentRulesById = new ConcurrentSkipListMap<>();
+  private final Set<DocumentKey> sparedKeys = new ConcurrentSkipListSet<>();
 
   private Handover(
       LinkSession session,
@@ -102,7 +110,9 @@ final class Handover {
                         !RegistryRecords.isErasureRecord(state)
                             && !ReplicationCheckpoints.isCheckpoint(state)))
         .thenCompose(_ -> sendHeldStates())
-        .thenCompose(_ -> repeatRules(List.copyOf(unsentRulesById.values()), causesById.isEmpty()))
+        .thenCompose(_ -> mergeStandingMatches())
+        .thenCompose(_ -> repeatRules(List.copyOf(unsentRulesById.values())))
+        .thenCompose(_ -> mergeMatches(sparedKeys))
         .thenCompose(_ -> causesById.isEmpty() ? sendErasureRecords() : completedFuture(null))
         .thenApply(_ -> new TreeMap<>(causesById));
   }
@@ -168,30 +178,45 @@ final class Handover {
         states, new RuleBatch(shardIndex, rules), start.holdNames(), resolution);
   }
 
+  /** A repetition purges whole documents, so their refused conflicts must leave before it. */
+  private CompletableFuture<?> mergeStandingMatches() {
+    List<Rule> rules =
+        unsentRulesById.values().stream()
+            .map(UnsentRule::rule)
+            .filter(rule -> rule.phase() == RulePhase.ENFORCED)
+            .toList();
+    return session
+        .context()
+        .reader()
+        .mapSources(
+            rules.isEmpty() ? List.of() : StateReader.listShards(session.database()),
+            MAX_CONCURRENT_SCAN_COUNT,
+            shard ->
+                session
+                    .callPeer(
+                        HandoverProtocol.FIND_MATCHES, new RuleBatch(shard.shardIndex(), rules))
+                    .thenCompose(this::mergeMatches));
+  }
+
   /** Starts all repetitions before it waits for one, so that they share their scans. */
-  private CompletableFuture<Void> repeatRules(List<UnsentRule> rules, boolean hasAllStates) {
+  private CompletableFuture<Void> repeatRules(List<UnsentRule> rules) {
     Map<RuleId, UnsentRule> running = new ConcurrentSkipListMap<>();
+    EventLoop loop = session.context().loop();
     return Futures.runInSequence(
             rules.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_REPETITION_COUNT)).toList(),
             group ->
                 Futures.awaitAll(
-                    group.stream()
-                        .map(unsent -> repeatRule(unsent, hasAllStates, running))
-                        .toList()))
+                    group.stream().map(unsent -> repeatRule(unsent, running)).toList()))
         .thenComposeAsync(
             _ ->
                 running.isEmpty()
                     ? completedFuture(null)
-                    : session
-                        .context()
-                        .loop()
-                        .delay(POLL_PERIOD_NANOS)
-                        .thenCompose(_ -> repeatRules(List.copyOf(running.values()), hasAllStates)),
-            session.context().loop());
+                    : loop.delay(POLL_PERIOD_NANOS)
+                        .thenCompose(_ -> repeatRules(List.copyOf(running.values()))),
+            loop);
   }
 
-  private CompletableFuture<Void> repeatRule(
-      UnsentRule unsent, boolean hasAllStates, Map<RuleId, UnsentRule> running) {
+  private CompletableFuture<Void> repeatRule(UnsentRule unsent, Map<RuleId, UnsentRule> running) {
     RuleId ruleId = unsent.rule().id();
     return session
         .readReceipt(ruleId)
@@ -199,16 +224,46 @@ final class Handover {
             receipt ->
                 session.callPeer(
                     HandoverProtocol.REPEAT_RULE,
-                    new HandoverProtocol.Repetition(
-                        unsent.shardIndex(), unsent.rule(), receipt, hasAllStates)))
+                    new HandoverProtocol.RepetitionRequest(
+                        unsent.shardIndex(), unsent.rule(), receipt)))
         .thenAccept(
-            state -> {
-              if (state == RepetitionState.RUNNING) {
+            repetition -> {
+              sparedKeys.addAll(repetition.sparedKeys());
+              if (repetition.isRunning()) {
                 running.put(ruleId, unsent);
-              } else if (state == RepetitionState.FAILED && !resolution.dropsOthers()) {
+              } else if (repetition.hasFailed() && !resolution.dropsOthers()) {
                 causesById.put("_erasures/" + ruleId, "failed_order");
               }
             });
+  }
+
+  /**
+   * Applies the unsent rules to documents of the peer, by a merge with an absent state. An
+   * unresolved document keeps its cause.
+   */
+  private CompletableFuture<Void> mergeMatches(Collection<DocumentKey> keys) {
+    int shardCount = session.database().getShardCount();
+    Set<DocumentKey> unresolvedKeys =
+        causesById.keySet().stream()
+            .map(id -> session.database().computeKey(id.getBytes(UTF_8)))
+            .collect(Collectors.toSet());
+    Map<Integer, List<Document>> statesByShard =
+        keys.stream()
+            .filter(key -> !unresolvedKeys.contains(key))
+            .map(Document::createAbsent)
+            .collect(
+                Collectors.groupingBy(
+                    state -> state.key().getShardIndex(shardCount),
+                    TreeMap::new,
+                    Collectors.toList()));
+    return Futures.runInSequence(
+        List.copyOf(statesByShard.entrySet()),
+        shard ->
+            Futures.runInSequence(
+                shard.getValue().stream()
+                    .gather(Gatherers.windowFixed(MAX_MATCH_BATCH_SIZE))
+                    .toList(),
+                states -> sendStates(shard.getKey(), states)));
   }
 
   private CompletableFuture<Void> sendErasureRecords() {
@@ -236,21 +291,27 @@ final class Handover {
         .thenCompose(_ -> sendStates(shardIndex, others));
   }
 
+  /** The copies of one shard take turns, because a merge depends on the earlier ones. */
   private CompletableFuture<Void> scanChanges(
       StateScan.Scope scope,
       List<ShardPosition> positions,
       BiFunction<Integer, List<Document>, CompletableFuture<?>> visitor) {
     StateReader reader = session.context().reader();
+    Map<Integer, List<StateReader.Source>> sourcesByShard =
+        sources.stream().collect(Collectors.groupingBy(StateReader.Source::shardIndex));
     return reader
         .mapSources(
-            sources,
+            StateReader.listShards(session.database()),
             MAX_CONCURRENT_SCAN_COUNT,
-            source ->
-                reader.scanChanges(
-                    source,
-                    scope,
-                    positions.get(source.shardIndex()),
-                    page -> visitor.apply(source.shardIndex(), page)))
+            shard ->
+                Futures.runInSequence(
+                    sourcesByShard.getOrDefault(shard.shardIndex(), List.of()),
+                    source ->
+                        reader.scanChanges(
+                            source,
+                            scope,
+                            positions.get(source.shardIndex()),
+                            page -> visitor.apply(source.shardIndex(), page))))
         .thenRun(() -> {});
   }
 }

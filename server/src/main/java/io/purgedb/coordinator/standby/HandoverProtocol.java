@@ -6,6 +6,7 @@ import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.LinkedOrders;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.RuleId;
 import io.purgedb.rule.Rule;
@@ -47,7 +48,7 @@ final class HandoverProtocol {
       List<Document> states, RuleBatch unsentRules, Set<String> holdNames, Resolution resolution) {}
 
   /** See {@link LinkedOrders#repeatRule}. */
-  record Repetition(int shardIndex, Rule rule, Document receipt, boolean hasAllStates) {}
+  record RepetitionRequest(int shardIndex, Rule rule, Document receipt) {}
 
   private static final Codec<StateBatch> STATE_BATCH =
       new Codec<>(HandoverProtocol::writeBatch, HandoverProtocol::readBatch);
@@ -68,22 +69,39 @@ final class HandoverProtocol {
       new PeerMethod<>(
           20, STATE_BATCH, new Codec<>(Encoding::writeStringMap, Encoding::readStringMap));
 
-  static final PeerMethod<Repetition, LinkedOrders.RepetitionState> REPEAT_RULE =
+  /** Scans one shard for the matches of standing rules. */
+  static final PeerMethod<RuleBatch, List<DocumentKey>> FIND_MATCHES =
+      new PeerMethod<>(
+          27,
+          RuleBatch.CODEC,
+          Codec.createForList(DocumentCodec::writeKey, DocumentCodec::readKey));
+
+  static final PeerMethod<RepetitionRequest, LinkedOrders.Repetition> REPEAT_RULE =
       new PeerMethod<>(
           21,
           new Codec<>(
-              (buffer, repetition) -> {
-                RuleCodec.writeRule(buffer.writeInt(repetition.shardIndex()), repetition.rule());
-                DocumentCodec.writeKeyedDocument(buffer, repetition.receipt());
-                buffer.writeBoolean(repetition.hasAllStates());
+              (buffer, request) -> {
+                RuleCodec.writeRule(buffer.writeInt(request.shardIndex()), request.rule());
+                DocumentCodec.writeKeyedDocument(buffer, request.receipt());
               },
               buffer ->
-                  new Repetition(
+                  new RepetitionRequest(
                       buffer.readInt(),
                       RuleCodec.readRule(buffer),
-                      DocumentCodec.readKeyedDocument(buffer),
-                      buffer.readBoolean())),
-          AdminJson.createCodec(LinkedOrders.RepetitionState.class));
+                      DocumentCodec.readKeyedDocument(buffer))),
+          new Codec<>(
+              (buffer, repetition) ->
+                  Encoding.writeList(
+                      buffer
+                          .writeBoolean(repetition.isRunning())
+                          .writeBoolean(repetition.hasFailed()),
+                      repetition.sparedKeys(),
+                      DocumentCodec::writeKey),
+              buffer ->
+                  new LinkedOrders.Repetition(
+                      buffer.readBoolean(),
+                      buffer.readBoolean(),
+                      Encoding.readList(buffer, DocumentCodec::readKey))));
 
   static final PeerMethod<List<Document>, Boolean> MERGE_RECEIPTS =
       new PeerMethod<>(22, StateScan.DOCUMENTS, Codec.BOOLEAN);

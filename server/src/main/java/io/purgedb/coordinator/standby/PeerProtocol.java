@@ -153,6 +153,8 @@ final class PeerProtocol {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
+
   /** The messages of many shards share the link. */
   private static final int MIN_BYTES_PER_SECOND = 32 << 10;
 
@@ -182,7 +184,9 @@ final class PeerProtocol {
         TIMEOUT.plus(
             method.equals(DEMOTE)
                 ? LinkJob.DRAIN_TIMEOUT
-                : Duration.ofSeconds(buffer.readableBytes() / MIN_BYTES_PER_SECOND));
+                : method.equals(HandoverProtocol.FIND_MATCHES)
+                    ? SCAN_TIMEOUT
+                    : Duration.ofSeconds(buffer.readableBytes() / MIN_BYTES_PER_SECOND));
     return peer.sendMessage(ByteBufUtil.getBytes(buffer), timeout)
         .thenApply(
             response -> method.responseCodec().reader().apply(Unpooled.wrappedBuffer(response)));

@@ -167,15 +167,16 @@ public final class PeerResponder {
         HANDOVER,
         (session, batch) -> new HandoverReceiver(session).mergeStates(batch));
     addQuery(
+        HandoverProtocol.FIND_MATCHES,
+        HANDOVER,
+        (session, batch) ->
+            orders.findMatches(session.database(), batch.shardIndex(), batch.rules()));
+    addQuery(
         HandoverProtocol.REPEAT_RULE,
         HANDOVER,
         (session, request) ->
             orders.repeatRule(
-                session.database(),
-                request.shardIndex(),
-                request.rule(),
-                request.receipt(),
-                request.hasAllStates()));
+                session.database(), request.shardIndex(), request.rule(), request.receipt()));
     addCommand(
         HandoverProtocol.MERGE_RECEIPTS,
         HANDOVER,

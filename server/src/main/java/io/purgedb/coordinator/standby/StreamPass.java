@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Sends a standby everything that its primary had saved when the pass started. */
@@ -30,13 +31,15 @@ final class StreamPass implements ChangeStream.Target {
   private final Set<RuleId> sentOrderIds = ConcurrentHashMap.newKeySet();
   private final Set<SavedOrder> savedOrders = Collections.synchronizedSet(new LinkedHashSet<>());
   private final boolean isFirstPass;
+  private final AtomicLong sentHoldVersion;
 
   // Used on the loop.
   private Checkpoint checkpoint;
   private long lastCheckpointNanos;
 
-  private StreamPass(LinkSession session, Checkpoint checkpoint) {
+  private StreamPass(LinkSession session, Checkpoint checkpoint, long holdVersion) {
     this.session = session;
+    sentHoldVersion = new AtomicLong(holdVersion);
     this.checkpoint = checkpoint;
     loop = session.context().loop();
     isFirstPass = checkpoint.passCount() == 0;
@@ -55,11 +58,16 @@ final class StreamPass implements ChangeStream.Target {
                     .context()
                     .metadata()
                     .readFromQuorum(session.database())
-                    .thenCompose(
-                        _ -> session.callPeer(PeerProtocol.BEGIN_PASS, session.getSettings()))
-                    .thenComposeAsync(
-                        checkpoint -> new StreamPass(session, checkpoint).sendChanges(startMillis),
-                        task -> loop.execute(WorkClass.BULK, task)));
+                    .thenCompose(_ -> beginPass(session, startMillis)));
+  }
+
+  private static CompletableFuture<Boolean> beginPass(LinkSession session, long startMillis) {
+    long holdVersion = getHoldVersion(session);
+    return session
+        .callPeer(PeerProtocol.BEGIN_PASS, session.getSettings())
+        .thenComposeAsync(
+            checkpoint -> new StreamPass(session, checkpoint, holdVersion).sendChanges(startMillis),
+            task -> session.context().loop().execute(WorkClass.BULK, task));
   }
 
   private CompletableFuture<Boolean> sendChanges(long startMillis) {
@@ -83,7 +91,9 @@ final class StreamPass implements ChangeStream.Target {
   @Override
   public CompletableFuture<?> storeStates(List<Document> states) {
     savedOrders.addAll(SavedOrder.selectFrom(states));
-    return sendReceipts(states.stream().flatMap(state -> state.covers().orderIds().stream()))
+    return sendNewHolds()
+        .thenCompose(
+            _ -> sendReceipts(states.stream().flatMap(state -> state.covers().orderIds().stream())))
         .thenCompose(
             _ ->
                 session.sendWithChunks(
@@ -94,7 +104,8 @@ final class StreamPass implements ChangeStream.Target {
 
   @Override
   public CompletableFuture<?> storeRules(RuleBatch batch) {
-    return sendReceipts(batch.rules().stream().map(Rule::id))
+    return sendNewHolds()
+        .thenCompose(_ -> sendReceipts(batch.rules().stream().map(Rule::id)))
         .thenCompose(_ -> session.callPeer(PeerProtocol.STORE_RULES, batch));
   }
 
@@ -113,6 +124,29 @@ final class StreamPass implements ChangeStream.Target {
               return session.callPeer(PeerProtocol.STORE_CHECKPOINT, checkpoint.withOrders(orders));
             },
             loop);
+  }
+
+  /**
+   * After a forced promotion, an order without the holds that preceded it would purge what they
+   * retain.
+   */
+  private CompletableFuture<?> sendNewHolds() {
+    long version = getHoldVersion(session);
+    return version <= sentHoldVersion.get()
+        ? completedFuture(null)
+        : session
+            .callPeer(PeerProtocol.BEGIN_PASS, session.getSettings())
+            .thenRun(() -> sentHoldVersion.accumulateAndGet(version, Math::max));
+  }
+
+  private static long getHoldVersion(LinkSession session) {
+    return session
+        .context()
+        .metadata()
+        .getCurrent()
+        .getDatabase(session.database().id())
+        .getHolds()
+        .getVersion();
   }
 
   /**

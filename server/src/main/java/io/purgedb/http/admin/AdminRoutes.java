@@ -59,7 +59,19 @@ public final class AdminRoutes {
     addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::checkStopSafety);
     addRoute(routes, HttpMethod.POST, "/_cluster/declare_lost", this::declareLost);
     addRoute(routes, HttpMethod.POST, "/_cluster/accept_loss", this::acceptLoss);
-    addRoute(routes, HttpMethod.POST, "/{db}/_verify", this::verifyCopy);
+    addRoute(
+        routes,
+        HttpMethod.POST,
+        "/{db}/_verify",
+        request -> verifyCopy(request, request.getDatabase()));
+    addRoute(
+        routes,
+        HttpMethod.POST,
+        "/_cluster/_verify",
+        request ->
+            verifyCopy(
+                request,
+                service.getListedDatabase(request.getParameters().findString("database"))));
     addRoute(
         routes,
         HttpMethod.GET,
@@ -174,9 +186,8 @@ public final class AdminRoutes {
     }
   }
 
-  private CompletableFuture<VerifyResult> verifyCopy(Request request) {
+  private CompletableFuture<VerifyResult> verifyCopy(Request request, DatabaseInfo database) {
     Parameters parameters = request.getParameters();
-    DatabaseInfo database = request.getDatabase();
     return service.verifyCopy(
         database,
         getInteger(parameters, "shard", database.getShardCount() - 1),

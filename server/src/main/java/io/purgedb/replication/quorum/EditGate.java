@@ -26,6 +26,8 @@ import java.util.stream.Collectors;
 public final class EditGate {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  final PromotedRewrites rewrites = new PromotedRewrites();
+
   private final EventLoop loop;
   private final Long2IntOpenHashMap pendingCountsByDatabase = new Long2IntOpenHashMap();
   private Set<Long> readOnlyIds = Set.of();
@@ -48,6 +50,14 @@ public final class EditGate {
     linkedDatabasesById =
         LinkRules.listLinkedDatabases(metadata).stream()
             .collect(Collectors.toMap(DatabaseInfo::id, database -> database));
+    rewrites.setPromotedIds(
+        linkedDatabasesById.values().stream()
+            .filter(
+                database ->
+                    LinkRules.hasPhase(
+                        database, phase -> phase == LinkPhase.PROMOTING || phase.acceptsHandover()))
+            .map(DatabaseInfo::id)
+            .collect(Collectors.toSet()));
     deletingIds =
         metadata.databases().listHidden().stream()
             .filter(DeletionRules::isDeleting)

@@ -43,12 +43,14 @@ public record HandoverFacts(long[] unchangedDigests, List<Rule> rules) {
     }
   }
 
-  static HandoverFacts readCopy(ShardCopy copy, Request request) {
+  static HandoverFacts readCopy(ShardCopy copy, PromotedRewrites rewrites, Request request) {
     long sequence = copy.clampSequence(request.promotionSequence);
     long[] digests =
         request.states.stream()
             .mapToInt(state -> copy.store.findOrdinal(state.key()))
-            .filter(ordinal -> ordinal >= 0 && copy.store.getUpdateSequence(ordinal) <= sequence)
+            .filter(
+                ordinal ->
+                    ordinal >= 0 && rewrites.getChangeSequence(copy.store, ordinal) <= sequence)
             .mapToLong(copy.store::getDigest)
             .toArray();
     RuleSet rules = copy.rules.getRuleSet();

@@ -7,6 +7,7 @@ import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
@@ -21,6 +22,7 @@ import io.purgedb.replication.copy.Vote;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.runtime.Futures;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -148,7 +150,8 @@ public final class RestoreProtocol {
             request -> {
               ShardCopy copy = copies.getServingCopy(request.shard());
               return completedFuture(
-                  new FactsReply(copy.getVote(), HandoverFacts.readCopy(copy, request)));
+                  new FactsReply(
+                      copy.getVote(), HandoverFacts.readCopy(copy, gate.rewrites, request)));
             });
     context
         .rpc()
@@ -254,6 +257,11 @@ public final class RestoreProtocol {
               }
               return replies;
             });
+  }
+
+  /** Call it before {@code copy} stores the state of {@code key} again. */
+  public void recordRewrite(ShardStore copy, DocumentKey key) {
+    gate.rewrites.recordRewrite(copy, key);
   }
 
   /** Calls {@link EditGate#awaitFrozen} on {@code nodeId}. */

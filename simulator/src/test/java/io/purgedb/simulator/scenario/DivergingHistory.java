@@ -123,11 +123,11 @@ final class DivergingHistory {
           () -> region.saveEdit(new Edit.Purge(id.getBytes(UTF_8), List.of(leaf.revision()))));
     } else if (choice < 83) {
       log.add("purge " + id);
-      recordPurges(null, () -> region.purgeDocument(id));
+      recordWholePurge(id, () -> region.purgeDocument(id));
     } else if (choice < 85) {
       log.add("order " + id);
-      recordPurges(
-          null,
+      recordWholePurge(
+          id,
           () -> region.saveOrder(new ErasureService.IdScope(List.of(id)), random.nextBoolean()));
     } else if (choice < 92) {
       boolean isStanding = random.nextBoolean();
@@ -161,6 +161,14 @@ final class DivergingHistory {
         () ->
             region.listReceipts().stream()
                 .noneMatch(receipt -> receipt.legalHolds().contains(name)));
+  }
+
+  /** The purge of an id also covers the edits of the trees that earlier purges have removed. */
+  private void recordWholePurge(String id, Runnable request) {
+    recordPurges(null, request);
+    if (readLeaves(id).isEmpty() && purges.stream().anyMatch(purge -> purge.id().equals(id))) {
+      purges.add(new Purge(id, List.of(), true, null));
+    }
   }
 
   private void recordPurges(String patient, Runnable request) {

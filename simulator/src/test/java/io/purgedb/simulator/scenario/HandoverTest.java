@@ -27,6 +27,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.selector.Selector;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
 import java.util.List;
@@ -47,19 +48,45 @@ final class HandoverTest {
   @Test
   void unsentOrderSparesADocumentThatWasCorrectedBeforeIt() {
     List.of("own", "misfiled", "edited").forEach(id -> east.saveBody(id, "p1"));
+    replicateLeaf(east, "streamed", "p2", 1, 2);
     cutLink();
     List.of("misfiled", "edited").forEach(id -> east.saveBody(id, "p2"));
     east.saveOrder(selectBody("p1"), true);
     west.forcePromotion();
     west.saveBody("edited", "p3");
     west.saveBody("edited", "p1");
+    replicateLeaf(west, "streamed", "p1", 1, 3);
 
     assertThat(fixture.startRejoin()).isEmpty();
 
     assertThat(west.readBodies("own")).isEmpty();
     assertThat(west.readBodies("misfiled")).containsExactly("p2");
-    assertThat(west.readBodies("edited")).containsExactly("p2");
+    assertThat(Stream.of("edited", "streamed").map(west::readBodies)).containsOnly(List.of("p2"));
     assertThatThrownBy(() -> west.saveBody("new", "p1")).hasMessageContaining("standing");
+  }
+
+  @Test
+  void erasureOfEarlierRecordsOnTheNewPrimaryIsNoCorrection() {
+    east.saveBody("a", "p0");
+    fixture.addStandby();
+    west.runCommand(standbys -> standbys.promoteStandby(NAME));
+    // The first order makes the copies track the field, so the next rewrites single documents.
+    west.waitForState(west.saveOrder(selectBody("p9"), true), Receipt.State.ERASED);
+    east.runCommand(standbys -> standbys.promoteStandby(NAME));
+    List.of("p1", "p2").forEach(body -> east.saveBody("a", body));
+    fixture.waitForStandby();
+    fixture.lossRate = 1;
+    east.saveBody("a", "p3");
+    east.saveOrder(selectBody("p3"), true);
+    west.forcePromotion();
+    Selector rewriting =
+        Selector.parseExact("{\"patient\":\"p2\",\"_id\":\"other\"}".getBytes(UTF_8));
+    west.waitForState(
+        west.saveOrder(new ErasureService.SelectorScope(rewriting), true), Receipt.State.ERASED);
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("a")).isEmpty();
   }
 
   @Test
@@ -90,15 +117,20 @@ final class HandoverTest {
     east.saveOrder(selectBody("p1"), false);
     List.of("target", "reused").forEach(id -> east.saveBody(id, "p1"));
     west.forcePromotion();
-    west.saveBody("promoted", "p1");
+    List.of("promoted", "dropped").forEach(id -> west.saveBody(id, "p1"));
+    west.placeHold("promoted");
 
-    assertThat(fixture.startRejoin()).isEmpty();
+    // No cluster knows whether a client sent that order before or after these two writes.
+    assertThat(fixture.startRejoin())
+        .containsExactly(entry("dropped", "released_order"), entry("promoted", "released_order"));
+    assertThat(east.resolveHandover(Set.of("promoted"), false)).containsOnlyKeys("dropped");
+    assertThat(east.resolveHandover(Set.of(), true)).isEmpty();
 
     fixture.pollUntil(
         () ->
             west.listReceipts().stream()
                 .allMatch(receipt -> receipt.state() == Receipt.State.ERASED));
-    assertThat(west.readBodies("old")).isEmpty();
+    assertThat(Stream.of("old", "dropped").map(west::readBodies)).allMatch(List::isEmpty);
     assertThat(Stream.of("target", "reused", "promoted").map(west::readBodies))
         .containsOnly(List.of("p1"));
     Edit branch =

@@ -38,6 +38,7 @@ final class RandomHandoverTest {
   private StandbyFixture fixture;
   private Side former;
   private Side promoted;
+  private int sentOrderCount;
 
   @SeededTest
   void rejoinLosesNoLeafAndUndoesNoPurge(long seed) {
@@ -84,11 +85,12 @@ final class RandomHandoverTest {
     fixture.scheduler.runFor(Duration.ofMillis(fixture.random.nextInt(6000)));
     fixture.lossRate = 1;
     east.log.add("CUT");
+    sentOrderCount = east.orders.size();
     east.runRequests(fixture.random.nextInt(25));
-    List<Write> formerLeaves = east.readAllLeaves();
     fixture.west.forcePromotion();
     Set<String> sharedHoldNames = Set.copyOf(fixture.west.listHoldNames());
     west.runRequests(fixture.random.nextInt(25));
+    east.runRequests(fixture.random.nextInt(5));
     for (Region region : List.of(fixture.east, fixture.west)) {
       IntStream.range(0, fixture.random.nextInt(4)).forEach(region::rebuildNode);
     }
@@ -103,7 +105,7 @@ final class RandomHandoverTest {
     former =
         new Side(
             east,
-            formerLeaves,
+            east.readAllLeaves(),
             east.readHeldLeaves(
                 hold -> !sharedHoldNames.contains(hold.name()) || holdNames.contains(hold.name())),
             listStandingPatients(east, releasedIds));
@@ -156,7 +158,7 @@ final class RandomHandoverTest {
       }
       if (!listedIds.contains(id)) {
         assertThat(leaves.stream().filter(this::isErased)).as("returned; " + description).isEmpty();
-        assertThat(leaves.stream().filter(this::isSuperseded))
+        assertThat(leaves.stream().filter(leaf -> isSuperseded(leaf, leaves)))
             .as("superseded; " + description)
             .isEmpty();
       }
@@ -168,29 +170,27 @@ final class RandomHandoverTest {
   }
 
   private List<Write> listLostLeaves(String id, Side own, Side other, List<Write> result) {
+    List<Write> writes =
+        Stream.of(former, promoted).flatMap(side -> side.history.writes.stream()).toList();
     return selectLeaves(own.leaves, id).stream()
-        .filter(leaf -> !result.contains(leaf) && !isSuperseded(leaf))
-        .filter(leaf -> leaf.isLocal() || !own.hasMatch(id, other.standingPatients))
+        .filter(leaf -> !result.contains(leaf) && !isSuperseded(leaf, writes))
+        .filter(leaf -> leaf.isLocal() || !matchesStandingOrder(leaf, own, other))
         .filter(
             leaf -> other.history.purges.stream().noneMatch(purge -> mayCover(purge, leaf, own)))
         .toList();
   }
 
-  private boolean isSuperseded(Write leaf) {
-    return Stream.of(former, promoted)
-            .flatMap(side -> side.history.writes.stream())
-            .anyMatch(write -> !write.equals(leaf) && write.descendsFrom(leaf) && isRetained(write))
+  /** An order purges the tombstones of a matching document too. */
+  private static boolean matchesStandingOrder(Write leaf, Side own, Side other) {
+    return other.standingPatients.contains(leaf.patient())
+        || (leaf.isDeleted() && own.hasMatch(leaf.id(), other.standingPatients));
+  }
+
+  private boolean isSuperseded(Write leaf, List<Write> writes) {
+    return writes.stream().anyMatch(write -> !write.equals(leaf) && write.descendsFrom(leaf))
         || (leaf.isLocal()
             && !promoted.history.writes.contains(leaf)
             && promoted.history.writes.stream().anyMatch(write -> write.id().equals(leaf.id())));
-  }
-
-  /** A write that a standing order of the other cluster would have refused supersedes nothing. */
-  private boolean isRetained(Write write) {
-    boolean isPromoted = promoted.history.writes.contains(write);
-    Side own = isPromoted ? promoted : former;
-    Side other = isPromoted ? former : promoted;
-    return write.isLocal() || !own.hasMatch(write.id(), other.standingPatients);
   }
 
   /** A selector order covers no edit of a document that has ceased to match it. */
@@ -215,6 +215,10 @@ final class RandomHandoverTest {
     boolean matchesOrder =
         former.standingPatients.contains(leaf.patient())
             || promoted.standingPatients.contains(leaf.patient())
+            || (promoted.history.writes.contains(leaf)
+                && former.history.orders.stream()
+                    .skip(sentOrderCount)
+                    .anyMatch(order -> order.patient().equals(leaf.patient())))
             || (former.history.writes.contains(leaf)
                 && promoted.history.orders.stream()
                     .anyMatch(order -> order.patient().equals(leaf.patient())));

@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class StandbyLinkTest {
   private static final int CREATE = 1;
   private static final int STORE_RULES = 5;
+  private static final int STORE_CHECKPOINT = 6;
   private static final int MERGE_STATES = 20;
 
   private final StandbyFixture fixture = new StandbyFixture(1);
@@ -182,7 +183,7 @@ final class StandbyLinkTest {
    * Each message of a forced promotion and of its rejoin is lost for a while, or its response is.
    */
   @ParameterizedTest
-  @ValueSource(ints = {11, 12, 17, 18, 20, 21, 22, 23, 24, 25})
+  @ValueSource(ints = {11, 12, 17, 18, 20, 21, 22, 23, 24, 25, 27})
   void forcedPromotionRecoversFromALostMessage(int methodId) {
     fixture.addStandby();
     for (boolean isDelivered : List.of(false, true)) {
@@ -281,6 +282,34 @@ final class StandbyLinkTest {
 
     fixture.pollUntil(() -> east.readReceipt(orderId).erasedAt() != null);
     assertThat(east.readReceipt(orderId).error()).isNull();
+  }
+
+  @Test
+  void orderOfAnInterruptedPassKeepsItsHoldAndPurgesAfterItsRelease() {
+    east.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
+    east.cluster.metadata.submit(new MetadataCommand.CreateDatabase(NAME, 1, false)).join();
+    east.saveBody("a", "first");
+    fixture.addStandby();
+    fixture.droppedTexts.addAll(List.of("delayed", formatMethodText(STORE_CHECKPOINT)));
+    east.saveBody("b", "delayed");
+    fixture.scheduler.runFor(Duration.ofSeconds(7));
+    east.placeHold("a");
+    String orderId = east.saveOrder(selectBody("first"), false);
+    // The pass starts its scan again after several failures, and then finds the order.
+    fixture.scheduler.runFor(Duration.ofSeconds(20));
+    fixture.droppedTexts.remove("delayed");
+    fixture.pollUntil(() -> west.hasText(orderId));
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    fixture.lossRate = 1;
+
+    west.forcePromotion();
+
+    fixture.pollUntil(() -> west.readReceipt(orderId).savedAt() != null);
+    assertThat(west.listHoldNames()).containsExactly("case");
+    assertThat(west.readBodies("a")).containsExactly("first");
+    west.releaseHold();
+    fixture.pollUntil(() -> west.readBodies("a").isEmpty());
+    west.saveBody("a", "second");
   }
 
   /** Sends one request, and returns the text of its failure. */
