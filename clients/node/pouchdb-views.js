@@ -11,16 +11,17 @@ const ERASED_ID = '_purged';
 /** A view lists the ids of the rows of each document in a local document. Such an id holds the row's key. */
 const ROW_LIST_PREFIX = '_local/doc_';
 
+/** The `query` method of each database before `lockViewQueries`, which a plugin may have wrapped. @type {WeakMap<object, Function>} */
+const unlockedQueries = new WeakMap();
+
 /** A query may write the rows of a removed document, and skips the log entries that are added while it runs. @param {any} database */
 function lockViewQueries(database) {
-  database.query = (...queryArguments) => runWithLock(`views/${database.name}`, 'shared', () => queryUnlocked(database, ...queryArguments));
-}
-
-/** @param {any} database @param {any} view @param {...any} otherArguments The options, a callback, or both. */
-function queryUnlocked(database, view, ...otherArguments) {
-  const callback = typeof otherArguments.at(-1) === 'function' ? otherArguments.pop() : undefined;
-  const result = Object.getPrototypeOf(database).query.call(database, view, ...otherArguments);
-  return callback ? result.then((response) => void callback(null, response), callback) : result;
+  unlockedQueries.set(database, database.query);
+  database.query = (...queryArguments) => {
+    const callback = queryArguments.length > 1 && typeof queryArguments.at(-1) === 'function' ? queryArguments.pop() : undefined;
+    const result = runWithLock(`views/${database.name}`, 'shared', () => unlockedQueries.get(database).apply(database, queryArguments));
+    return callback ? result.then((response) => void callback(null, response), callback) : result;
+  };
 }
 
 /** Updates the views, and leaves only the rows of current winners in them. @param {any} database @param {string[]} removedIds */
@@ -39,7 +40,8 @@ function purgeViews(database, removedIds) {
     await writeLog(database, log, loggedIds);
 
     for (const view of Object.keys((await findDocument(database, '_local/mrviews'))?.views ?? {})) {
-      await queryUnlocked(database, view, { limit: 0, reduce: false }).catch((error) => error.status === 404 || Promise.reject(error));
+      // The rows of the removed documents are gone, so a deleted or invalid view must not fail the check.
+      await unlockedQueries.get(database).call(database, view, { limit: 0, reduce: false }).catch(() => {});
     }
     for (const storage of storages) await removeTombstones(storage);
     // A view identifies the entries of the log by their index, so they stay without their ids.
