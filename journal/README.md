@@ -8,6 +8,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [A recorded bound for stemmed ancestors](ancestry-bound.md)
 - [The cost of erasure rules](cost-of-erasure-rules.md)
 - [Chunks wait until the rules have tested their write](deferred-chunks.md)
+- [The purge helpers record what the server has seen](device-records.md)
 - [Erasure orders and the purge feed](erasure.md)
 - [An exemption records the revision that was still a leaf](exemption-generation.md)
 - [Erasing one patient without touching the others](field-index.md)
@@ -33,7 +34,9 @@ Each entry records one design decision or measurement: the problem, the options 
 
 - [One state, one merge, and pull-only anti-entropy](anti-entropy.md)
 - [Barriers, idle shards and the heal](barriers-and-catch-up.md)
+- [Closing a database before it loses its name](closing-a-database.md)
 - [Commit notices](commit-notices.md)
+- [One declaration for the properties of a database](database-properties.md)
 - [Forwarded and hedged reads](forwarded-reads.md)
 - [Searches during a heal, and the rebuild of a node](heal-and-rebuild.md)
 - [Nodes that return after they were declared lost](lost-nodes.md)
@@ -67,6 +70,7 @@ Each entry records one design decision or measurement: the problem, the options 
 
 ## Indexes and queries
 
+- [What validations and queries may see](checked-inputs.md)
 - [Indexes on array elements, and aggregates](element-indexes-and-aggregates.md)
 - [Index liveness, commits and erasure](index-consistency.md)
 - [The indexes' heap, disk and device writes](index-density.md)
@@ -87,6 +91,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Backup repository](backup-repository.md)
 - [Keeping the purges of a deleted database](database-deletion.md)
 - [A released order after a restore](discarded-history.md)
+- [The merge of a rejoin](rejoin-merge.md)
+- [A repository backup as a transaction](repository-transaction.md)
 - [More shards](reshard.md)
 - [Restores and deletions as server-side jobs](restore-job.md)
 - [Restoring without resurrection](restore.md)

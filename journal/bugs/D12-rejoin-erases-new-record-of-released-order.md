@@ -1,0 +1,7 @@
+# D12: A rejoin erases a record that the new primary saved after the order's release
+
+**Found by** an independent test, run by a model. It needs a fault.
+
+**Cause and fix.** It shares both with other bugs: [A rejoin lost saved records, and undid erasures](D8-rejoin-loses-records.md).
+
+**Test.** In `HandoverTest`: `releasedOrderSparesTheLaterWritesOfBothClusters`.

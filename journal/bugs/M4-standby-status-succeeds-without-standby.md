@@ -1,0 +1,7 @@
+# M4: `standby status` exits with 0 when there is no standby
+
+**Found by** an independent test, run by a model. It needs plain use.
+
+**Cause and fix.** It shares both with other bugs: [`standby add` and `standby status` misreported a missing standby](M3-standby-add-without-standby.md).
+
+**Test.** The `addition` tests of `StandbyLinkTest`, and `StandbyCommandTest`

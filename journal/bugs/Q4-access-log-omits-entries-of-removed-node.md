@@ -1,0 +1,7 @@
+# Q4: After `node remove`, `access-log` drops that node's entries and exits with 0
+
+**Found by** an independent test, run by a model. It needs plain use.
+
+**Cause and fix.** It shares both with other bugs: [A database that does not serve was taken for absent](M1-R4-Q2-Q3-hidden-database-taken-for-absent.md).
+
+**Test.** `PropertyTransferTest.noCommandRemovesALinkedPrimary`, `SuccessorTest.orderWaitsForTheStagingDatabaseOfADeletedPredecessor`, `SessionEndTest.standbyRefusesNoPasswordAndAdmitsOnlyMonitoring`, `AccessLogRetentionTest`, `AccessLogSettingTest`.

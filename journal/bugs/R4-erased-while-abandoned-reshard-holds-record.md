@@ -1,0 +1,7 @@
+# R4: A receipt says `erased` while an abandoned reshard's staging copy holds the record on every node
+
+**Found by** an independent test, run by a model. It needs a combination.
+
+**Cause and fix.** It shares both with other bugs: [A database that does not serve was taken for absent](M1-R4-Q2-Q3-hidden-database-taken-for-absent.md).
+
+**Test.** `PropertyTransferTest.noCommandRemovesALinkedPrimary`, `SuccessorTest.orderWaitsForTheStagingDatabaseOfADeletedPredecessor`, `SessionEndTest.standbyRefusesNoPasswordAndAdmitsOnlyMonitoring`, `AccessLogRetentionTest`, `AccessLogSettingTest`.
