@@ -12,7 +12,7 @@
 - Without the former database or its retained registry, each released selector order is repeated as a new, standing order. Phases only grow, so the original cannot stand again.
   An order is not repeated if a leaf of the backup is exempt from it, because the repetition would purge that leaf.
 
-**Limits.** The two times come from the clocks of two nodes. A device or a remounted directory can still add a match of an erased selector: to refuse it, the cluster would have to keep that selector.
+**Limits.** The two times come from the clocks of two nodes. An order of 0.1.0 has no kind, and stops no restore. A device or a remounted directory can still add a match of an erased selector: to refuse it, the cluster would have to keep that selector.
 A repeated order also refuses the records that were written after the release, and its own release admits the superseded match again.
 
 **Cost** (not measured). A restore reads the receipts and the rules up to three more times.

@@ -46,7 +46,10 @@ public final class RestoredOrders {
     OrderRecord order = OrderRecords.parseRecord(receipt);
     OrderRecord.Submission submission = order.submission();
     HashedPartition partition = submission.partition();
-    return submission.isLeavesOnly() && order.phase() instanceof OrderRecord.Erased
+    // Release 0.1.0 stored no kind, so its orders by ids also have the flag.
+    return submission.kind() == Receipt.Kind.SELECTOR
+            && submission.isLeavesOnly()
+            && order.phase() instanceof OrderRecord.Erased
         ? Optional.of(
             new ErasedSelector(
                 order.getId(),
