@@ -47,6 +47,12 @@ public enum ExternalLeafStatus {
 
   private static boolean isProvablyPurged(Document document, byte[] id, List<Revision> path) {
     Covers covers = document.covers();
+    // A covered ancestor proves nothing about its other descendants, which a restore may have lost.
+    if (covers.removesRevision(id, path.getFirst())
+        && document.findDescendant(path.getFirst()) == null
+        && !isLost(document)) {
+      return true;
+    }
     for (Revision revision : path) {
       if (EditRules.isPurgedByName(covers, id, revision)) {
         return true;
@@ -55,9 +61,7 @@ public enum ExternalLeafStatus {
         return false;
       }
     }
-    // A covered ancestor proves nothing about its other descendants, which a restore may have lost.
-    return (covers.removesRevision(id, path.getFirst()) && !isLost(document))
-        || precedesWholePurge(document, path.getLast());
+    return precedesWholePurge(document, path.getLast());
   }
 
   /** {@code oldest} is the end of a history that shares no revision with {@code document}. */

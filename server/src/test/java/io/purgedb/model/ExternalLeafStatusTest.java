@@ -39,6 +39,20 @@ class ExternalLeafStatusTest {
   }
 
   @Test
+  void ancestorOfAPurgedLeafIsPurgedUnlessARemainingLeafSharesIt() {
+    Revision tip = createRevision(3, 4);
+    Document document =
+        applyEdits(
+            ABSENT,
+            createReplicate(tip, purgedLeaf, root),
+            createReplicate(validLeaf, root),
+            createPurge(tip));
+
+    assertThat(classifyPath(document, purgedLeaf, root)).isEqualTo(PURGED);
+    assertThat(classifyPath(document, root)).isEqualTo(VALID);
+  }
+
+  @Test
   void purgeOfAnUnknownIdDoesNotIncludeALaterDocument() {
     Document recreated =
         applyEdits(ABSENT.applyCovers(Covers.createClosed(0, 0)), createUpdate(null, 1));
