@@ -245,12 +245,15 @@ final class MetadataRules {
     if (retained != null && DeletionRules.inheritsRegistry(state, retained, command)) {
       return createNext(state, DeletionRules.inheritRegistry(state, retained), state.properties());
     }
+    // The access log has hashed ids with the secret. The new salt makes this another database.
+    byte[] randomBytes =
+        retained == null ? hashKey : Routing.copySecret(retained.hashKey(), hashKey);
     DatabaseInfo created =
         placeDatabase(
             state,
             name,
             command.shardCount(),
-            Routing.createHashKey(hashKey, command.isPartitioned()),
+            Routing.createHashKey(randomBytes, command.isPartitioned()),
             DEFAULT_REVS_LIMIT,
             PropertyTransfer.DELETION.selectProperties(
                 retained == null ? Map.of() : retained.properties()),

@@ -119,8 +119,22 @@ public final class DatabaseRoutes {
     }
     return metadata
         .submit(new MetadataCommand.BeginDeletion(name))
+        .exceptionallyCompose(failure -> explainMissingDatabase(name, failure))
         .thenCompose(state -> finishDeletion(DeletionRules.findDeleting(state, name)))
         .thenApply(isFinished -> Response.createOk(isFinished ? 200 : 202));
+  }
+
+  /** Fails with {@code failure}, or with status 503 if that is a 404 for a standby. */
+  private CompletableFuture<ClusterMetadata> explainMissingDatabase(
+      String name, Throwable failure) {
+    DatabaseException.requireStatus(failure, 404);
+    return metadata
+        .readLatest()
+        .thenCompose(
+            state -> {
+              LinkRules.checkNotStandby(state, name);
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 
   /** Returns whether the deletion has finished. Otherwise a node resumes it. */

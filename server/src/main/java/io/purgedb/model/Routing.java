@@ -31,6 +31,13 @@ public final class Routing {
     return isPartitioned ? Arrays.copyOf(randomBytes, PARTITIONED_BYTES) : randomBytes;
   }
 
+  /** Returns {@code hashKey} with the secret of {@code source}, and so with its {@link #hashId}. */
+  public static byte[] copySecret(byte[] source, byte[] hashKey) {
+    byte[] result = hashKey.clone();
+    System.arraycopy(source, 0, result, 0, SECRET_BYTES);
+    return result;
+  }
+
   public static boolean isValidHashKey(byte[] hashKey) {
     return hashKey.length == SECRET_BYTES
         || hashKey.length == RANDOM_BYTES

@@ -5,7 +5,6 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Revision;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param bookmark the position of the last hit, or that of the request if there is no hit
  * @param valueCounts for each counted field, its most frequent values
  * @param rangeCounts for each field with ranges, the count of each label
- * @param matcher returns the hit for a later revision of a hit, or null if that does not match
  */
 public record SearchHits(
     long totalCount,
@@ -25,7 +23,7 @@ public record SearchHits(
     @Nullable Bookmark bookmark,
     Map<String, Map<String, Long>> valueCounts,
     Map<String, Map<String, Long>> rangeCounts,
-    Function<Document, @Nullable Hit> matcher,
+    RevisionMatcher matcher,
     Highlighter highlighter) {
 
   /**
@@ -35,6 +33,16 @@ public record SearchHits(
    *     null if the document has no value
    */
   public record Hit(byte[] id, Revision revision, List<@Nullable Object> sortValues) {}
+
+  /** Matches the later revisions of the hits of one page. */
+  public interface RevisionMatcher {
+    /**
+     * Returns the hit that replaces the one at {@code hitIndex}, or null if {@code document} no
+     * longer matches or no longer sorts between the adjacent hits. Call it in the order of the
+     * hits.
+     */
+    @Nullable Hit matchRevision(int hitIndex, Document document);
+  }
 
   /** A score with the precision that decides the rank. */
   public record Score(double value) {}

@@ -166,6 +166,20 @@ class ViewIndexTest {
     assertThat(scanView(2)).hasSize(20).allMatch(row -> row.endsWith(" 4950"));
   }
 
+  @Test
+  void purgedDocumentCountsAsNoFailure() {
+    openFixture(1, 4, "_sum");
+    for (String id : List.of("first", "second")) {
+      writeDocument(id, 1, 10_001);
+      assertThatThrownBy(() -> scanView(0)).hasMessageContaining("`" + id + "`");
+      fixture.purge(id);
+      bodiesById.remove(id);
+    }
+    writeDocument("mapped", 1, 1);
+
+    assertMatchesModel();
+  }
+
   private void openFixture(long seed, int bufferCount, String reduce) {
     fixture = new IndexFixture(seed, IndexFixture.createConfig(bufferCount, 200, 1000));
     ViewDefinition view = new ViewDefinition(MAP, Script.NO_MODULES, reduce, true, false);

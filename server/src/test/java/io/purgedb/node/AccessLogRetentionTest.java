@@ -32,6 +32,10 @@ final class AccessLogRetentionTest {
       assertThat(cluster.sendGet(0, ADMIN, "/db/_access_log").expectStatus(200).toString())
           .isEqualTo("{\"enabled\":true}");
 
+      cluster.send(0, ADMIN, "DELETE", "/db", "").expectStatus(200);
+      cluster.send(0, ADMIN, "PUT", "/db?q=3&partitioned=true", "").expectStatus(201);
+      assertThat(searchLog(cluster)).as("after a creation with other options").hasSize(1);
+
       String entry = searchLog(cluster).get(0).stringValue();
       Files.writeString(
           cluster.getConfigFile(0).resolveSibling("data/access-log/2000-01-01.jsonl"),

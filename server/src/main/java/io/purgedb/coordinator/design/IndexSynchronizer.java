@@ -39,6 +39,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   private final DocumentService documents;
   private final MetadataService metadata;
   private final DefinitionCache definitionCache = new DefinitionCache();
+  private final PublishedRevisions publishedRevisions = new PublishedRevisions();
 
   private final IndexReservations reservations;
   private final IndexArbiter arbiter;
@@ -108,10 +109,29 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   }
 
   /**
+   * As {@link #publishIndexes}, for a request that saved nothing. It needs no command if this node
+   * has published the same revisions, because each command restarts the others of the database.
+   */
+  public CompletableFuture<?> confirmIndexes(DatabaseInfo database, String designId) {
+    return documents
+        .read(database, designId.getBytes(StandardCharsets.UTF_8), false)
+        .thenCompose(
+            document ->
+                publishedRevisions.containsDocument(database.id(), document)
+                        && DesignDocuments.hasIndexes(
+                            metadata.getCurrent().getCurrentState(database),
+                            designId,
+                            definitionCache.getDefinitions(document))
+                    ? CompletableFuture.completedFuture(null)
+                    : publishIndexes(database, designId)
+                        .thenRun(() -> publishedRevisions.addDocument(database.id(), document)));
+  }
+
+  /**
    * Completes once every node serves with the indexes of the saved design document {@code
    * designId}, or fails with status 503.
    */
-  public CompletableFuture<?> publishIndexes(DatabaseInfo database, String designId) {
+  private CompletableFuture<?> publishIndexes(DatabaseInfo database, String designId) {
     return commitIndexes(database, designId, metadata.getCurrent(), 1)
         .exceptionally(
             failure -> {

@@ -245,7 +245,7 @@ public final class QueryService {
 
   /** Completes once the metadata has the indexes of the design document {@code designId}. */
   public CompletableFuture<?> synchronizeIndexes(DatabaseInfo database, String designId) {
-    return synchronizer.publishIndexes(database, designId);
+    return synchronizer.confirmIndexes(database, designId);
   }
 
   /** Describes the text index that {@link #search} would use. */

@@ -293,6 +293,8 @@ public final class SearchCoordinator {
     }
     FacetCounts counts = facets.createCounts();
     pages.forEach(page -> counts.addAll(page.facets()));
+    SortOrder.Position[] positions =
+        rows.stream().map(RankedRow::position).toArray(SortOrder.Position[]::new);
     return new SearchHits(
         ranking.totalCount,
         ranking.isCountExact,
@@ -302,18 +304,26 @@ public final class SearchCoordinator {
             : new SearchBookmark(order, globalWeights, rows.getLast().position).encode(indexId),
         options.listValueCounts(analyzer.getValueFields(), counts),
         options.listRangeCounts(counts),
-        document -> matchDocument(document, globalWeights),
+        (hitIndex, document) -> matchDocument(document, globalWeights, positions, hitIndex),
         new Highlighter(analyzer, query));
   }
 
-  private SearchHits.@Nullable Hit matchDocument(Document document, ScoreWeights globalWeights) {
+  /** Replaces the element {@code hitIndex} of {@code positions}, unless that would unsort them. */
+  private SearchHits.@Nullable Hit matchDocument(
+      Document document, ScoreWeights globalWeights, SortOrder.Position[] positions, int hitIndex) {
     SearchResult.Hit hit = TextSearch.matchDocument(analyzer, query, order, document);
-    return hit == null
-        ? null
-        : createHit(
-            document.id(),
-            Objects.requireNonNull(document.getWinner()).revision(),
-            hit.computePosition(globalWeights));
+    if (hit == null) {
+      return null;
+    }
+    SortOrder.Position position = hit.computePosition(globalWeights);
+    if ((hitIndex > 0 && order.compare(position, positions[hitIndex - 1]) < 0)
+        || (hitIndex + 1 < positions.length
+            && order.compare(position, positions[hitIndex + 1]) > 0)) {
+      return null;
+    }
+    positions[hitIndex] = position;
+    return createHit(
+        document.id(), Objects.requireNonNull(document.getWinner()).revision(), position);
   }
 
   private SearchHits.Hit createHit(byte[] id, Revision revision, SortOrder.Position position) {

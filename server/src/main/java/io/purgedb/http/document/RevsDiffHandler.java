@@ -10,6 +10,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.HoldSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,11 @@ final class RevsDiffHandler implements Handler {
     List<byte[]> readIds = ids.stream().map(id -> scope.containsId(id) ? id : new byte[0]).toList();
     return RowStream.createResponse(
         new ReadBatch(
-            documents, request.getDatabase(), readIds, true, new DiffFormat(ids, revisionLists)));
+            documents,
+            request.getDatabase(),
+            readIds,
+            true,
+            new DiffFormat(ids, revisionLists, request.getDatabase().getHolds())));
   }
 
   private static Optional<Revision> tryParseRevision(String text) {
@@ -59,7 +64,7 @@ final class RevsDiffHandler implements Handler {
     }
   }
 
-  private record DiffFormat(List<byte[]> ids, List<List<String>> revisionLists)
+  private record DiffFormat(List<byte[]> ids, List<List<String>> revisionLists, HoldSet holds)
       implements ReadBatch.Format {
     @Override
     public void writeHeader(JsonWriter writer) {
@@ -85,7 +90,7 @@ final class RevsDiffHandler implements Handler {
               .max()
               .orElse(0);
       List<Revision> possibleAncestors =
-          document.leaves().stream()
+          holds.omitIfBlocked(document).leaves().stream()
               .map(Leaf::revision)
               .filter(revision -> revision.generation() < maxGeneration)
               .toList();

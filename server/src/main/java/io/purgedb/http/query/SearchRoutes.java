@@ -170,7 +170,7 @@ final class SearchRoutes {
   }
 
   /**
-   * Fetches the documents of the hits in batches, and omits those that no longer match. If none
+   * Fetches the documents of the hits in batches, and omits those that lost their rank. If none
    * remains it takes the next page, because only the last page may be empty.
    */
   private static final class DocumentHitRenderer implements RowStream.BatchRenderer {
@@ -239,7 +239,7 @@ final class SearchRoutes {
       Hit hit = result.hits().get(fetchedCount++);
       Leaf winner = document.getWinner();
       if (winner != null && !winner.revision().equals(hit.revision())) {
-        hit = result.matcher().apply(document);
+        hit = result.matcher().matchRevision(fetchedCount - 1, document);
       }
       if (winner != null && hit != null) {
         if (!hasHit) {

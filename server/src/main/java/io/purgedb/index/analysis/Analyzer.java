@@ -1,8 +1,10 @@
 package io.purgedb.index.analysis;
 
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Derives the terms of a document. Immutable. */
 public interface Analyzer {
@@ -16,6 +18,9 @@ public interface Analyzer {
   default CompletableFuture<List<Document>> mapDocuments(List<Document> documents) {
     return CompletableFuture.completedFuture(documents);
   }
+
+  /** Discards what {@link #mapDocuments} has recorded for the keys that match {@code isRemoved}. */
+  default void discardRemovedKeys(Predicate<DocumentKey> isRemoved) {}
 
   /** Appends the terms of {@code document}, or returns false if the index excludes it. */
   boolean analyze(Document document, TermList terms);

@@ -120,6 +120,11 @@ public final class IndexMember implements IndexConsumer {
 
   @Override
   public CompletableFuture<Position> applyBatch(Batch batch) {
+    analyzer.discardRemovedKeys(
+        key -> {
+          int ordinal = copy.findOrdinal(key);
+          return ordinal < 0 || !analyzer.acceptsFlags(copy.getFlags(ordinal));
+        });
     return analyzer
         .mapDocuments(batch.documents())
         .thenCompose(

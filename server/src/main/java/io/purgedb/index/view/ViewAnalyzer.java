@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -66,6 +67,11 @@ public final class ViewAnalyzer implements Analyzer {
 
   void resetFailureCount() {
     failedKeys.clear();
+  }
+
+  @Override
+  public void discardRemovedKeys(Predicate<DocumentKey> isRemoved) {
+    failedKeys.removeIf(isRemoved);
   }
 
   /** Replaces the body of each winner by its terms, each after its length (4). */

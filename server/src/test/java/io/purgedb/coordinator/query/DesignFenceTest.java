@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.model.Edit;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -60,5 +62,46 @@ final class DesignFenceTest {
                 .awaitFailure(cluster.startEdit(new Edit.PurgeAll(DESIGN_ID.getBytes(UTF_8))))
                 .getStatus())
         .isEqualTo(503);
+  }
+
+  @Test
+  void confirmationSubmitsOneCommandForEachRevision() {
+    for (int generation = 1; generation <= 2; generation++) {
+      cluster.write(DESIGN_ID, VALIDATION);
+      long initialVersion = cluster.metadata.getCurrent().version();
+
+      for (int requestCount = 0; requestCount < 3; requestCount++) {
+        cluster.await(cluster.getQueries(1).synchronizeIndexes(cluster.getDatabase(), DESIGN_ID));
+      }
+
+      assertThat(cluster.metadata.getCurrent().version()).isEqualTo(initialVersion + 1);
+    }
+  }
+
+  @Test
+  void failedConfirmationIsNotCached() {
+    cluster.write(DESIGN_ID, VALIDATION);
+    cluster.metadata.setAvailability(true, false);
+
+    for (int requestCount = 0; requestCount < 2; requestCount++) {
+      CompletableFuture<?> confirmation =
+          cluster.getQueries(1).synchronizeIndexes(cluster.getDatabase(), DESIGN_ID);
+      assertThat(cluster.awaitFailure(confirmation).getStatus()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void expectedFailureRepeatedPurgeByKeyIsNotAcknowledgedFromTheCache() {
+    cluster.write(DESIGN_ID, VALIDATION);
+    cluster.purge(List.of(DESIGN_ID));
+    cluster.metadata.setAvailability(true, false);
+
+    CompletableFuture<?> purge =
+        cluster.startEdit(
+            new Edit.PurgeAll(
+                new byte[0], 0, cluster.getDatabase().computeKey(DESIGN_ID.getBytes(UTF_8))));
+    cluster.scheduler.runUntil(purge::isDone);
+
+    KnownBugs.expectFailure("X51", () -> assertThat(purge).isCompletedExceptionally());
   }
 }

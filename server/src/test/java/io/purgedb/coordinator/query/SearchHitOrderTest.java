@@ -10,8 +10,11 @@ import io.purgedb.http.query.QueryRoutes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The {@code order} of a hit belongs to its revision, and explains its rank. */
@@ -69,6 +72,38 @@ class SearchHitOrderTest {
               Comparator.<JsonNode>comparingDouble(hit -> -getSortValue(hit, 0))
                   .thenComparingDouble(hit -> getSortValue(hit, 1)));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n, 59", "relevance, 60"})
+  void updatedHitIsOmittedOnlyIfItPassesAnAdjacentHit(String sort, int expectedHitCount) {
+    String padding = "x".repeat(200_000);
+    String template = "{\"note\":\"asthma\",\"n\":%s,\"padding\":\"%s\"}";
+    for (int index = 0; index < 60; index++) {
+      cluster.write(Integer.toString(index), template.formatted(index, padding));
+    }
+
+    List<JsonNode> hits =
+        client
+            .sendPostWithPause(
+                PATH + "?include_docs=true",
+                "{\"q\":\"asthma\",\"sort\":\"%s\",\"limit\":99}".formatted(sort),
+                () -> {
+                  for (int index = 0; index < 59; index++) {
+                    cluster.write(Integer.toString(index), template.formatted(index + 0.5, ""));
+                  }
+                  cluster.write("59", template.formatted(-1, ""));
+                })
+            .json()
+            .path("hits")
+            .valueStream()
+            .toList();
+
+    assertThat(hits)
+        .isSortedAccordingTo(Comparator.comparingDouble(hit -> getSortValue(hit, 0)))
+        .anyMatch(hit -> hit.path("rev").asString().startsWith("2-"))
+        .extracting(hit -> hit.path("id").asInt())
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, expectedHitCount).boxed().toList());
   }
 
   /** Gives each revision its generation as {@code n}. */
