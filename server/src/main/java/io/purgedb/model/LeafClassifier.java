@@ -65,7 +65,8 @@ final class LeafClassifier {
     // No operator can name an unlisted document, and a registration outlasts a removal.
     Decision effective =
         HiddenIds.isUnlisted(id) || HiddenIds.isHidden(id)
-            ? new Decision(stored.leaves().stream().allMatch(Leaf::isDeleted), true)
+            ? new Decision(
+                !exceedsLimits && stored.leaves().stream().allMatch(Leaf::isDeleted), true)
             : decision;
     entries.replaceAll(entry -> applyDecision(entry, effective));
     updateOutcomes(entry -> entry.isIncoming() ? entry.outcome() : findSupersession(entry));
@@ -279,7 +280,9 @@ final class LeafClassifier {
         : isStoredHeld && entry.outcome() == Resolved.PURGED && !constraints.isUnchanged();
   }
 
-  /** A repeated handover finds the content of a kept leaf under its new revision. */
+  /**
+   * A handover that failed after a merge finds the content of a kept leaf under its new revision.
+   */
   private boolean wasKept(Entry entry) {
     Content content = entry.leaf().content();
     return entry.isIncoming()
@@ -307,7 +310,9 @@ final class LeafClassifier {
     }
     boolean isHeld = entry.isIncoming() ? isIncomingHeld : isStoredHeld;
     LeafOutcome outcome = kept instanceof Unresolved ? kept : cause;
-    if (decision.isDropped()) {
+    // The operator can make such a leaf keepable, and has asked for it.
+    boolean isAwaited = decision.isKept() && kept != Unresolved.STANDING_ORDER;
+    if (decision.isDropped() && !isAwaited) {
       outcome = isHeld ? Unresolved.LEGAL_HOLD : Resolved.PURGED;
     }
     return new Entry(entry.leaf(), entry.isIncoming(), outcome);

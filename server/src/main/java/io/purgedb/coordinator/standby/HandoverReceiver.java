@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.standby;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.AdminJson;
@@ -29,13 +30,18 @@ import java.util.stream.Stream;
 
 /** Applies the rules and states of a {@link Handover} to a database that serves. */
 record HandoverReceiver(LinkSession session) {
-  /** {@code stored} is in the form of this database, and {@code merge} in the exported one. */
+  /**
+   * The merge of one document.
+   *
+   * @param stored in the form of this database, whereas {@code merge} has the exported one
+   * @param hasDecision whether {@code merge} follows a decision of the operator
+   */
   private record Result(
       Document stored,
       Document incoming,
+      MergeConstraints constraints,
       HandoverMerge merge,
-      boolean isHeld,
-      boolean isUnchanged) {}
+      boolean hasDecision) {}
 
   /** A foreign selector would drop documents that no receipt counts, so it runs as a new order. */
   CompletableFuture<List<RuleId>> storePhases(RuleBatch batch) {
@@ -111,12 +117,25 @@ record HandoverReceiver(LinkSession session) {
       Document next = session.importState(endPurgedAccount(result));
       if (next.computeDigest() != result.stored.computeDigest()) {
         boolean addsCovers = !next.covers().equals(result.stored.covers());
-        inputs.add(new RestoreInput(next, addsCovers ? result.stored : null, result.isHeld));
+        inputs.add(
+            new RestoreInput(
+                next,
+                addsCovers ? result.stored : null,
+                result.constraints.holds().coversDocument(result.stored)));
       }
     }
     return context
         .writer()
         .mergeInputs(session.database(), inputs, RestoreProtocol.Mode.HANDOVER)
+        .thenCompose(
+            _ ->
+                openRecords()
+                    .markDecided(
+                        results.stream()
+                            .filter(
+                                result -> result.hasDecision && result.merge.findCause() == null)
+                            .map(Result::incoming)
+                            .toList()))
         .thenCompose(
             _ ->
                 context.defineIndexes(
@@ -128,7 +147,8 @@ record HandoverReceiver(LinkSession session) {
   private Document endPurgedAccount(Result result) {
     DatabaseInfo database = session.database();
     Document next = result.merge.state();
-    if (!result.isUnchanged && database.getPublicName().equals(DatabaseInfo.USER_DATABASE_NAME)) {
+    if (!result.constraints.isUnchanged()
+        && database.getPublicName().equals(DatabaseInfo.USER_DATABASE_NAME)) {
       for (Document side : List.of(result.stored, result.incoming)) {
         next =
             result.merge.applyToSurvivors(
@@ -161,7 +181,42 @@ record HandoverReceiver(LinkSession session) {
                                 batch,
                                 storedStates,
                                 facts,
-                                cluster.getDatabase(database.id()).getHolds())));
+                                cluster.getDatabase(database.id()).getHolds())))
+        .thenCompose(
+            results ->
+                Futures.collectAll(
+                    results.stream()
+                        .map(result -> applyDecision(result, batch.resolution()))
+                        .toList()));
+  }
+
+  /** A decision applies once, because clients may have edited or erased what it kept. */
+  private CompletableFuture<Result> applyDecision(Result result, Resolution resolution) {
+    if (result.merge.findCause() == null) {
+      return completedFuture(result);
+    }
+    Document stored = session.exportState(result.stored);
+    byte[] id = result.merge.id();
+    return openRecords()
+        .isDecided(result.incoming)
+        .thenApply(
+            isDecided ->
+                new Result(
+                    result.stored,
+                    result.incoming,
+                    result.constraints,
+                    isDecided
+                        ? new HandoverMerge(stored, id, List.of())
+                        : HandoverMerge.mergeStates(
+                            stored,
+                            result.incoming,
+                            result.constraints,
+                            resolution.getDecision(new String(id, UTF_8))),
+                    !isDecided));
+  }
+
+  private StandbyRecords openRecords() {
+    return session.openRecords(session.getLink().term());
   }
 
   private CompletableFuture<HandoverFacts> readFacts(
@@ -174,8 +229,7 @@ record HandoverReceiver(LinkSession session) {
                     .flatMap(state -> state.covers().orderIds().stream()))
             .distinct()
             .toList();
-    return session
-        .openRecords(session.getLink().term())
+    return openRecords()
         .readPromotion()
         .thenCompose(
             promotion ->
@@ -203,13 +257,15 @@ record HandoverReceiver(LinkSession session) {
       byte[] id = (stored.leaves().isEmpty() ? incoming : stored).id();
       // A promotion changes the erasure records before the database serves.
       boolean isUnchanged = facts.isUnchanged(stored) && !HiddenIds.isHidden(id);
+      MergeConstraints constraints =
+          new MergeConstraints(isUnchanged, rules, holds, batch.holdNames());
       HandoverMerge merge =
           HandoverMerge.mergeStates(
               session.exportState(stored),
               incoming,
-              new MergeConstraints(isUnchanged, rules, holds, batch.holdNames()),
-              batch.resolution().getDecision(new String(id, UTF_8)));
-      results.add(new Result(stored, incoming, merge, holds.coversDocument(stored), isUnchanged));
+              constraints,
+              new HandoverMerge.Decision(false, false));
+      results.add(new Result(stored, incoming, constraints, merge, false));
     }
     return results;
   }

@@ -151,6 +151,10 @@ final class PeerProtocol {
   static final PeerMethod<Boolean, Boolean> HAS_UNERASED_DISKS =
       new PeerMethod<>(26, Codec.BOOLEAN, Codec.BOOLEAN);
 
+  /** Needs no link. */
+  static final PeerMethod<Boolean, String> READ_CLUSTER_ID =
+      PeerMethod.createForJson(28, Boolean.class, String.class);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
@@ -169,6 +173,17 @@ final class PeerProtocol {
   static boolean hasReason(Throwable failure, String reason) {
     return DatabaseException.unwrap(failure) instanceof DatabaseException error
         && error.getReason().endsWith(reason);
+  }
+
+  /** Returns {@code absent} if the peer's release lacks {@code method}. */
+  static <R> CompletableFuture<R> askPeer(
+      PeerCluster peer, DatabaseState.Linked link, PeerMethod<Boolean, R> method, R absent) {
+    return callPeer(peer, link, method, true)
+        .exceptionallyCompose(
+            failure ->
+                hasReason(failure, formatUnknownMethodReason(method.id()))
+                    ? CompletableFuture.completedFuture(absent)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   static String formatUnknownMethodReason(int methodId) {

@@ -73,6 +73,9 @@ public final class PeerResponder {
     addMethod(
         PeerProtocol.HAS_UNERASED_DISKS,
         (_, _) -> context.erasures().getLinkedOrders().hasUnerasedDisks());
+    addMethod(
+        PeerProtocol.READ_CLUSTER_ID,
+        (_, _) -> metadata.readLatest().thenApply(ClusterMetadata::clusterId));
     addStreamMethods();
     addQuery(PeerProtocol.PREPARE_ACTIVATION, ACTIVATION, this::prepareActivation);
     addCommand(PeerProtocol.ACTIVATE, ACTIVATION, (session, _) -> activateDatabase(session));

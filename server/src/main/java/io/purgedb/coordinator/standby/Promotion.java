@@ -15,7 +15,8 @@ import java.util.TreeSet;
  * unsent ones of its former primary.
  *
  * @param heads for each shard
- * @param propertyDigests the {@link #digestProperty} of each mirrored property
+ * @param propertyDigests the {@link #digestProperty} of each mirrored property, and the {@link
+ *     #digestRevsLimit}
  */
 record Promotion(List<ShardPosition> heads, Set<Long> propertyDigests) {
   static Promotion describeDatabase(DatabaseInfo database, List<ShardPosition> heads) {
@@ -23,6 +24,7 @@ record Promotion(List<ShardPosition> heads, Set<Long> propertyDigests) {
     PeerProtocol.Settings.selectFrom(database, 0)
         .properties()
         .forEach((name, value) -> digests.add(digestProperty(database, name, value)));
+    digests.add(digestRevsLimit(database, database.revsLimit()));
     return new Promotion(heads, digests);
   }
 
@@ -30,6 +32,10 @@ record Promotion(List<ShardPosition> heads, Set<Long> propertyDigests) {
   static Promotion createUnknown(DatabaseInfo database) {
     return new Promotion(
         Collections.nCopies(database.getShardCount(), ShardPosition.INITIAL), Set.of());
+  }
+
+  static long digestRevsLimit(DatabaseInfo database, int revsLimit) {
+    return digestProperty(database, "_revs_limit", Integer.toString(revsLimit));
   }
 
   static long digestProperty(DatabaseInfo database, String name, String value) {

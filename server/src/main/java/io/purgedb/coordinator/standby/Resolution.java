@@ -6,7 +6,7 @@ import java.util.Set;
 /**
  * The operator's decision about what a handover has left unresolved.
  *
- * @param dropsOthers also drops those of {@code keepIds} that cannot be kept
+ * @param dropsOthers also drops those of {@code keepIds} whose order stands
  */
 public record Resolution(Set<String> keepIds, boolean dropsOthers) {
   public static final Resolution NONE = new Resolution(Set.of(), false);

@@ -89,6 +89,7 @@ final class SettingsMerge {
                   .properties()
                   .forEach(
                       (name, value) -> merge.addProperty(name, value, session.getLink().term()));
+              merge.addRevsLimit(opening.settings().revsLimit());
               return Futures.runInSequence(merge.commands, session.context().metadata()::submit)
                   .thenCompose(
                       _ ->
@@ -123,6 +124,18 @@ final class SettingsMerge {
       return;
     }
     if (isNew) {
+      newDigests.add(digest);
+    }
+  }
+
+  private void addRevsLimit(int revsLimit) {
+    long digest = Promotion.digestRevsLimit(database, revsLimit);
+    if (revsLimit != database.revsLimit()
+        && !mergedDigests.contains(digest)
+        && promotion
+            .propertyDigests()
+            .contains(Promotion.digestRevsLimit(database, database.revsLimit()))) {
+      commands.add(new MetadataCommand.SetRevsLimit(database.id(), revsLimit));
       newDigests.add(digest);
     }
   }
@@ -167,11 +180,14 @@ final class SettingsMerge {
   /** Returns false if both databases have changed {@code _security}, and no decision exists. */
   private boolean addSetting(String name, String value) {
     String present = database.properties().get(name);
-    boolean isApplied = present == null || present.equals(value);
-    if (present != null && !isApplied && name.equals(DatabaseInfo.SECURITY_PROPERTY)) {
-      isApplied =
-          promotion.propertyDigests().contains(Promotion.digestProperty(database, name, present))
-              || resolution.keepIds().contains(SECURITY_ID);
+    boolean isApplied =
+        present == null
+            || present.equals(value)
+            || promotion
+                .propertyDigests()
+                .contains(Promotion.digestProperty(database, name, present));
+    if (!isApplied && name.equals(DatabaseInfo.SECURITY_PROPERTY)) {
+      isApplied = resolution.keepIds().contains(SECURITY_ID);
       if (!isApplied && !resolution.dropsOthers()) {
         causesById.put(SECURITY_ID, AdminJson.formatConstant(LeafOutcome.Unresolved.CONFLICT));
         return false;

@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.standby;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.StateWriter;
@@ -46,6 +48,33 @@ record StandbyRecords(StateWriter writer, DatabaseInfo database, String linkId, 
   CompletableFuture<Promotion> readPromotion() {
     return readRecord(formatPromotionName(), Promotion.class)
         .thenApply(stored -> stored.orElseGet(() -> Promotion.createUnknown(database)));
+  }
+
+  /**
+   * Records that the operator's decision about each of a former primary's {@code states} is stored.
+   */
+  CompletableFuture<?> markDecided(List<Document> states) {
+    return writer.storeStates(
+        database,
+        states.stream().map(state -> createRecord(formatDecisionName(state), 1, true)).toList(),
+        RestoreProtocol.Mode.HANDOVER);
+  }
+
+  CompletableFuture<Boolean> isDecided(Document state) {
+    return readRecord(formatDecisionName(state), Boolean.class).thenApply(Optional::isPresent);
+  }
+
+  /** The copies of the former primary may hold one state under different versions. */
+  private String formatDecisionName(Document state) {
+    String text =
+        state.key().high()
+            + " "
+            + state.key().low()
+            + " "
+            + state.computeRemovalDigest()
+            + state.leaves().stream().map(Leaf::revision).toList();
+    DocumentKey hash = DocumentKey.compute(database.hashKey(), text.getBytes(UTF_8));
+    return "%s/decision/%x-%x".formatted(formatCheckpointName(), hash.high(), hash.low());
   }
 
   /** Returns the name of a hidden document of this term, for a database that accepts edits. */

@@ -84,20 +84,40 @@ public final class StandbyService {
                     : failedFuture(failure));
   }
 
+  /** The standby of a former link may still exist, unless its own cluster denies that. */
   private CompletableFuture<DatabaseInfo> createLink(DatabaseInfo database) {
     LinkRules.checkLinkChangeable(metadata.getCurrent(), database);
-    String linkId =
-        Long.toHexString(database.computeTimeline(metadata.getCurrent().clusterId()))
-            + "-"
-            + database.lifecycle().stateVersion();
-    Linked link = new Linked(linkId, 0, LinkPhase.PRIMARY, Linked.NO_OWNER, 0);
-    return PeerProtocol.callPeer(
-            peer,
-            link,
-            PeerProtocol.CREATE,
-            new PeerProtocol.Creation(
-                database.name(), database.getShardCount(), database.hashKey()))
-        .thenCompose(_ -> jobs.startPhase(database, link));
+    return readPeerClusterId()
+        .thenCompose(
+            peerId -> {
+              boolean isDetached =
+                  database.getState() instanceof Linked former
+                      && !LinkIds.namesCluster(former.linkId(), peerId);
+              Linked link =
+                  createPrimary(
+                      LinkIds.createId(database, metadata.getCurrent().clusterId(), peerId));
+              return PeerProtocol.callPeer(
+                      peer,
+                      link,
+                      PeerProtocol.CREATE,
+                      new PeerProtocol.Creation(
+                          database.name(), database.getShardCount(), database.hashKey()))
+                  .thenCompose(
+                      _ ->
+                          isDetached
+                              ? metadata.submit(createDetachment(database))
+                              : completedFuture(metadata.getCurrent()))
+                  .thenCompose(_ -> jobs.startPhase(database, link));
+            });
+  }
+
+  private static Linked createPrimary(String linkId) {
+    return new Linked(linkId, 0, LinkPhase.PRIMARY, Linked.NO_OWNER, 0);
+  }
+
+  private CompletableFuture<String> readPeerClusterId() {
+    return PeerProtocol.askPeer(
+        peer, createPrimary(""), PeerProtocol.READ_CLUSTER_ID, LinkIds.UNKNOWN_CLUSTER_ID);
   }
 
   /** On the primary: erases the standby, and ends the link. */
@@ -115,32 +135,34 @@ public final class StandbyService {
                       " Run the command on the primary, or use --force.");
               return session
                   .callPeer(PeerProtocol.DROP, true)
-                  .thenCompose(_ -> askForUnerasedDisks(session))
-                  .thenCompose(hasDisks -> endLink(session, hasDisks));
+                  .thenCompose(_ -> mayPeerRetainDocuments(session.getLink()))
+                  .thenCompose(isDetached -> endLink(session, isDetached));
             });
   }
 
-  /** A peer of release 0.5.0 cannot tell. */
-  private static CompletableFuture<Boolean> askForUnerasedDisks(LinkSession session) {
-    String unknownReason =
-        PeerProtocol.formatUnknownMethodReason(PeerProtocol.HAS_UNERASED_DISKS.id());
-    return session
-        .callPeer(PeerProtocol.HAS_UNERASED_DISKS, true)
-        .exceptionallyCompose(
-            failure ->
-                PeerProtocol.hasReason(failure, unknownReason)
-                    ? completedFuture(false)
-                    : failedFuture(failure));
+  /**
+   * Returns whether documents may remain although the peer has no standby. Release 0.5.0 cannot
+   * tell.
+   */
+  private CompletableFuture<Boolean> mayPeerRetainDocuments(Linked link) {
+    return readPeerClusterId()
+        .thenCombine(
+            PeerProtocol.askPeer(peer, link, PeerProtocol.HAS_UNERASED_DISKS, false),
+            (peerId, hasDisks) ->
+                hasDisks
+                    || (LinkIds.namesClusters(link.linkId())
+                        && !LinkIds.namesCluster(link.linkId(), peerId)));
   }
 
-  /** If {@code isDetached}, every later receipt says that the peer may hold its documents. */
   private static CompletableFuture<DatabaseInfo> endLink(LinkSession session, boolean isDetached) {
     return session.changeState(
-        new DatabaseState.Serving(),
-        isDetached
-            ? new MetadataCommand.SetDatabaseProperty(
-                session.database().id(), LinkRules.DETACHED_PEER_PROPERTY, "true")
-            : null);
+        new DatabaseState.Serving(), isDetached ? createDetachment(session.database()) : null);
+  }
+
+  /** Makes every later receipt say that a peer may hold its documents. */
+  private static MetadataCommand createDetachment(DatabaseInfo database) {
+    return new MetadataCommand.SetDatabaseProperty(
+        database.id(), LinkRules.DETACHED_PEER_PROPERTY, "true");
   }
 
   /** Ends the link without the peer. It erases a database that does not serve. */

@@ -211,7 +211,7 @@ final class HandoverTest {
     west.placeHold("a");
 
     assertThat(fixture.startRejoin()).containsExactly(entry("a", "legal_hold"));
-    assertThat(east.resolveHandover(Set.of("a"), false)).containsOnlyKeys("a");
+    assertThat(east.resolveHandover(Set.of("a"), true)).containsOnlyKeys("a");
     assertThat(east.resolveHandover(Set.of(), true)).isEmpty();
 
     assertThat(west.readBodies("a")).containsExactly("held");
@@ -239,6 +239,29 @@ final class HandoverTest {
     assertThat(west.readBodies("purgedBefore")).isEmpty();
     assertThat(west.readBodies("edited")).containsExactly("p2", "p1");
     assertThatThrownBy(() -> west.purgeDocument("purged")).hasMessageContaining("case-handover");
+  }
+
+  @Test
+  void repeatedDecisionReturnsNoKeptDocumentThatWasErasedSince() {
+    east.saveBody("held", "first");
+    cutLink();
+    Set<String> keepIds = Set.of("erased", "edited");
+    List.of("erased", "edited").forEach(id -> east.saveBody(id, "kept"));
+    east.purgeDocument("held");
+    west.forcePromotion();
+    List.of("erased", "edited").forEach(west::purgeDocument);
+    west.placeHold("held");
+    assertThat(fixture.startRejoin()).containsOnlyKeys("edited", "erased", "held");
+    assertThat(east.resolveHandover(keepIds, true)).containsOnlyKeys("held");
+    west.purgeDocument("erased");
+    west.saveBody("edited", "second");
+    assertThat(east.resolveHandover(Set.of(), false)).containsOnlyKeys("held");
+    west.releaseHold();
+
+    assertThat(east.resolveHandover(keepIds, true)).isEmpty();
+
+    assertThat(west.readBodies("erased")).isEmpty();
+    assertThat(west.readBodies("edited")).containsExactly("second");
   }
 
   @Test
@@ -362,6 +385,10 @@ final class HandoverTest {
     cutLink();
     setProperty(east, DatabaseInfo.SECURITY_PROPERTY, "{\"members\":{\"names\":[\"east\"]}}");
     setProperty(east, DatabaseInfo.ACCESS_LOG_PROPERTY, "true");
+    east.cluster
+        .metadata
+        .submit(new MetadataCommand.SetRevsLimit(east.getDatabase().id(), 77))
+        .join();
     west.forcePromotion();
     if (changesBoth) {
       setProperty(west, DatabaseInfo.SECURITY_PROPERTY, "{\"members\":{\"names\":[\"west\"]}}");
@@ -372,6 +399,7 @@ final class HandoverTest {
     assertThat(east.resolveHandover(Set.of(), true)).isEmpty();
 
     assertThat(west.getDatabase().properties()).containsKey(DatabaseInfo.ACCESS_LOG_PROPERTY);
+    assertThat(west.getDatabase().revsLimit()).isEqualTo(77);
     assertThat(west.getDatabase().properties().get(DatabaseInfo.SECURITY_PROPERTY))
         .contains(changesBoth ? "west" : "east");
   }

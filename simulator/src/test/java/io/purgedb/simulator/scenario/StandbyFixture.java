@@ -9,6 +9,8 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
@@ -60,6 +62,7 @@ import java.util.function.Supplier;
 final class StandbyFixture {
   static final String NAME = "records";
   static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final int READ_CLUSTER_ID = 28;
 
   record Services(
       SimulatedNode node, ErasureService erasures, BackupService backups, StandbyService standbys) {
@@ -87,6 +90,9 @@ final class StandbyFixture {
   /** The link delivers each message that has one of these texts, and loses its response. */
   final Set<String> unansweredTexts = new TreeSet<>();
 
+  /** Receives the messages of {@link #east} if it is not null. */
+  private Region replacement;
+
   StandbyFixture(long seed) {
 
     scheduler = new Scheduler(seed);
@@ -101,6 +107,12 @@ final class StandbyFixture {
     east.runCommand(standbys -> standbys.addStandby(NAME));
     waitForStandby();
     return this;
+  }
+
+  /** Gives the URLs of {@link #west} to an empty cluster. */
+  void replaceStandbyCluster() {
+    replacement = new Region();
+    replacement.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
   }
 
   Region getPrimary() {
@@ -259,7 +271,7 @@ final class StandbyFixture {
     }
 
     Region getPeer() {
-      return this == east ? west : east;
+      return this != east ? east : replacement == null ? west : replacement;
     }
 
     boolean hasPhase(Predicate<LinkPhase> isExpected) {
@@ -466,6 +478,11 @@ final class StandbyFixture {
       String text = new String(message, StandardCharsets.ISO_8859_1);
       if (droppedTexts.stream().anyMatch(text::contains)) {
         return response;
+      }
+      if (replacement != null && text.contains(formatMethodText(READ_CLUSTER_ID))) {
+        // All simulated clusters have one id.
+        return completedFuture(
+            Codecs.encode(AdminJson.createCodec(String.class).writer(), "replacement"));
       }
       Supplier<CompletableFuture<byte[]>> delivery =
           () ->

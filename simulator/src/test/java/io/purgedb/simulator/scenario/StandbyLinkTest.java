@@ -312,6 +312,26 @@ final class StandbyLinkTest {
     west.saveBody("a", "second");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void receiptListsAStandbyWhoseClusterWasReplaced(boolean isReplaced, boolean addsAgain) {
+    east.saveBody("a", "first");
+    fixture.addStandby();
+    if (isReplaced) {
+      fixture.replaceStandbyCluster();
+    } else {
+      west.runCommand(standbys -> standbys.detachDatabase(NAME));
+    }
+    east.runCommand(
+        standbys -> addsAgain ? standbys.addStandby(NAME) : standbys.removeStandby(NAME));
+
+    String orderId = east.saveOrder(selectBody("first"), true);
+
+    assertThat(east.waitForState(orderId, Receipt.State.ERASED).unerasedDisks())
+        .extracting(UnerasedDisk::cause)
+        .isEqualTo(isReplaced ? List.of(UnerasedDisk.Cause.PEER_DETACHED) : List.of());
+  }
+
   /** Sends one request, and returns the text of its failure. */
   private String requestAddition() {
     return east.runRequest(
