@@ -139,6 +139,9 @@ final class RepositoryBackup {
       throws IOException, InterruptedException {
     int number = previous.computeNextBackupNumber();
     Manifest.Status status = previous.status();
+    if (status != null && status.keptVersions() != null) {
+      options.report.addKeptVersions(status.keptVersions());
+    }
     ShardUpdate.Plan plan =
         new ShardUpdate.Plan(
             isFull,
@@ -194,7 +197,12 @@ final class RepositoryBackup {
         backups,
         results.stream().map(ShardUpdate.Result::shard).toList(),
         new Manifest.Status(
-            source.clusterId(), source.linkId(), purgedThrough.getEpochSecond(), isUnresolved));
+            source.clusterId(),
+            source.linkId(),
+            source.linkTerm(),
+            purgedThrough.getEpochSecond(),
+            isUnresolved,
+            options.report.listKeptVersions(plan.oldestBackupNumber())));
   }
 
   /** A plain selector belongs to an order that is limited to the leaves of its time. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -141,14 +142,24 @@ final class RepositoryBackupCommand implements Callable<Integer> {
     Manifest.Status status = previous.status();
     boolean isSameSource =
         status == null
-            ? sourceId.equals(previous.sourceId()) || registration.hasEntryWithoutId(source)
-            : status.clusterId().equals(source.clusterId())
-                || (status.linkId() != null && status.linkId().equals(source.linkId()));
+            ? sourceId.equals(previous.sourceId())
+                // A restore copies the entry into any cluster.
+                || (!source.isRestored() && registration.hasEntryWithoutId(source))
+            : status.clusterId().equals(source.clusterId()) || isPromotedStandby(status, source);
     if (!isSameSource && !source.clusterId().equals(confirmedClusterId)) {
       throw new ConfigException(
-          "the previous backup is from another cluster than %s; if this cluster has replaced that one, and is no test or partial copy, add --confirm-cluster %s"
+          "the previous backup is not known to be from the cluster of %s; if this cluster is its source or has replaced it, and is no former primary, test cluster or partial copy, add --confirm-cluster %s"
               .formatted(connection.url, source.clusterId()));
     }
+  }
+
+  /** A former primary has the link too, and may still serve without the later purges. */
+  private static boolean isPromotedStandby(
+      Manifest.Status status, RepositoryRoutes.Listing source) {
+    return status.linkId() != null
+        && status.linkId().equals(source.linkId())
+        && Objects.requireNonNullElse(source.linkTerm(), 0L)
+            >= Objects.requireNonNullElse(status.linkTerm(), 0L);
   }
 
   private void printResult(Manifest previous, Manifest next, PurgeReport report) {

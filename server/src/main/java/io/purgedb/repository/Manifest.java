@@ -55,14 +55,26 @@ public record Manifest(
    * The source and the result of the latest backup.
    *
    * @param linkId the source's link to a standby, which may replace it without a confirmation
+   * @param linkTerm the number of promotions that the source knew, or null without a link
    * @param purgedThrough no version holds a revision that was purged before this epoch second
    * @param hasUnresolvedVersions whether the next backup must test every version again
+   * @param keptVersions the operator's decisions, or null for none
    */
   public record Status(
       String clusterId,
       @Nullable String linkId,
+      @Nullable Long linkTerm,
       long purgedThrough,
-      boolean hasUnresolvedVersions) {}
+      boolean hasUnresolvedVersions,
+      @Nullable List<KeptVersion> keptVersions) {}
+
+  /**
+   * The decision to retain a version to which a purge may apply. A later purge needs a new one.
+   *
+   * @param digest of the document's key and of the covers that the decision was made for
+   * @param endBackup the first backup without that version
+   */
+  public record KeptVersion(long digest, int endBackup) {}
 
   public int computeNextBackupNumber() {
     return backups.isEmpty() ? 1 : backups.getLast().number() + 1;

@@ -2,9 +2,17 @@ package io.purgedb.repository;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.repository.KeyTable.Version;
+import io.purgedb.repository.Manifest.KeptVersion;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -22,12 +30,23 @@ public final class PurgeReport {
   private final SortedSet<String> foreignIds = new TreeSet<>();
   private final SortedSet<String> damageMessages = new TreeSet<>();
   private final List<Version> damagedVersions = new ArrayList<>();
+  private final Set<KeptVersion> keptVersions = new LinkedHashSet<>();
   private long purgedCount;
 
   public PurgeReport(Set<String> keepIds, boolean dropsUnresolved, boolean discardsForeignPurges) {
     this.keepIds = keepIds;
     this.dropsUnresolved = dropsUnresolved;
     this.discardsForeignPurges = discardsForeignPurges;
+  }
+
+  /** Adds the decisions of earlier backups. */
+  public synchronized void addKeptVersions(List<KeptVersion> decisions) {
+    keptVersions.addAll(decisions);
+  }
+
+  /** Returns the decisions for the versions of {@code oldestBackupNumber} and later backups. */
+  public synchronized List<KeptVersion> listKeptVersions(int oldestBackupNumber) {
+    return keptVersions.stream().filter(kept -> kept.endBackup() > oldestBackupNumber).toList();
   }
 
   /** Returns the number of versions whose keys the new tables lack because of purges. */
@@ -64,13 +83,25 @@ public final class PurgeReport {
     purgedCount++;
   }
 
-  /** Returns whether the leaves of {@code state} that may be purged are destroyed. */
-  synchronized boolean resolveAmbiguity(Document state) {
+  /** Returns whether the leaves of {@code state} that {@code covers} may purge are destroyed. */
+  synchronized boolean resolveAmbiguity(Version version, Document state, Covers covers) {
     String id = new String(state.id(), UTF_8);
-    if (!keepIds.contains(id) && !dropsUnresolved) {
+    KeptVersion decision = new KeptVersion(computeDigest(state.key(), covers), version.endBackup());
+    if (keepIds.contains(id) || keptVersions.contains(decision)) {
+      keptVersions.add(decision);
+      return false;
+    }
+    if (!dropsUnresolved) {
       ambiguousIds.add(id);
     }
-    return dropsUnresolved && !keepIds.contains(id);
+    return dropsUnresolved;
+  }
+
+  /** Uses only {@link DocumentKey#low}, which no reshard changes. */
+  private static long computeDigest(DocumentKey key, Covers covers) {
+    ByteBuf buffer = Unpooled.buffer().writeLong(key.low());
+    DocumentCodec.writeCovers(buffer, covers);
+    return DocumentKey.compute(new byte[0], ByteBufUtil.getBytes(buffer)).low();
   }
 
   /** Returns whether the repository forgets the purges of {@code state} that its source lacks. */

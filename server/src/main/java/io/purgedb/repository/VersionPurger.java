@@ -60,7 +60,7 @@ record VersionPurger(Packs packs, PurgeReport report, BinaryOperator<Document> f
     // The database serves a current version, and a restore reports it as unresolved.
     Document remainder =
         merge.outcome() == RestoreMerge.Outcome.CLEAN
-                || (!version.isCurrent() && report.resolveAmbiguity(state))
+                || (!version.isCurrent() && report.resolveAmbiguity(version, state, entry.covers()))
             ? merge.state()
             : state.withLeaves(new ArrayList<>(listUnpurgedLeaves(state, merge)));
     if (remainder.leaves().size() == state.leaves().size()) {

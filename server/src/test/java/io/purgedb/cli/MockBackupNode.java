@@ -54,6 +54,12 @@ final class MockBackupNode implements AutoCloseable {
 
   volatile String name = "patients";
   volatile String clusterId = "production";
+  volatile Long linkTerm;
+  volatile boolean isRestored;
+
+  /** The JSON entries of the listing. */
+  volatile String repositoryEntries = "";
+
   volatile Integer lossMarker;
   volatile int revsLimit = 1000;
 
@@ -216,8 +222,16 @@ final class MockBackupNode implements AutoCloseable {
                   1, name, Instant.ofEpochSecond(++epochSecond), HASH_KEY, 1, revsLimit, Map.of()));
       case "chunk" -> readChunk(decodeBody(BackupProtocol.CHUNK_ADDRESS, body));
       case "repository" ->
-          "{\"cluster_id\":\"%s\",\"loss_marker\":%s,\"repositories\":[]}"
-              .formatted(clusterId, lossMarker)
+          """
+          {"cluster_id":"%s","link_id":%s,"link_term":%s,"is_restored":%b,"loss_marker":%s,
+           "repositories":[%s]}"""
+              .formatted(
+                  clusterId,
+                  linkTerm == null ? null : "\"link\"",
+                  linkTerm,
+                  isRestored,
+                  lossMarker,
+                  repositoryEntries)
               .getBytes(UTF_8);
       default ->
           "{\"number\":1,\"uuid\":\"%s\",\"vendor\":{\"version\":\"unpackaged\"}}"

@@ -34,11 +34,15 @@ public final class RepositoryRoutes {
    * The identity of a database's cluster, and the repositories that it lists.
    *
    * @param linkId the same for a primary and its standby, or null without a link
+   * @param linkTerm the number of promotions that the database knows, or null without a link
+   * @param isRestored whether the database was filled from a backup
    * @param lossMarker see {@link AcceptedLosses#getMarker}
    */
   public record Listing(
       String clusterId,
       @Nullable String linkId,
+      @Nullable Long linkTerm,
+      boolean isRestored,
       @Nullable String lossMarker,
       List<Repository> repositories) {}
 
@@ -82,6 +86,8 @@ public final class RepositoryRoutes {
                       database.getState() instanceof DatabaseState.Linked link
                           ? link.linkId()
                           : null,
+                      database.getState() instanceof DatabaseState.Linked link ? link.term() : null,
+                      database.lifecycle().isRestored(),
                       AcceptedLosses.getMarker(database),
                       RepositoryProperties.listRepositories(database));
               return Response.serializeJson(200, AdminJson.MAPPER.valueToTree(listing));

@@ -1,0 +1,98 @@
+package io.purgedb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.model.Revision;
+import io.purgedb.repository.Manifest;
+import io.purgedb.repository.Repository;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** A backup destroys versions only for its own source, and by the operator's decisions. */
+final class RepositoryDecisionTest extends RepositoryTestBase {
+  @Test
+  void keptVersionSurvivesTheDecisionForAnotherDocument() throws Exception {
+    node.revsLimit = 2;
+    node.saveDocument("first", "first");
+    node.saveDocument("second", "second");
+    runBackup();
+    purgeLaterRevision("first");
+    assertThat(runBackup()).isEqualTo(1);
+    assertThat(keepDocument("first")).isZero();
+    purgeLaterRevision("second");
+    assertThat(runBackup()).isEqualTo(1);
+
+    assertThat(keepDocument("other")).isZero();
+
+    assertThat(readVersions(1)).flatMap(RepositoryTestBase::listTexts).containsExactly("first");
+    node.purgeDocument("first");
+    assertThat(runBackup(command -> command.dropsUnresolved = true)).isZero();
+    assertThat(readVersions(1)).isEmpty();
+  }
+
+  @Test
+  void formerPrimaryIsRefusedAfterABackupOfItsSuccessor() throws Exception {
+    selectCluster("east", 0);
+    runBackup();
+    selectCluster("west", 1);
+    assertThat(runBackup()).isZero();
+
+    selectCluster("east", 0);
+    assertThatThrownBy(this::runBackup).hasMessageContaining("--confirm-cluster east");
+    selectCluster("east", 2);
+    assertThat(runBackup()).isZero();
+  }
+
+  @Test
+  void entryOfAnEarlierReleaseIdentifiesNoRestoredCopy() throws Exception {
+    runBackup();
+    try (Repository repository = openRepository()) {
+      Manifest manifest = repository.getManifest();
+      repository.commitManifest(
+          new Manifest(
+              repository.beginVersion(),
+              1,
+              manifest.sourceId(),
+              0,
+              manifest.preamble(),
+              manifest.backups(),
+              manifest.shards(),
+              null));
+    }
+    node.clusterId = "other";
+    node.repositoryEntries =
+        "{\"location\":\"%s\",\"purged_through\":\"1970-01-01T00:00:01Z\"}"
+            .formatted(options.formatAbsoluteLocation());
+
+    node.isRestored = true;
+    assertThatThrownBy(this::runBackup).hasMessageContaining("--confirm-cluster other");
+    node.isRestored = false;
+    assertThat(runBackup()).isZero();
+  }
+
+  /** Purges a revision whose history no longer names the first one. */
+  private void purgeLaterRevision(String id) {
+    Revision latest = null;
+    for (int index = 0; index < 80; index++) {
+      latest = node.saveDocument(id, "edit" + index);
+    }
+    node.addConflict(id, 2);
+    node.purgeRevision(id, latest);
+  }
+
+  private int keepDocument(String id) throws Exception {
+    Path keepFile = Files.writeString(directory.resolve("keep"), id + "\n");
+    return runBackup(
+        command -> {
+          command.keepPath = keepFile;
+          command.dropsUnresolved = true;
+        });
+  }
+
+  private void selectCluster(String clusterId, long linkTerm) {
+    node.clusterId = clusterId;
+    node.linkTerm = linkTerm;
+  }
+}
