@@ -8,7 +8,7 @@
 
 **Fix.** `RuleBatch.selectRules` never omits a partition's rule. `RuleGaps` finds what 0.5.0 lost: a receipt names the shards of its rule, and any of them supplies it.
 A restore does that before its documents. A serving database may have admitted matches, so it first runs the selector as a new order, `repair of ID`, which respects legal holds, and then releases that order.
-A released order is only logged: its shard may hold valid later writes without an exemption, which the selector would drop.
+A released order is only logged, also after a restore: its shard may hold valid later writes without an exemption, which the selector would drop.
 Storing each partition's rule in every shard would have needed no receipts, but a release and the erasure of a plain selector reach only the order's own shards.
 
 The same omission had a second effect. A split kept only the held targets of a rule's own shard, so the restore of a file into more shards lacked those of the omitted shards. `RuleBatch.splitFileBatch` routes them all.

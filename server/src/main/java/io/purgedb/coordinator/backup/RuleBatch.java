@@ -58,6 +58,16 @@ public record RuleBatch(int shardIndex, List<Rule> rules) {
     return rule.phase() == RulePhase.RELEASED && rule.selector() instanceof RuleSelector.None;
   }
 
+  /**
+   * A shard that lacks such a rule may have admitted matches after the release, without an
+   * exemption, because release 0.5.0 could lose the rule after a split.
+   */
+  static boolean isReleasedInPartition(Rule rule) {
+    return rule.phase() == RulePhase.RELEASED
+        && rule.hasPartition()
+        && rule.selector() instanceof RuleSelector.Hashed;
+  }
+
   /** A plain selector would drop the matches that its database admits once it has erased it. */
   public static Rule erasePlainSelector(Rule rule) {
     return rule.selector() instanceof RuleSelector.Plain

@@ -77,6 +77,11 @@ record RuleGaps(StateReader reader, StateWriter writer) {
           sizeBytes = 0;
         }
         Rule rule = gap.rule().selectShard(shardIndex, shardCount);
+        if (RuleBatch.isReleasedInPartition(rule)) {
+          rule =
+              new Rule(rule.id(), rule.phase(), new RuleSelector.None())
+                  .withDeferredTargets(rule.deferredTargets());
+        }
         batches.getLast().rules().add(rule);
         sizeBytes +=
             rule.selector().json().length

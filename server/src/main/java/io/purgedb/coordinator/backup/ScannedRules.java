@@ -14,6 +14,7 @@ import java.util.Set;
 public final class ScannedRules {
   private final Set<Rule> selectorRules = new LinkedHashSet<>();
   private final Map<Integer, Set<RuleId>> sparedIdsByShard = new HashMap<>();
+  private final Map<Integer, Set<Rule>> partitionRulesByShard = new HashMap<>();
 
   /** Returns the rules among {@code records} that the receiver still needs. */
   public synchronized RuleBatch selectRules(int shardIndex, List<Document> records) {
@@ -23,6 +24,10 @@ public final class ScannedRules {
   /** Call it once the receiver has {@code batch}. */
   public synchronized void addBatch(RuleBatch batch) {
     selectorRules.addAll(batch.listSelectorRules());
+    batch.rules().stream()
+        .filter(Rule::hasPartition)
+        .forEach(
+            partitionRulesByShard.computeIfAbsent(batch.shardIndex(), _ -> new HashSet<>())::add);
     batch.rules().stream()
         .filter(RuleBatch::isReleasedWithoutSelector)
         .forEach(
@@ -39,6 +44,10 @@ public final class ScannedRules {
   /** Returns the rules that apply to the documents of one shard. */
   public synchronized List<Rule> listRules(int shardIndex) {
     Set<RuleId> sparedIds = sparedIdsByShard.getOrDefault(shardIndex, Set.of());
-    return selectorRules.stream().filter(rule -> !sparedIds.contains(rule.id())).toList();
+    Set<Rule> partitionRules = partitionRulesByShard.getOrDefault(shardIndex, Set.of());
+    return selectorRules.stream()
+        .filter(rule -> !sparedIds.contains(rule.id()))
+        .filter(rule -> !RuleBatch.isReleasedInPartition(rule) || partitionRules.contains(rule))
+        .toList();
   }
 }

@@ -228,9 +228,13 @@ public final class ErasureService {
                     "The order is running. Release it once it is saved.");
               }
               return order.isStanding()
-                  ? records
-                      .requestRelease(
-                          orderId, new OrderRecord.Release(user, OrderRecord.formatTime(loop)))
+                  ? RuleGapRepair.repairBeforeRelease(scheduler, records, order)
+                      .thenComposeAsync(
+                          _ ->
+                              records.requestRelease(
+                                  orderId,
+                                  new OrderRecord.Release(user, OrderRecord.formatTime(loop))),
+                          loop)
                       .thenCompose(_ -> scheduler.runRelease(records, orderId))
                   // Release 0.5.0 could lose a recorded release in a forced promotion.
                   : order.release() == null

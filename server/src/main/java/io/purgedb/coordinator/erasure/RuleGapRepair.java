@@ -9,6 +9,7 @@ import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.Futures;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -21,6 +22,45 @@ import org.slf4j.LoggerFactory;
  */
 record RuleGapRepair(OrderScheduler scheduler, OrderRecords records, RuleGap gap) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RuleGapRepair.class);
+
+  /**
+   * Closes the gap of the standing {@code order}, if it has one. This must precede its release,
+   * because a later repair would purge the writes that the release admits. Fails with status 503
+   * while the repair runs.
+   */
+  static CompletableFuture<Void> repairBeforeRelease(
+      OrderScheduler scheduler, OrderRecords records, OrderRecord order) {
+    HashedPartition partition = order.submission().partition();
+    if (partition == null || partition.shardSpan() == null || order.outcome().error() != null) {
+      return completedFuture(null);
+    }
+    List<Integer> indexes = partition.listShards();
+    return Futures.collectAll(
+            indexes.stream()
+                .map(index -> new ShardId(records.database().id(), index))
+                .map(
+                    shard ->
+                        scheduler.resources.rules().readRules(shard, List.of(order.getRuleId())))
+                .toList())
+        .thenCompose(
+            rulesByShard -> {
+              BitSet gapIndexes = new BitSet();
+              for (int offset = 0; offset < indexes.size(); offset++) {
+                gapIndexes.set(
+                    indexes.get(offset),
+                    rulesByShard.get(offset).stream().noneMatch(Rule::hasPartition));
+              }
+              return rulesByShard.stream()
+                  .flatMap(List::stream)
+                  .reduce(Rule::mergeRule)
+                  .filter(rule -> rule.hasPartition() && !gapIndexes.isEmpty())
+                  .map(
+                      rule ->
+                          new RuleGapRepair(scheduler, records, new RuleGap(rule, gapIndexes))
+                              .repairRule())
+                  .orElseGet(() -> completedFuture(null));
+            });
+  }
 
   /** Fails with status 503 while the order or its repetition is running. */
   CompletableFuture<Void> repairRule() {
@@ -35,7 +75,8 @@ record RuleGapRepair(OrderScheduler scheduler, OrderRecords records, RuleGap gap
                     rule.mergeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.Erased())));
               }
               if (rule.phase() == RulePhase.ENFORCED) {
-                return repeatOrder(order);
+                // The gap may have been found before the order's release.
+                return order.release() == null ? repeatOrder(order) : completedFuture(null);
               }
               // A match may be a write that followed the release, so the selector must not drop it.
               LOGGER.warn(

@@ -7,6 +7,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.backup.ScannedRules;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -88,14 +89,7 @@ class SplitPartitionRuleTest extends RestoreTestBase {
   @Test
   void servingDatabaseRegainsItsRulesAndPurgesTheMatchesThatItAdmitted() {
     releaseOrder(orderIds.getLast());
-    RestoreFixture.Backup backup = restores.takeBackup();
-    restores.eraseDatabase();
-    // Receipts that follow the registry leave the gaps open, as in release 0.5.0.
-    long id = loadBackup(keepFirstRules(backup, List.of()));
-    List<Document> receipts = backup.states().stream().filter(RegistryRecords::isReceipt).toList();
-    restores.sendRequest(
-        id, (service, staging) -> service.uploadDocuments(staging, receipts, Set.of()));
-    restores.finishRestore(id);
+    restoreWithGaps();
     List<String> ids = PARTITIONS.stream().map(partition -> partition + ":match").toList();
     ids.forEach(each -> saveDocument(each, null, MATCH));
     fixture.callAnyNode(
@@ -122,6 +116,59 @@ class SplitPartitionRuleTest extends RestoreTestBase {
       assertThat(saveDocument(newId, null, MATCH)).isIn(readRevisions(newId));
     }
     fixture.waitUntilErased(orderIds.getLast());
+  }
+
+  @Test
+  void repairPurgesNoWriteThatFollowsTheRelease() {
+    restoreWithGaps();
+    PARTITIONS.forEach(partition -> saveDocument(partition + ":earlier", null, MATCH));
+
+    for (int index = PARTITIONS.size() - 1; index >= 0; index--) {
+      releaseOrder(orderIds.get(index));
+      saveDocument(PARTITIONS.get(index) + ":later", null, MATCH);
+    }
+    scheduler.runFor(Duration.ofSeconds(40));
+
+    assertThat(PARTITIONS)
+        .allMatch(partition -> readRevisions(partition + ":earlier").isEmpty())
+        .noneMatch(partition -> readRevisions(partition + ":later").isEmpty());
+  }
+
+  @Test
+  void restoreKeepsTheMatchesOfAShardThatLacksAReleasedRule() {
+    orderIds.forEach(this::releaseOrder);
+    restoreWithGaps();
+    PARTITIONS.forEach(partition -> saveDocument(partition + ":later", null, MATCH));
+    RestoreFixture.Backup backup = restores.takeBackup();
+    restores.eraseDatabase();
+
+    restores.restoreBackup(keepFirstRules(backup, backup.states()));
+
+    assertThat(PARTITIONS).noneMatch(partition -> readRevisions(partition + ":later").isEmpty());
+  }
+
+  @Test
+  void repositoryTestsAReleasedRuleOnlyInTheShardsThatHaveIt() {
+    releaseOrder(orderIds.getLast());
+    ScannedRules rules = new ScannedRules();
+
+    rules.addBatch(restores.takeBackup().rules().getFirst());
+
+    assertThat(rules.listRules(0)).hasSize(4);
+    assertThat(rules.listRules(1))
+        .extracting(rule -> rule.id().toString())
+        .containsExactlyInAnyOrderElementsOf(orderIds.subList(0, 3));
+  }
+
+  /** Receipts that follow the registry leave the gaps open, as in release 0.5.0. */
+  private void restoreWithGaps() {
+    RestoreFixture.Backup backup = restores.takeBackup();
+    restores.eraseDatabase();
+    long id = loadBackup(keepFirstRules(backup, List.of()));
+    List<Document> receipts = backup.states().stream().filter(RegistryRecords::isReceipt).toList();
+    restores.sendRequest(
+        id, (service, staging) -> service.uploadDocuments(staging, receipts, Set.of()));
+    restores.finishRestore(id);
   }
 
   private static RestoreFixture.Backup keepFirstRules(
