@@ -9,6 +9,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.RuleId;
 import io.purgedb.repository.KeyTable.Version;
 import io.purgedb.repository.Manifest.KeptVersion;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Decides, by the operator's options, about the versions to which a purge only may apply, and
@@ -31,12 +33,18 @@ public final class PurgeReport {
   private final SortedSet<String> damageMessages = new TreeSet<>();
   private final List<Version> damagedVersions = new ArrayList<>();
   private final Set<KeptVersion> keptVersions = new LinkedHashSet<>();
+  private Predicate<RuleId> isStanding = _ -> false;
   private long purgedCount;
 
   public PurgeReport(Set<String> keepIds, boolean dropsUnresolved, boolean discardsForeignPurges) {
     this.keepIds = keepIds;
     this.dropsUnresolved = dropsUnresolved;
     this.discardsForeignPurges = discardsForeignPurges;
+  }
+
+  /** Sets the test for the erasure orders whose targets no option can keep. */
+  public synchronized void setStandingOrders(Predicate<RuleId> isStanding) {
+    this.isStanding = isStanding;
   }
 
   /** Adds the decisions of earlier backups. */
@@ -85,6 +93,9 @@ public final class PurgeReport {
 
   /** Returns whether the leaves of {@code state} that {@code covers} may purge are destroyed. */
   synchronized boolean resolveAmbiguity(Version version, Document state, Covers covers) {
+    if (covers.orderIds().stream().anyMatch(isStanding)) {
+      return true;
+    }
     String id = new String(state.id(), UTF_8);
     KeptVersion decision = new KeptVersion(computeDigest(state.key(), covers), version.endBackup());
     if (keepIds.contains(id) || keptVersions.contains(decision)) {

@@ -46,7 +46,6 @@ import java.util.function.Consumer;
 final class MockBackupNode implements AutoCloseable {
   static final byte[] HASH_KEY = new byte[16];
 
-  private static final long TIMELINE = 77;
   private static final int PAGE_SIZE = 8;
 
   /** The query of each registration of a repository. */
@@ -60,6 +59,7 @@ final class MockBackupNode implements AutoCloseable {
   /** The JSON entries of the listing. */
   volatile String repositoryEntries = "";
 
+  volatile long timeline = 77;
   volatile Integer lossMarker;
   volatile int revsLimit = 1000;
 
@@ -150,6 +150,11 @@ final class MockBackupNode implements AutoCloseable {
     purgeDocument(id);
     putState(getState(id).applyCovers(Covers.createClosed(0, 0, orderId)));
     return orderId;
+  }
+
+  /** Saves the rule of an order by ids. */
+  synchronized void addIdRule(RuleId orderId, RulePhase phase) {
+    ruleRecords.add(RuleCodec.encodeRecord(new Rule(orderId, phase, new RuleSelector.None())));
   }
 
   /** Saves an order for {@code text}, which no current document may have. */
@@ -265,7 +270,7 @@ final class MockBackupNode implements AutoCloseable {
             ? page
             : StateScan.projectStates(page, request.scope()).stream()
                 .filter(state -> sequences.get(state.key()) > request.since().getSequence(0))
-                .map(state -> Timelines.exportState(state, TIMELINE))
+                .map(state -> Timelines.exportState(state, timeline))
                 .toList());
   }
 }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.Revision;
+import io.purgedb.model.RulePhase;
 import io.purgedb.repository.Manifest;
 import io.purgedb.repository.Repository;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backup destroys versions only for its own source, and by the operator's decisions. */
 final class RepositoryDecisionTest extends RepositoryTestBase {
@@ -30,6 +33,22 @@ final class RepositoryDecisionTest extends RepositoryTestBase {
     node.purgeDocument("first");
     assertThat(runBackup(command -> command.dropsUnresolved = true)).isZero();
     assertThat(readVersions(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ENFORCED, 0", "RELEASED, 1"})
+  void onlyAStandingOrderDecidesAVersionOfAnotherTimeline(RulePhase phase, int expectedCount)
+      throws Exception {
+    node.saveDocument("record", "text");
+    runBackup();
+    node.loseDocument("record");
+    node.timeline = 78;
+    node.addIdRule(node.eraseDocument("record"), phase);
+
+    assertThat(runBackup(command -> command.isFull = true)).isEqualTo(expectedCount);
+    assertThat(keepDocument("record")).isZero();
+
+    assertThat(readVersions(1)).hasSize(expectedCount);
   }
 
   @Test

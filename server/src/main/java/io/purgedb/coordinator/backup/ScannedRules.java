@@ -2,18 +2,22 @@ package io.purgedb.coordinator.backup;
 
 import io.purgedb.model.Document;
 import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 
 /** The selector rules that a scan has passed on, and the shards that they spare. Thread-safe. */
 public final class ScannedRules {
   private final Set<Rule> selectorRules = new LinkedHashSet<>();
   private final Map<Integer, Set<RuleId>> sparedIdsByShard = new HashMap<>();
+  private final Map<RuleId, RulePhase> phasesById = new HashMap<>();
   private final Map<Integer, Set<Rule>> partitionRulesByShard = new HashMap<>();
 
   /** Returns the rules among {@code records} that the receiver still needs. */
@@ -24,6 +28,9 @@ public final class ScannedRules {
   /** Call it once the receiver has {@code batch}. */
   public synchronized void addBatch(RuleBatch batch) {
     selectorRules.addAll(batch.listSelectorRules());
+    for (Rule rule : batch.rules()) {
+      phasesById.merge(rule.id(), rule.phase(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
     batch.rules().stream()
         .filter(Rule::hasPartition)
         .forEach(
@@ -35,6 +42,11 @@ public final class ScannedRules {
                 sparedIdsByShard
                     .computeIfAbsent(batch.shardIndex(), _ -> new HashSet<>())
                     .add(rule.id()));
+  }
+
+  /** Returns whether the order {@code id}, of any kind, is enforced and released in no shard. */
+  public synchronized boolean isStanding(RuleId id) {
+    return phasesById.get(id) == RulePhase.ENFORCED;
   }
 
   public synchronized List<Rule> listRules() {
