@@ -5,6 +5,7 @@ import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.node.ConfigException;
+import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleSet;
@@ -52,7 +53,8 @@ final class ErasedSelectorOptions {
                 RuleId.parseId(order.id()),
                 RulePhase.ENFORCED,
                 new RuleSelector.Plain(selector.getJson()),
-                order.partitionHash()));
+                order.partitionHash(),
+                DeferredTargets.fromKeys(order.deferredKeys().stream())));
       }
     }
     List<ErasedSelector> missing =

@@ -8,11 +8,33 @@ import io.purgedb.index.view.ViewDefinition;
 import io.purgedb.script.Script;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BuildErasureTest {
   private static final long INDEX_ID = 9;
   private static final String MARKER = "7351982467";
+
+  @Test
+  void laggingIndexKeepsLiveDocumentsWithAnEarlierPurge() {
+    IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(40, 0, 1000));
+    List<String> ids = IntStream.range(0, 1500).mapToObj(index -> "visit" + index).toList();
+    ids.forEach(fixture::purge);
+    ids.forEach(id -> fixture.write(id, "first"));
+    fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
+    fixture.process.setOffloadInterceptor(
+        (_, task) -> fixture.scheduler.schedule(Duration.ofMillis(100).toNanos(), task));
+    fixture.storeDisk.setCacheMissRate(0);
+
+    ids.forEach(id -> fixture.write(id, "second"));
+    fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
+
+    IndexStatus status = fixture.getStatus(IndexFixture.TEXT_INDEX);
+    assertThat(status.pendingChangeCount()).isPositive();
+    // The running batch may have removed the former states of its own documents.
+    assertThat(status.documentCount())
+        .isGreaterThanOrEqualTo(ids.size() - fixture.config.maxBatchDocumentCount());
+  }
 
   @Test
   void erasesThePurgedRowsByTheDeadlineWhileAViewIsBuilt() {

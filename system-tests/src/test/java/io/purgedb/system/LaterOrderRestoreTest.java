@@ -50,8 +50,46 @@ class LaterOrderRestoreTest extends BackupTestBase {
   }
 
   @Test
-  void releasedOrderStandsAgainAfterARestoreWithoutTheFormerDatabase() {
+  void selectorOfAHeldOrderOmitsItsMatchesAndKeepsTheRetainedOnes() throws IOException {
+    String revision =
+        sendRequest("PUT", "corrected", Map.of("age", 95), 201).path("rev").asString();
+    sendRequest("PUT", "retained", Map.of("age", 96), 201);
+    sendRequest("PUT", "_legal_holds/case", Map.of("ids", List.of("retained")), 201);
     node.runCommand(0, "backup", name, backup);
+    sendRequest("PUT", "corrected", Map.of("_rev", revision, "age", 59), 201);
+    Object order =
+        Map.of(
+            "selector",
+            Map.of("age", Map.of("$gt", 90)),
+            "leaves_only",
+            true,
+            "reference",
+            "case 18");
+    waitForReceipt(
+        "_erasures/" + sendRequest("POST", "_erasures", order, 202).path("id").asString(), "held");
+    String registry = directory.resolve(name + ".registry").toString();
+    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    sendRequest("DELETE", "_legal_holds/case", null, 200);
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    Path selector = Files.writeString(directory.resolve("held.json"), "{\"age\":{\"$gt\":90}}");
+
+    node.runCommand(
+        0,
+        "restore",
+        backup,
+        "--registry",
+        registry,
+        "--confirm-registry-time",
+        time,
+        "--selector=" + selector);
+
+    sendRequest("GET", "corrected", null, 404);
+    sendRequest("GET", "retained", null, 200);
+  }
+
+  @Test
+  void releasedOrderStandsAgainAfterARestoreWithoutTheFormerDatabase() {
+    String backupTime = parseTime(node.runCommand(0, "backup", name, backup));
     String revision = sendRequest("PUT", "chart", Map.of("patient", 1), 201).path("rev").asString();
     sendRequest("PUT", "chart", Map.of("_rev", revision, "patient", 2), 201);
     String orderPath = submitOrder(Map.of("patient", 1));
@@ -61,10 +99,21 @@ class LaterOrderRestoreTest extends BackupTestBase {
     String time = parseTime(node.runCommand(0, "export-registry", name, registry));
     node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
 
+    node.runCommand(
+        0, "restore", backup, "--registry", backup, "--confirm-registry-time", backupTime);
+
     String output =
         node.runCommand(
-            0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
+            0,
+            "restore",
+            backup,
+            "--replace",
+            "--registry",
+            registry,
+            "--confirm-registry-time",
+            time);
 
+    sendRequest("PUT", "early", Map.of("patient", 1), 403);
     List<JsonNode> repetitions =
         sendRequest("GET", "_erasures", null, 200)
             .path("erasures")

@@ -23,11 +23,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The selector orders that were saved after {@code backupTime}, and whose rules alone do not keep
@@ -43,18 +43,21 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
 
   public CompletableFuture<Summary> summarizeOrders() {
     List<StateReader.Source> sources = new ArrayList<>(StateReader.listShards(staging));
-    DatabaseInfo replaced =
-        RestoreRules.findReplacedDatabase(context.metadata().getCurrent(), staging);
-    if (replaced != null) {
-      sources.addAll(StateReader.listShards(replaced));
-    }
+    sources.addAll(listFormerShards());
     Map<String, ErasedSelector> selectorsById = new TreeMap<>();
-    return visitReceipts(
-            sources,
-            receipt ->
-                RestoredOrders.findErasedSelector(receipt)
-                    .ifPresent(selector -> selectorsById.put(selector.id(), selector)))
-        .thenCompose(_ -> createRepetitions())
+    return readRules(StateReader.listShards(staging))
+        .thenCompose(
+            rulesById ->
+                visitReceipts(
+                        sources,
+                        receipt ->
+                            RestoredOrders.findErasedSelector(
+                                    receipt,
+                                    rulesById
+                                        .getOrDefault(RegistryRecords.getOrderId(receipt), Map.of())
+                                        .values())
+                                .ifPresent(selector -> selectorsById.put(selector.id(), selector)))
+                    .thenCompose(_ -> createRepetitions(rulesById)))
         .thenApply(
             repetitions ->
                 new Summary(
@@ -66,7 +69,8 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
    */
   public CompletableFuture<Map<String, String>> repeatOrders(Set<String> releasedIds) {
     Map<String, String> newIdsByReleasedId = new TreeMap<>();
-    return createRepetitions()
+    return readRules(releasedIds.isEmpty() ? List.of() : StateReader.listShards(staging))
+        .thenCompose(this::createRepetitions)
         .thenCompose(
             repetitions ->
                 Futures.runInSequence(
@@ -75,80 +79,105 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
                         .toList(),
                     entry -> {
                       newIdsByReleasedId.put(entry.getKey(), entry.getValue().id());
-                      return context
-                          .writer()
-                          .storeStates(
-                              staging, entry.getValue().states(), RestoreProtocol.Mode.STORE_ALL);
+                      return storeRepetition(entry.getValue());
                     }))
         .thenApply(_ -> newIdsByReleasedId);
   }
 
+  private CompletableFuture<?> storeRepetition(Repetition repetition) {
+    StateWriter writer = context.writer();
+    return Futures.awaitAll(
+            repetition.rulesByShard().entrySet().stream()
+                .map(entry -> new RuleBatch(entry.getKey(), List.of(entry.getValue())))
+                .map(
+                    batch -> writer.storeShardRules(staging, batch, RestoreProtocol.Mode.STORE_ALL))
+                .toList())
+        .thenCompose(
+            _ -> writer.storeStates(staging, repetition.states(), RestoreProtocol.Mode.STORE_ALL));
+  }
+
   /**
    * A released rule refuses a superseded match only if the database knows its successor. Neither
-   * the backup nor the registry does, unless the former database records its {@link
+   * the backup nor the registry does, unless a former database with that rule records its {@link
    * io.purgedb.model.DiscardedHistory}.
    */
-  private CompletableFuture<Map<String, Repetition>> createRepetitions() {
-    ClusterMetadata cluster = context.metadata().getCurrent();
-    if (staging.lifecycle().replacedId() != 0
-        || !DeletionRules.listRetained(cluster, staging.hashKey()).isEmpty()) {
-      return completedFuture(Map.of());
-    }
-    List<StateReader.Source> shards = StateReader.listShards(staging);
-    Map<String, Rule> rulesById = new TreeMap<>();
+  private CompletableFuture<Map<String, Repetition>> createRepetitions(
+      Map<String, Map<Integer, Rule>> rulesById) {
+    Map<String, Map<Integer, Rule>> releasedRules = new TreeMap<>(rulesById);
+    releasedRules
+        .values()
+        .removeIf(rules -> rules.values().stream().noneMatch(LaterOrders::isReleasedWithHashes));
     Map<String, Repetition> repetitionsByReleasedId = new TreeMap<>();
-    return visitStates(
-            shards,
-            StateScan.Scope.RULES,
-            record -> {
-              Rule rule = RuleCodec.decodeRecord(record);
-              if (rule.phase() == RulePhase.RELEASED
-                  && rule.selector() instanceof RuleSelector.Hashed) {
-                rulesById.put(rule.id().toString(), rule);
-              }
-            })
+    RestoredOrders orders = context.erasures().openRestoredOrders(staging);
+    return readRules(releasedRules.isEmpty() ? List.of() : listFormerShards())
         .thenCompose(
-            _ ->
-                visitReceipts(
-                    rulesById.isEmpty() ? List.of() : shards,
-                    receipt -> {
-                      String orderId = RegistryRecords.getOrderId(receipt);
-                      if (rulesById.containsKey(orderId)) {
-                        repetitionsByReleasedId.put(
-                            orderId,
-                            context
-                                .erasures()
-                                .openRestoredOrders(staging)
-                                .createRepetition(
-                                    Objects.requireNonNull(rulesById.get(orderId)), receipt));
-                      }
-                    }))
+            formerRules -> {
+              releasedRules.keySet().removeAll(formerRules.keySet());
+              return visitReceipts(
+                  releasedRules.isEmpty() ? List.of() : StateReader.listShards(staging),
+                  receipt -> {
+                    String orderId = RegistryRecords.getOrderId(receipt);
+                    Map<Integer, Rule> rules = releasedRules.get(orderId);
+                    if (rules != null) {
+                      repetitionsByReleasedId.put(
+                          orderId, orders.createRepetition(rules, receipt, context.loop()));
+                    }
+                  });
+            })
         .thenApply(_ -> repetitionsByReleasedId);
   }
 
-  private CompletableFuture<?> visitReceipts(
-      List<StateReader.Source> sources, Consumer<Document> visitor) {
-    return visitStates(
-        sources,
-        StateScan.Scope.ERASURE_RECORDS,
-        state -> {
-          if (RegistryRecords.isReceipt(state)
-              && RestoredOrders.isSavedAfter(ErasureService.parseReceipt(state), backupTime)) {
-            visitor.accept(state);
-          }
-        });
+  private static boolean isReleasedWithHashes(Rule rule) {
+    return rule.phase() == RulePhase.RELEASED && rule.selector() instanceof RuleSelector.Hashed;
   }
 
-  /** Calls {@code visitor} on the loop. */
-  private CompletableFuture<?> visitStates(
-      List<StateReader.Source> sources, StateScan.Scope scope, Consumer<Document> visitor) {
+  /** Returns the shards of the replaced database and of the retained registries. */
+  private List<StateReader.Source> listFormerShards() {
+    ClusterMetadata cluster = context.metadata().getCurrent();
+    return Stream.concat(
+            Stream.ofNullable(RestoreRules.findReplacedDatabase(cluster, staging)),
+            DeletionRules.listRetained(cluster, staging.hashKey()).stream())
+        .flatMap(database -> StateReader.listShards(database).stream())
+        .toList();
+  }
+
+  /** Returns the rules by the id of their order, and then by the index of their shard. */
+  private CompletableFuture<Map<String, Map<Integer, Rule>>> readRules(
+      List<StateReader.Source> sources) {
+    Map<String, Map<Integer, Rule>> rulesById = new TreeMap<>();
     return context
         .reader()
         .scanSources(
             sources,
-            scope,
-            (_, states) -> {
-              states.forEach(visitor);
+            StateScan.Scope.RULES,
+            (shardIndex, records) -> {
+              for (Document record : records) {
+                Rule rule = RuleCodec.decodeRecord(record);
+                rulesById
+                    .computeIfAbsent(rule.id().toString(), _ -> new TreeMap<>())
+                    .put(shardIndex, rule);
+              }
+              return completedFuture(true);
+            })
+        .thenApply(_ -> rulesById);
+  }
+
+  /** Calls {@code visitor} on the loop. */
+  private CompletableFuture<?> visitReceipts(
+      List<StateReader.Source> sources, Consumer<Document> visitor) {
+    return context
+        .reader()
+        .scanSources(
+            sources,
+            StateScan.Scope.ERASURE_RECORDS,
+            (_, records) -> {
+              records.stream()
+                  .filter(RegistryRecords::isReceipt)
+                  .filter(
+                      receipt ->
+                          RestoredOrders.isSavedAfter(
+                              ErasureService.parseReceipt(receipt), backupTime))
+                  .forEach(visitor);
               return completedFuture(true);
             });
   }

@@ -179,7 +179,7 @@ public final class IndexFeeder {
   }
 
   private CompletableFuture<Void> removePurgedAfter(long sequence) {
-    PurgeScan scan = PurgeScan.scanChanges(copy, consumer, sequence);
+    PurgeScan scan = PurgeScan.scanChanges(copy, consumer, sequence, state != State.READY);
     return consumer
         .applyBatch(new Batch(scan.ordinals(), IntList.of(), LongList.of(), List.of(), 0, position))
         .thenCompose(

@@ -10,7 +10,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 record PurgeScan(IntList ordinals, long lastSequence, boolean isComplete) {
   private static final int MAX_CHANGE_COUNT = 8192;
 
-  static PurgeScan scanChanges(ShardStore copy, IndexConsumer consumer, long afterSequence) {
+  /**
+   * Only an index that no query can read yet may set {@code includesLive}: it then lacks those
+   * documents until its scan reaches them.
+   */
+  static PurgeScan scanChanges(
+      ShardStore copy, IndexConsumer consumer, long afterSequence, boolean includesLive) {
     IntList ordinals = new IntArrayList();
     LongArrayList sequences = LongArrayList.of(afterSequence);
     boolean isComplete =
@@ -21,7 +26,11 @@ record PurgeScan(IntList ordinals, long lastSequence, boolean isComplete) {
                     && ordinals.add(ordinal)
                     && sequences.add(sequence));
     ordinals.removeIf(
-        (int ordinal) -> !consumer.mayHoldPurgedState(ordinal, copy.getFlags(ordinal)));
+        (int ordinal) ->
+            !(includesLive
+                ? consumer.mayHoldPurgedState(ordinal, copy.getFlags(ordinal))
+                : consumer.classifyChange(ordinal, copy.getFlags(ordinal))
+                    == IndexConsumer.Action.REMOVE));
     return new PurgeScan(ordinals, sequences.topLong(), isComplete);
   }
 }
