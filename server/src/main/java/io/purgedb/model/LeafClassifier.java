@@ -211,7 +211,7 @@ final class LeafClassifier {
             .anyMatch(
                 other ->
                     other.outcome() == Resolved.STORED
-                        && !other.leaf().isDeleted()
+                        && !other.leaf().content().isEmptyTombstone()
                         && !listViolatedPhases(other.leaf()).contains(RulePhase.ENFORCED));
   }
 

@@ -66,6 +66,22 @@ final class HandoverTest {
   }
 
   @Test
+  void unsentOrderSparesADeletionWithContent() {
+    east.saveBody("a", "p2");
+    cutLink();
+    Content deletion = new Content(true, createContent("p2").body(), new byte[0]);
+    east.saveEdit(
+        new Edit.Update("a".getBytes(UTF_8), east.readState("a").getWinner().revision(), deletion));
+    east.saveOrder(selectBody("p1"), true);
+    west.forcePromotion();
+    west.saveBody("a", "p1");
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("a")).containsExactly("p2");
+  }
+
+  @Test
   void erasureOfEarlierRecordsOnTheNewPrimaryIsNoCorrection() {
     east.saveBody("a", "p0");
     fixture.addStandby();

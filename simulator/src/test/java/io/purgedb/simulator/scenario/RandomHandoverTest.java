@@ -174,16 +174,10 @@ final class RandomHandoverTest {
         Stream.of(former, promoted).flatMap(side -> side.history.writes.stream()).toList();
     return selectLeaves(own.leaves, id).stream()
         .filter(leaf -> !result.contains(leaf) && !isSuperseded(leaf, writes))
-        .filter(leaf -> leaf.isLocal() || !matchesStandingOrder(leaf, own, other))
+        .filter(leaf -> leaf.isLocal() || !other.standingPatients.contains(leaf.patient()))
         .filter(
             leaf -> other.history.purges.stream().noneMatch(purge -> mayCover(purge, leaf, own)))
         .toList();
-  }
-
-  /** An order purges the tombstones of a matching document too. */
-  private static boolean matchesStandingOrder(Write leaf, Side own, Side other) {
-    return other.standingPatients.contains(leaf.patient())
-        || (leaf.isDeleted() && own.hasMatch(leaf.id(), other.standingPatients));
   }
 
   private boolean isSuperseded(Write leaf, List<Write> writes) {
