@@ -5,6 +5,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.BadBlocks;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.runtime.io.ReopeningFileSystem;
@@ -470,7 +471,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
 
   @Override
   public void forgetRange(LogRecord record) {
-    reportDamage(record.endPosition());
+    reportDamagedRecord(record);
     for (SegmentShard shard : getSegmentShards()) {
       if (shard.forgetRange(record.position(), record.endPosition())) {
         reportLoss(shard, record);
@@ -486,7 +487,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
         record.position(),
         record.endPosition(),
         directory);
-    reportDamage(record.endPosition());
+    reportDamagedRecord(record);
     reportLoss(shard);
   }
 
@@ -497,6 +498,18 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     if (badBlocks.getBlockCount() > badBlockCountAtOpen) {
       log.suspendCommits(discardGuard.apply(shard));
     }
+  }
+
+  /**
+   * The wipe of a record clears all of its last block if that is unreadable, so compaction must
+   * first move or forget the later records that start in that block.
+   */
+  private void reportDamagedRecord(LogRecord record) {
+    long blockEndPosition =
+        badBlocks.getBlockCount() == 0
+            ? 0
+            : Math.min(record.endPosition() + FileHandle.BLOCK_BYTES, log.getEndPosition());
+    reportDamage(Math.max(record.endPosition(), blockEndPosition));
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.purgedb.storage.segment;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.KnownBugs;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,6 +90,21 @@ class BadBlockTest {
 
     assertThat(fixture.load("neighbor").leaves()).hasSize(1);
     assertThat(fixture.fileSystem.containsText("purged-body")).isFalse();
+  }
+
+  @Test
+  void repairOfARecordReportsTheLaterRecordsOfItsBlock() {
+    fixture.write("first", "x".repeat(10_000) + "end-of-first");
+    fixture.write("neighbor", "neighbor-body");
+    fixture.write("last", "x".repeat(10_000));
+    fixture.sync();
+    injectReadError("end-of-first");
+
+    assertThatThrownBy(() -> fixture.load("first")).isInstanceOf(DatabaseException.class);
+    fixture.runMaintenance();
+
+    assertThat(fixture.fileSystem.containsText("neighbor-body")).isFalse();
+    assertThat(fixture.load("neighbor").leaves()).as("the copy knows that it lacks it").isEmpty();
   }
 
   @Test
