@@ -11,6 +11,7 @@ import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.Futures;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,7 +35,13 @@ record RuleGapRepair(OrderScheduler scheduler, OrderRecords records, RuleGap gap
     if (partition == null || partition.shardSpan() == null || order.outcome().error() != null) {
       return completedFuture(null);
     }
-    List<Integer> indexes = partition.listShards();
+    return repairCurrentGap(scheduler, records, order);
+  }
+
+  /** Reads the rule of the decided {@code order} of a partition, and closes the gap that it has. */
+  private static CompletableFuture<Void> repairCurrentGap(
+      OrderScheduler scheduler, OrderRecords records, OrderRecord order) {
+    List<Integer> indexes = Objects.requireNonNull(order.submission().partition()).listShards();
     return Futures.collectAll(
             indexes.stream()
                 .map(index -> new ShardId(records.database().id(), index))
@@ -42,7 +49,7 @@ record RuleGapRepair(OrderScheduler scheduler, OrderRecords records, RuleGap gap
                     shard ->
                         scheduler.resources.rules().readRules(shard, List.of(order.getRuleId())))
                 .toList())
-        .thenCompose(
+        .thenComposeAsync(
             rulesByShard -> {
               BitSet gapIndexes = new BitSet();
               for (int offset = 0; offset < indexes.size(); offset++) {
@@ -53,52 +60,81 @@ record RuleGapRepair(OrderScheduler scheduler, OrderRecords records, RuleGap gap
               return rulesByShard.stream()
                   .flatMap(List::stream)
                   .reduce(Rule::mergeRule)
-                  .filter(rule -> rule.hasPartition() && !gapIndexes.isEmpty())
+                  .filter(Rule::hasPartition)
                   .map(
                       rule ->
                           new RuleGapRepair(scheduler, records, new RuleGap(rule, gapIndexes))
-                              .repairRule())
+                              .closeGap(order))
                   .orElseGet(() -> completedFuture(null));
-            });
+            },
+            scheduler.resources.loop());
   }
 
   /** Fails with status 503 while the order or its repetition is running. */
   CompletableFuture<Void> repairRule() {
-    Rule rule = gap.rule();
     return records
-        .readRecord(rule.id().toString())
+        .readRecord(gap.rule().id().toString())
         .thenComposeAsync(
             order -> {
               requireDecided(order);
-              if (!(rule.selector() instanceof RuleSelector.Hashed)) {
-                return storeRule(
-                    rule.mergeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.Erased())));
-              }
-              if (rule.phase() == RulePhase.ENFORCED) {
-                // The gap may have been found before the order's release.
-                return order.release() == null ? repeatOrder(order) : completedFuture(null);
-              }
-              // A match may be a write that followed the release, so the selector must not drop it.
-              LOGGER.warn(
-                  "Shards {} of database {} lack the selector of the released erasure order {}. Submit it again if a restore has returned its documents",
-                  gap.shardIndexes(),
-                  records.database().name(),
-                  rule.id());
-              return storeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.None()));
+              // The scan may have preceded a release, or have seen a running order's first shards.
+              return gap.rule().selector() instanceof RuleSelector.Hashed
+                  ? repairCurrentGap(scheduler, records, order)
+                  : closeGap(order);
             },
             scheduler.resources.loop());
+  }
+
+  private CompletableFuture<Void> closeGap(OrderRecord order) {
+    Rule rule = gap.rule();
+    if (!(rule.selector() instanceof RuleSelector.Hashed)) {
+      return storeRule(
+          rule.mergeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.Erased())));
+    }
+    if (gap.shardIndexes().isEmpty()) {
+      return releaseEarlierRepetition(order);
+    }
+    if (rule.phase() == RulePhase.ENFORCED) {
+      return repeatOrder(order);
+    }
+    // A match may be a write that followed the release, so the selector must not drop it.
+    LOGGER.warn(
+        "Shards {} of database {} lack the selector of the released erasure order {}. Submit it again if a restore has returned its documents",
+        gap.shardIndexes(),
+        records.database().name(),
+        rule.id());
+    return storeRule(new Rule(rule.id(), rule.phase(), new RuleSelector.None()))
+        .thenCompose(_ -> releaseEarlierRepetition(order));
+  }
+
+  /** Another attempt may have left a repetition standing, which would refuse writes. */
+  private CompletableFuture<Void> releaseEarlierRepetition(OrderRecord order) {
+    return records
+        .findRecord(createRepetition(order).order().getId())
+        .thenComposeAsync(
+            repetition -> {
+              repetition.ifPresent(this::requireDecided);
+              return repetition
+                  .filter(each -> each.isStanding() && each.outcome().error() == null)
+                  .map(this::releaseOrder)
+                  .orElseGet(() -> completedFuture(null));
+            },
+            scheduler.resources.loop());
+  }
+
+  private OrderRequest createRepetition(OrderRecord order) {
+    return OrderRepetition.createRequest(
+        records,
+        gap.rule(),
+        order.submission().partition(),
+        records.computeDatabaseInstance().hashCode(),
+        "repair of " + order.getId());
   }
 
   /** The repetition stands until the original rule does, so no match is admitted between them. */
   private CompletableFuture<Void> repeatOrder(OrderRecord order) {
     return records
-        .createOrder(
-            OrderRepetition.createRequest(
-                records,
-                gap.rule(),
-                order.submission().partition(),
-                records.computeDatabaseInstance().hashCode(),
-                "repair of " + order.getId()))
+        .createOrder(createRepetition(order))
         .thenComposeAsync(
             repetition -> {
               requireDecided(repetition);

@@ -11,6 +11,7 @@ import io.purgedb.coordinator.backup.ScannedRules;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.RuleGap;
 import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
 import io.purgedb.model.RegistryRecords;
@@ -18,6 +19,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.selector.Selector;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +134,18 @@ class SplitPartitionRuleTest extends RestoreTestBase {
     assertThat(PARTITIONS)
         .allMatch(partition -> readRevisions(partition + ":earlier").isEmpty())
         .noneMatch(partition -> readRevisions(partition + ":later").isEmpty());
+  }
+
+  @Test
+  void gapThatHasClosedSinceItsScanStartsNoOrder() {
+    Rule rule = restores.takeBackup().rules().getFirst().rules().getFirst();
+    RuleGap outdatedGap = new RuleGap(rule, BitSet.valueOf(new long[] {2}));
+
+    fixture.callAnyNode(
+        node -> fixture.getErasures(node).repairRule(cluster.getDatabase(), outdatedGap));
+
+    assertThat(restores.takeBackup().states().stream().filter(RegistryRecords::isReceipt))
+        .hasSameSizeAs(orderIds);
   }
 
   @Test
