@@ -102,6 +102,18 @@ defineBrowserTest('PouchDB removes the revisions that an order erased, and repor
   assert.doesNotMatch(storedText, /secret/);
 });
 
+defineBrowserTest('PouchDB keeps a document that it created over a purged tombstone', [createLeaf('c1:1', 'ba', { _deleted: true })], async ({ runPage, purge }) => {
+  const result = await runPage(purge({ 'c1:1': '*' }), async (page) => {
+    await page.device.replicate.from(page.url);
+    await page.device.put({ _id: 'c1:1', note: 'valid' });
+    await page.changeServer();
+    await page.device.replicate.to(page.url);
+    return [await page.runCheck(), await page.listNotes(), [...page.deniedIds]];
+  });
+
+  assert.deepEqual(result, [false, ['valid'], ['c1:1']]);
+});
+
 const VIEW_DOCS = [createLeaf('c1:secret', 'a', { note: 'secret 1' }), createLeaf('c1:2', 'ca', { note: 'secret 2' }), createLeaf('c1:2', 'ba', { note: 'valid' })];
 
 defineBrowserTest('PouchDB retains no purged id or key in its views and its log of purges', VIEW_DOCS, async ({ runPage, purge }) => {

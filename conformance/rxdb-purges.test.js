@@ -4,6 +4,7 @@
 
 const assert = require('node:assert/strict');
 const { followRxDbPurges } = require('../clients/node/rxdb');
+const { RxDbStore } = require('../clients/node/rxdb-store');
 const { createLeaf, createRevision } = require('./client');
 const { createBackupActions, createRxDbDevice, defineTest, saveOrder, waitUntil } = require('./device-fixtures');
 
@@ -64,11 +65,11 @@ async function listNotes(clinic) {
 }
 
 function defineValidation(database) {
-  const source = 'function (doc) { if (doc.note === "forbidden") throw { forbidden: "no" }; if (doc.note === "unauthorized") throw { unauthorized: "no" }; }';
+  const source = 'function (doc) { if (doc.note === "forbidden") throw { forbidden: "no" }; if (doc.note === "unauthorized") throw { unauthorized: "no" }; if (doc.note === "exception") doc.absent.length; }';
   return database.fetchJson('PUT', '/_design/rules', { validate_doc_update: source });
 }
 
-for (const note of ['forbidden', 'unauthorized', 'unpaired \ud800']) {
+for (const note of ['forbidden', 'unauthorized', 'exception', 'unpaired \ud800']) {
   defineTest(`RxDB keeps and reports the write ${JSON.stringify(note)}, and uploads the next one`, async ({ context, database, clinic }) => {
     await defineValidation(database);
     await clinic.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:1', note: 'first' }, { _id: 'c1:purged' }] });
@@ -232,6 +233,41 @@ defineTest('RxDB applies the deletion of a document that it has received and not
 
   await waitUntil(() => device.getNote('c1:last'));
   assert.equal(await device.getNote('c1:1'), undefined);
+});
+
+defineTest('RxDB reports the edit of a document that it may not read, and uploads the others', async ({ context, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:blocked', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.records.bulkUpsert([{ id: 'c1:blocked', note: 'edit' }, { id: 'c1:other', note: 'other' }]);
+
+  await device.syncOnce({
+    async fetch(url, init) {
+      const response = await device.sendRequest(url, init);
+      if (!url.includes('_bulk_get')) return response;
+      const { results } = await response.json();
+      return Response.json({ results: results.map((row) => (row.id === 'c1:blocked' ? { id: row.id, docs: [{ error: { error: 'forbidden', reason: 'held' } }] } : row)) });
+    },
+  });
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['first', 'other'], ['c1:blocked']]);
+});
+
+defineTest('RxDB purges the state of a former identifier, and a record that changes during the removal', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.startSync({ replicationIdentifier: 'former' });
+  const formerStates = device.replication.metaInstance;
+  await device.replication.pause();
+  await device.startSync();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  const store = new RxDbStore(device.replication);
+  const entries = await store.loadEntries(['c1:1']);
+  await store.updateRecords(['c1:1'], ({ record }) => { record.uploads = []; });
+
+  await store.replaceDocuments(entries, new Map());
+
+  assert.deepEqual([(await store.loadEntries(['c1:1']))[0].record, await formerStates.findDocumentsById(['c1:1|0'], true)], [{}, []]);
 });
 
 defineTest('RxDB purges with a replication that is not live', async ({ context, database, clinic }) => {

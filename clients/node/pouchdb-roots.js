@@ -16,12 +16,16 @@ const ROOT_PREFIX = 'purgedb/unsent-root/';
 function trackUnsentRoots(database, getOptions) {
   const { _bulkDocs: writeDocs, bulkGet: readDocs } = database;
 
-  database._bulkDocs = (request, writeOptions, callback) => writeDocs.call(database, request, writeOptions, (error, results) => {
-    const roots = error || !writeOptions.new_edits ? [] : results.filter(({ ok, id, rev }) => ok && rev.startsWith('1-') && !id.startsWith('_local/'));
-    if (roots.length === 0) return callback(error, results);
-    runTransaction(database, 'readwrite', (_, meta) => roots.forEach(({ id, rev }) => meta.put({ id: ROOT_PREFIX + id, documentId: id, rev })))
-      .catch(getOptions().onError ?? console.warn).finally(() => callback(null, results));
-  });
+  database._bulkDocs = (request, writeOptions, callback) => {
+    // A creation that extends a tombstone has none of the earlier content, so it counts as a root.
+    const isCreation = request.docs.map(({ _rev }) => writeOptions.new_edits && !_rev);
+    writeDocs.call(database, request, writeOptions, (error, results) => {
+      const roots = error ? [] : results.filter(({ ok, id }, index) => ok && isCreation[index] && !id.startsWith('_local/'));
+      if (roots.length === 0) return callback(error, results);
+      runTransaction(database, 'readwrite', (_, meta) => roots.forEach(({ id, rev }) => meta.put({ id: ROOT_PREFIX + id, documentId: id, rev })))
+        .catch(getOptions().onError ?? console.warn).finally(() => callback(null, results));
+    });
+  };
 
   database.bulkGet = (request, callback) => {
     // After a failure the marks stay, which loses nothing, and the next check tests them again.

@@ -103,7 +103,7 @@ function classifyLeaves(histories, row, unsentRoot) {
 
 /** @param {History} history @param {string | undefined} root */
 function hasRoot({ start, ids }, root) {
-  return root === `${start - ids.length + 1}-${ids.at(-1)}`;
+  return ids.some((hash, index) => root === `${start - index}-${hash}`);
 }
 
 /**

@@ -25,18 +25,24 @@ const MAX_ANCESTOR_COUNT = 100;
 /** RxDB ignores design documents, and still counts their rows towards a full page. */
 const IGNORED_DOC = { _id: '_design/ignored' };
 
-/** Returns the winners of `serverIds` with their `_revisions`, including tombstones. @param {Endpoint} endpoint @param {string[]} serverIds @param {RequestInit} [init] */
-async function fetchWinners(endpoint, serverIds, init) {
+/**
+ * Returns the winners of `serverIds` with their `_revisions`, including tombstones.
+ *
+ * @param {Endpoint} endpoint @param {string[]} serverIds @param {RequestInit} [init]
+ * @param {Map<string, {reason: string}>} [refusalsById] Gets the errors of the ids that the user may not read.
+ */
+async function fetchWinners(endpoint, serverIds, init, refusalsById) {
   const compareLeaves = (a, b) => Boolean(a._deleted) - Boolean(b._deleted) || b._revisions.start - a._revisions.start || (a._rev < b._rev ? 1 : -1);
-  return (await fetchRevisions(endpoint, serverIds.filter(isStorableId).map((id) => ({ id })), init)).flatMap((leaves) => leaves.sort(compareLeaves).slice(0, 1));
+  return (await fetchRevisions(endpoint, serverIds.filter(isStorableId).map((id) => ({ id })), init, refusalsById)).flatMap((leaves) => leaves.sort(compareLeaves).slice(0, 1));
 }
 
-/** Returns the readable revisions for each element of `docs`. @param {Endpoint} endpoint @param {{id: string, rev?: string}[]} docs @param {RequestInit} [init] @returns {Promise<any[][]>} */
-async function fetchRevisions(endpoint, docs, init) {
+/** Returns the readable revisions for each element of `docs`. @param {Endpoint} endpoint @param {{id: string, rev?: string}[]} docs @param {RequestInit} [init] @param {Map<string, object>} [refusalsById] @returns {Promise<any[][]>} */
+async function fetchRevisions(endpoint, docs, init, refusalsById) {
   if (docs.length === 0) return [];
   const { results } = await postJson(endpoint, '_bulk_get?revs=true', { docs }, init);
   const failure = results.flatMap((result) => result.docs).find(({ error }) => error && !['not_found', 'forbidden', 'illegal_docid', 'bad_request'].includes(error.error))?.error;
   if (failure) throw new Error(`POST _bulk_get returned the error ${failure.error}: ${failure.reason}`);
+  for (const { id, docs: [{ error } = {}] } of results) if (error?.error === 'forbidden') refusalsById?.set(id, { error: error.error, reason: error.reason });
   return results.map((result) => result.docs.flatMap(({ ok }) => ok ?? []));
 }
 

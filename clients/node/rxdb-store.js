@@ -3,7 +3,7 @@
 // Records which server revision each document of an RxDB collection derives from. RxDB itself discards
 // the revisions, and its replication state does not survive `replication.remove()`.
 
-const { addConnectedStorageToCollection, createRevision, deepEqual, getFromMapOrCreate, normalizeMangoQuery, now, prepareQuery } = require('rxdb');
+const { addConnectedStorageToCollection, createRevision, deepEqual, getAllCollectionDocuments, getFromMapOrCreate, normalizeMangoQuery, now, prepareQuery } = require('rxdb');
 
 /**
  * @typedef {{rev: string, digest: string, ancestors: string[], isEmpty?: boolean}} Version A server revision, the digest of its local form, and the hashes of its ancestors.
@@ -147,12 +147,35 @@ class RxDbStore {
   }
 
   async #replaceStates(recordStorage, entries, statesById) {
+    const erasedIds = entries.map(({ id }) => id).filter((id) => !statesById.has(id));
+    if (erasedIds.length > 0) await this.#removeOtherStates(erasedIds);
     const changedIds = await this.#useMetaStorage((storage) => this.#writeRows(storage, entries.flatMap(({ id, stored }) => {
       const docData = statesById.get(id);
       return docData && !docData._deleted && this.replication.push ? createMetaRow(id, '0', stored.meta, { docData }) : createMetaDeletion(id, stored.meta);
     })));
-    const erased = entries.filter(({ id, stored }) => stored.record && !statesById.has(id) && !changedIds.has(id));
-    return [...changedIds, ...await this.#writeRows(recordStorage, erased.map(({ id, stored }) => createMetaRow(id, '1', stored.record, { _deleted: true })))];
+    // A record must not outlive its document, whatever a push has added, or it would describe the next one with that id.
+    for (let ids = erasedIds; ids.length > 0;) {
+      const records = await recordStorage.findDocumentsById(ids.map((id) => `${id}|1`), false);
+      ids = [...await this.#writeRows(recordStorage, records.map((record) => createMetaRow(record.itemId, '1', record, { _deleted: true })))];
+    }
+    return [...changedIds];
+  }
+
+  /** Removes `ids` from the states of the collection's other replications, such as one with a former identifier. @param {string[]} ids */
+  async #removeOtherStates(ids) {
+    const { collectionName: ownName } = await this.replication.metaInfoPromise;
+    const { name, schema, database } = this.collection;
+    const { data } = (await getAllCollectionDocuments(database.internalStore)).find((doc) => doc.data.name === name && doc.data.version === schema.version);
+    for (const { collectionName } of data.connectedStorages.filter((each) => each.collectionName.startsWith('rx-replication-meta-') && each.collectionName !== ownName)) {
+      const storage = await this.#openStorage(collectionName);
+      try {
+        const states = await storage.findDocumentsById(ids.map((id) => `${id}|0`), false);
+        await this.#writeRows(storage, states.map((state) => createMetaDeletion(state.itemId, state)));
+        await cleanUpStorage(storage);
+      } finally {
+        await storage.close();
+      }
+    }
   }
 
   async #cleanUpStorages(recordStorage) {

@@ -19,7 +19,7 @@ const { setBase } = require('./rxdb-store');
 /** The errors of a row of `_bulk_docs` that a repetition cannot cure. */
 const PERMANENT_ERRORS = new Set([
   'attachment_too_large', 'bad_request', 'compilation_error', 'doc_validation', 'document_too_large', 'forbidden', 'illegal_docid', 'illegal_partition',
-  'invalid_design_doc', 'missing_stub', 'too_large', 'unauthorized',
+  'invalid_design_doc', 'missing_stub', 'script_error', 'too_large', 'unauthorized',
 ]);
 
 /** As RxDB, an upload has no timeout and the default credentials. @type {RequestInit} */
@@ -87,7 +87,8 @@ class RxDbUploader {
     const digests = await Promise.all(ids.map((id) => store.computeDigest(this.#getLocalState(rowsById.get(id)))));
     const entries = (await store.loadEntries(ids)).filter(({ digest }, index) => digest === digests[index]);
     const getServerId = ({ id }) => rowsById.get(id).newDocumentState[store.primaryPath];
-    const winners = new Map((await fetchWinners(store.replication, entries.map(getServerId), UPLOAD_INIT)).map((winner) => [winner._id, winner]));
+    const refusalsById = new Map();
+    const winners = new Map((await fetchWinners(store.replication, entries.map(getServerId), UPLOAD_INIT, refusalsById)).map((winner) => [winner._id, winner]));
     for (const entry of entries) {
       entry.record.serverId = getServerId(entry);
       if (winners.has(entry.record.serverId)) addDownload(entry.record, await parseDownload(store, winners.get(entry.record.serverId)));
@@ -97,7 +98,9 @@ class RxDbUploader {
       .map((decision) => ({ ...decision, pushRow: rowsById.get(decision.entry.id), winner: winners.get(decision.serverId) }));
     if (writes.some(({ action }) => action === 'remove')) this.requestCheck();
     await this.#denyWrites(writes.filter(({ action }) => action === 'withhold').map((write) => [write, { reason: WITHHELD_REASON }]));
-    return writes.filter(({ action }) => action === 'keep');
+    const kept = writes.filter(({ action }) => action === 'keep');
+    await this.#denyWrites(kept.filter(({ serverId }) => refusalsById.has(serverId)).map((write) => [write, refusalsById.get(write.serverId)]));
+    return kept.filter(({ serverId }) => !refusalsById.has(serverId));
   }
 
   /** @param {Write} write */
@@ -143,7 +146,8 @@ class RxDbUploader {
     const { store } = this;
     const serverDigests = await Promise.all(writes.map(({ pushRow }) => store.computeDigest(pushRow.newDocumentState)));
     await this.#updateRecords(writes.map((write, index) => [write, serverDigests[index]]), (record, { entry, serverId, row }, serverDigest) => {
-      if (entry.record.base) setBase(record, entry.record.base);
+      // A record without `serverId` may have been erased since it was loaded.
+      if (entry.record.base && record.serverId) setBase(record, entry.record.base);
       const upload = { digest: entry.digest, serverDigest, purgeState: row.purge_state, purgedGeneration: row.purged_generation };
       Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
     });
