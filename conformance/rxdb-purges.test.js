@@ -270,6 +270,19 @@ defineTest('RxDB purges the state of a former identifier, and a record that chan
   assert.deepEqual([(await store.loadEntries(['c1:1']))[0].record, await formerStates.findDocumentsById(['c1:1|0'], true)], [{}, []]);
 });
 
+defineTest('RxDB uploads an edit from before it had the helper, although its id has an earlier purge', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.startReplication({ live: false }).awaitInSync();
+  await device.setNote('c1:1', 'valid');
+
+  await device.syncOnce();
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], []]);
+});
+
 defineTest('RxDB purges with a replication that is not live', async ({ context, database, clinic }) => {
   await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
   const device = await createDevice(context, clinic);

@@ -289,4 +289,4 @@ function copyJson(value) {
   return JSON.parse(JSON.stringify(value));
 }
 
-module.exports = { DELETED_DIGEST, RxDbStore, getBody, isSynced, setBase };
+module.exports = { DELETED_DIGEST, RxDbStore, acceptStoredDownload, getBody, isSynced, setBase };

@@ -8,7 +8,7 @@ const { reportDenial, retryChangedDocuments } = require('./purge-checks');
 const { isolateInvalidItems, postJson } = require('./purge-diff');
 const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
 const { addDownload, fetchWinners, hasAncestor, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
-const { setBase } = require('./rxdb-store');
+const { acceptStoredDownload, setBase } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-decisions').Decision} Decision
@@ -92,6 +92,7 @@ class RxDbUploader {
     for (const entry of entries) {
       entry.record.serverId = getServerId(entry);
       if (winners.has(entry.record.serverId)) addDownload(entry.record, await parseDownload(store, winners.get(entry.record.serverId)));
+      acceptStoredDownload(entry);
     }
     // This follows the read of the winners, so it includes each purge that removed one.
     const writes = (await decideActions(store, this.options, entries))

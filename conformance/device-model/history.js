@@ -208,6 +208,8 @@ class History {
   /** Returns whether the newest revision of `doc` that the server has seen is purged, or an ancestor of a purged one. */
   isRemovable(id, { notes, patient }) {
     if (this.conflicts.some(([note, serverNote]) => notes.includes(note) && this.removableNotes.has(serverNote))) return true;
+    // After a restore, a purge can name an ancestor of a revision that only the device holds.
+    if (notes.some((note) => this.purgedNotes.has(note))) return true;
     const lastStoredIndex = notes.findLastIndex((note) => this.storedNotes.get(id).has(note));
     // A creation extends a tombstone, whose purge includes it.
     if (lastStoredIndex < 0 && this.recreatedNotes.has(notes[0])) return [...this.storedNotes.get(id), ...this.sentNotes.get(id)].some((note) => this.removableNotes.has(note));
