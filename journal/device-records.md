@@ -37,13 +37,4 @@ Afterwards 300 histories of each store passed. CI runs 8 of each. The model does
 
 ## What a test of the rewrite found
 
-An independent test, run by a model, found seven more bugs. Six are fixed, each with a test in `rxdb-purges.test.js` or `pouchdb-purges.test.js`:
-
-- An edit under `block_reads`, or an exception in a validation, stopped RxDB's uploads. Both are now reported as refusals.
-- PouchDB removed a document that it had created over a purged tombstone. Every creation is now marked.
-- The state of a former `replicationIdentifier` kept a purged record. An erasure now covers all states of the collection; a replacement by the remaining winner still does not.
-- A record that a push had changed outlived its erased document, and condemned the next one with that id.
-- The first push after the upgrade decided without the base that it had just read, and withheld a valid edit.
-
-**Open.** After a restore, a resend gets a new revision id. If an outdated RxDB device resends first, the device with the newer edit sees a conflict, and the default handler drops that edit.
-A fix must resend with `new_edits=false`, which needs the unmodified body and the whole history.
+An independent test, run by a model, found seven more bugs. C70, C71, D70, D72, M70 and R70 are fixed, and [D71](bugs/D71-rxdb-resend-replaces-newer-edit.md) is open.

@@ -27,4 +27,6 @@ Unlike the rejected mapping, this is an ordinary read, so it passes a new copy's
 
 **Limit.** No move waits or reads while a node is lost, so a consumer can then still get 410.
 
+**Open.** An independent test of this fix, run by a model, also got 410 during node replacements without a fault.
+
 **Tests.** `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy` and the tests after it, among them `noMoveWaitsForAConsumerThatHasCaughtUp`.
