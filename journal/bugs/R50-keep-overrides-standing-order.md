@@ -6,8 +6,9 @@
 
 **Cause.** The purge and the version were on different timelines. A restore lets the standing order decide such a conflict, and a repository backup did not.
 
-**Fix.** A backup destroys an unresolved version whose covers name a standing order, whatever its options.
+**Open; an attempt failed.** A backup now destroys an unresolved version whose covers name an `ENFORCED` rule. That passes with a mock node, but the script still shows the bug on a real one.
+An unconfirmed guess: a standing order by ids has no rule record in the scan, which `RestoreMerge.hasStandingOrder` counts as standing and `ScannedRules.isStanding` does not.
 
-**Test.** `RepositoryDecisionTest.onlyAStandingOrderDecidesAVersionOfAnotherTimeline`.
+**Test.** `RepositoryDecisionTest.onlyAStandingOrderDecidesAVersionOfAnotherTimeline` covers only the attempt. No test shows the remainder.
 
 **Cost.** None.
