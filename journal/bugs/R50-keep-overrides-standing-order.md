@@ -1,4 +1,4 @@
-# R50: `--keep` retained a version whose id has a standing order
+# R50: `--keep` retains a version whose id has a standing order
 
 **Found by** an independent test, run by a model.
 
