@@ -1,4 +1,4 @@
-# R50: `--keep` retains a version whose id has a standing order
+# R50: `--keep` retained a version whose id has a standing order
 
 **Found by** an independent test, run by a model.
 
@@ -6,9 +6,10 @@
 
 **Cause.** The purge and the version were on different timelines. A restore lets the standing order decide such a conflict, and a repository backup did not.
 
-**Open; an attempt failed.** A backup now destroys an unresolved version whose covers name an `ENFORCED` rule. That passes with a mock node, but the script still shows the bug on a real one.
-An unconfirmed guess: a standing order by ids has no rule record in the scan, which `RestoreMerge.hasStandingOrder` counts as standing and `ScannedRules.isStanding` does not.
+**Fix.** A backup destroys an unresolved version whose id has a standing order, whatever its options. It uses the test of a restore, `RestoreMerge.hasStandingOrder`.
 
-**Test.** `RepositoryDecisionTest.onlyAStandingOrderDecidesAVersionOfAnotherTimeline` covers only the attempt. No test shows the remainder.
+**Failed attempt.** A test of its own required an `ENFORCED` rule. That passed with a mock node, but on a real one an order by ids had no rule record.
+
+**Test.** `RepositoryDecisionTest.onlyAStandingOrderDecidesAVersionOfAnotherTimeline`.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ import io.purgedb.model.Chunks;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.RuleId;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
@@ -55,6 +56,11 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Scanne
         .filter(state -> !RegistryRecords.isErasureRecord(state))
         .map(state -> retainOrderIds(state, orderIds))
         .toList();
+  }
+
+  /** Returns whether {@code covers} name an order that has a receipt and is not released. */
+  boolean hasStandingOrder(Covers covers) {
+    return RestoreMerge.hasStandingOrder(covers.retainOrderIds(orderIds), rules::findPhase);
   }
 
   /** A plain selector holds content. */

@@ -155,7 +155,7 @@ final class RepositoryBackup {
     BackupPreamble preamble =
         BackupPreamble.writeFrames(scanner, writer, true, new Progress("Erasure records written"));
     writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
-    options.report.setStandingOrders(preamble.rules()::isStanding);
+    options.report.setStandingOrders(preamble::hasStandingOrder);
     BackupProtocol.Header header = preamble.header();
     long ruleDigest = createRuleSet(preamble.rules().listRules()).getRuleDigest();
     // A full backup may end versions that the database has lost, and has never tested.

@@ -9,7 +9,6 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.RuleId;
 import io.purgedb.repository.KeyTable.Version;
 import io.purgedb.repository.Manifest.KeptVersion;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ public final class PurgeReport {
   private final SortedSet<String> damageMessages = new TreeSet<>();
   private final List<Version> damagedVersions = new ArrayList<>();
   private final Set<KeptVersion> keptVersions = new LinkedHashSet<>();
-  private Predicate<RuleId> isStanding = _ -> false;
+  private Predicate<Covers> hasStandingOrder = _ -> false;
   private long purgedCount;
 
   public PurgeReport(Set<String> keepIds, boolean dropsUnresolved, boolean discardsForeignPurges) {
@@ -43,8 +42,8 @@ public final class PurgeReport {
   }
 
   /** Sets the test for the erasure orders whose targets no option can keep. */
-  public synchronized void setStandingOrders(Predicate<RuleId> isStanding) {
-    this.isStanding = isStanding;
+  public synchronized void setStandingOrders(Predicate<Covers> hasStandingOrder) {
+    this.hasStandingOrder = hasStandingOrder;
   }
 
   /** Adds the decisions of earlier backups. */
@@ -93,7 +92,7 @@ public final class PurgeReport {
 
   /** Returns whether the leaves of {@code state} that {@code covers} may purge are destroyed. */
   synchronized boolean resolveAmbiguity(Version version, Document state, Covers covers) {
-    if (covers.orderIds().stream().anyMatch(isStanding)) {
+    if (hasStandingOrder.test(covers)) {
       return true;
     }
     String id = new String(state.id(), UTF_8);

@@ -36,14 +36,17 @@ final class RepositoryDecisionTest extends RepositoryTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"ENFORCED, 0", "RELEASED, 1"})
+  @CsvSource({", 0", "ENFORCED, 0", "RELEASED, 1"})
   void onlyAStandingOrderDecidesAVersionOfAnotherTimeline(RulePhase phase, int expectedCount)
       throws Exception {
     node.saveDocument("record", "text");
     runBackup();
     node.loseDocument("record");
     node.timeline = 78;
-    node.addIdRule(node.eraseDocument("record"), phase);
+    var orderId = node.eraseDocument("record");
+    if (phase != null) {
+      node.addIdRule(orderId, phase);
+    }
 
     assertThat(runBackup(command -> command.isFull = true)).isEqualTo(expectedCount);
     assertThat(keepDocument("record")).isZero();

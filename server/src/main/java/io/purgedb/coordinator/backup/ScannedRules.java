@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The selector rules that a scan has passed on, and the shards that they spare. Thread-safe. */
 public final class ScannedRules {
@@ -44,9 +45,9 @@ public final class ScannedRules {
                     .add(rule.id()));
   }
 
-  /** Returns whether the order {@code id}, of any kind, is enforced and released in no shard. */
-  public synchronized boolean isStanding(RuleId id) {
-    return phasesById.get(id) == RulePhase.ENFORCED;
+  /** Returns the latest phase in any shard. An order by ids may have no rule until its release. */
+  public synchronized @Nullable RulePhase findPhase(RuleId id) {
+    return phasesById.get(id);
   }
 
   public synchronized List<Rule> listRules() {
