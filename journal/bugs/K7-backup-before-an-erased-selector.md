@@ -10,10 +10,10 @@
 
 - For an erased `leaves_only` order it stops, unless it has `--confirm-erased-selectors` or a `--selector` with the order's digest. The command omits the matches itself, so the selector reaches no node.
 - Without the former database or its retained registry, each released selector order is repeated as a new, standing order. Phases only grow, so the original cannot stand again.
-  An order is not repeated if a leaf of the backup is exempt from it, because that leaf would violate the repetition.
+  It refuses [only replicated revisions](D110-repeated-order-removes-later-records.md).
 
 **Limits.** The two times come from the clocks of two nodes. An order of 0.1.0 has no kind, and stops no restore. A device or a remounted directory can still add a match of an erased selector: to refuse it, the cluster would have to keep that selector.
-A repeated order also refuses the records that were written after the release, and its own release admits the superseded match again.
+A repeated order also refuses the replicated records that were written after the release, and its own release admits the superseded match again.
 
 **Cost** (not measured). A restore reads the receipts and the rules up to three more times.
 

@@ -15,24 +15,21 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Tests the documents of a backup against the orders that were saved after its start. Thread-safe.
  */
 final class LaterOrderFilter {
   private final RuleSet erasedRules;
-  private final Set<String> releasedIds = ConcurrentHashMap.newKeySet();
 
   /** {@code erasedRules} have the selectors that the cluster lacks. */
-  LaterOrderFilter(RuleSet erasedRules, List<String> releasedIds) {
+  LaterOrderFilter(RuleSet erasedRules) {
     this.erasedRules = erasedRules;
-    this.releasedIds.addAll(releasedIds);
   }
 
   /** Returns {@code part} without the documents of which a leaf matches an erased selector. */
   Part filterPart(Part part) {
-    if (!erasedRules.hasSelector() && releasedIds.isEmpty()) {
+    if (!erasedRules.hasSelector()) {
       return part;
     }
     Set<DocumentKey> omittedOwners = new HashSet<>();
@@ -41,22 +38,10 @@ final class LaterOrderFilter {
         consumer -> part.frames().readFrames(frame -> filterFrame(frame, omittedOwners, consumer)));
   }
 
-  /**
-   * Returns the released orders whose release the filtered documents do not show. A repetition of
-   * any other would purge a match that was written after the release.
-   */
-  Set<String> getReleasedIds() {
-    return releasedIds;
-  }
-
   private void filterFrame(
       Frame frame, Set<DocumentKey> omittedOwners, FrameSource.FrameConsumer consumer)
       throws IOException, InterruptedException {
     List<Document> states = frame.decodeStates();
-    states.stream()
-        .flatMap(state -> state.leaves().stream())
-        .flatMap(leaf -> leaf.exemptions().stream())
-        .forEach(exemption -> releasedIds.remove(exemption.ruleId().toString()));
     List<Document> included = states.stream().filter(state -> !matchesErasedRule(state)).toList();
     if (frame.type() == BackupFile.FrameType.STATES) {
       consumer.acceptFrame(new Frame(frame.type(), encodeBody(StateScan.DOCUMENTS, included)));

@@ -2,7 +2,7 @@ package io.purgedb.cli;
 
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.admin.AdminJson;
-import io.purgedb.coordinator.backup.LaterOrders;
+import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.node.ConfigException;
@@ -91,14 +91,13 @@ final class RestoreUpload {
         }
         restore.sendRequest("finish_registry");
 
-        LaterOrders.Summary laterOrders =
+        ErasedSelector[] laterOrders =
             AdminJson.MAPPER.readValue(
-                restore.sendRequest("later_orders", encodeOrderRequest(header, Set.of())),
-                LaterOrders.Summary.class);
+                restore.sendRequest("later_orders", encodeOrderRequest(header)),
+                ErasedSelector[].class);
         LaterOrderFilter filter =
             new LaterOrderFilter(
-                erasedSelectors.createRules(header.hashKey(), laterOrders.erasedSelectors()),
-                laterOrders.releasedIds());
+                erasedSelectors.createRules(header.hashKey(), List.of(laterOrders)));
         long entryCount =
             uploader.uploadDocuments(
                 documents.stream().map(filter::filterPart).toList(), expectedCount);
@@ -109,9 +108,7 @@ final class RestoreUpload {
         }
         JsonNode orderIds = restore.sendRequest("unfinished_orders");
         JsonNode repeatedIds =
-            Json.parse(
-                restore.sendRequest(
-                    "repeated_orders", encodeOrderRequest(header, filter.getReleasedIds())));
+            Json.parse(restore.sendRequest("repeated_orders", encodeOrderRequest(header)));
         finishRestore(restore);
         System.out.printf(
             "Restored %s from %d entries of %s.%n", targetName, entryCount, header.time());
@@ -123,7 +120,7 @@ final class RestoreUpload {
         repeatedIds.forEachEntry(
             (releasedId, newId) ->
                 System.out.printf(
-                    "The released erasure order %s stands again as %s. Release that before clients connect if its documents may be written.%n",
+                    "The released erasure order %s stands again as %s, for replicated revisions only. Release that before devices connect if they may hold later records that match.%n",
                     releasedId, newId.asString()));
       } finally {
         abortRestore(client, targetName);
@@ -132,9 +129,9 @@ final class RestoreUpload {
     }
   }
 
-  private static byte[] encodeOrderRequest(BackupProtocol.Header header, Set<String> orderIds) {
+  private static byte[] encodeOrderRequest(BackupProtocol.Header header) {
     return AdminJson.MAPPER.writeValueAsBytes(
-        Map.of("backup_time_millis", header.time().toEpochMilli(), "ids", orderIds));
+        Map.of("backup_time_millis", header.time().toEpochMilli()));
   }
 
   /** {@code sourceName} holds the purges until the time of {@code registry}. */

@@ -25,6 +25,11 @@ public record RuleId(long high, long low) implements Comparable<RuleId> {
     buffer.writeLong(id.high).writeShort((int) (id.low >>> 32)).writeInt((int) id.low);
   }
 
+  /** Returns an id of the same time and node, which depends only on this one and {@code salt}. */
+  public RuleId deriveId(long salt) {
+    return new RuleId(high, mixInto(salt) >>> 16);
+  }
+
   public long mixInto(long hash) {
     return Hashing.mix(Hashing.mix(hash, high), low);
   }

@@ -83,6 +83,16 @@ public record RuleAdmission(RuleSet rules) {
             ruleId, "The revision matches the standing erasure order " + ruleId + ".");
       }
       if (rules.findPhase(ruleId) == RulePhase.RELEASED) {
+        RuleId repetitionId = findStandingRepetition(ruleId, write);
+        if (repetitionId != null) {
+          return new Forbidden(
+              repetitionId,
+              "The replicated revision matches the erasure order "
+                  + ruleId
+                  + ", which a restore has repeated as the standing order "
+                  + repetitionId
+                  + ".");
+        }
         return new Forbidden(
             ruleId,
             "The revision matches the released erasure order "
@@ -94,11 +104,20 @@ public record RuleAdmission(RuleSet rules) {
     return violatedIds.isEmpty() && failedIds.isEmpty() ? null : new Blocked();
   }
 
+  /** Returns the order that denies {@code write} an exemption from {@code releasedId}, or null. */
+  private @Nullable RuleId findStandingRepetition(RuleId releasedId, Mutation.AddLeaf write) {
+    RuleId id =
+        RestoreRepetitions.findUnreleasedId(
+            releasedId, each -> rules.findPhase(each) == RulePhase.RELEASED);
+    return write.isReplicated() && rules.findPhase(id) == RulePhase.ENFORCED ? id : null;
+  }
+
   /**
    * Returns {@code write} with the exemptions that it inherits from its newest stored ancestor. The
    * first leaf of a document, and a descendant of a leaf, also get one for each RELEASED rule that
-   * they would violate, unless they are replicated and may branch from a {@link DiscardedHistory}.
-   * Needs full history if {@link Mutation#needsFullHistory} says so.
+   * they would violate, unless they are replicated and may branch from a {@link DiscardedHistory},
+   * or one of the rule's {@link RestoreRepetitions} stands. Needs full history if {@link
+   * Mutation#needsFullHistory} says so.
    */
   public Mutation.AddLeaf addExemptions(Document document, Mutation.AddLeaf write) {
     if (!rules.hasSelector() && !hasExemption(document)) {
@@ -129,6 +148,7 @@ public record RuleAdmission(RuleSet rules) {
           || DiscardedHistory.continuesHistory(document.covers(), write)) {
         rules.findViolatedRules(toRevision(write), List.copyOf(exemptions), (_, _) -> {}).stream()
             .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)
+            .filter(ruleId -> findStandingRepetition(ruleId, write) == null)
             .forEach(ruleId -> exemptions.add(new Exemption(ruleId, generation)));
       }
     }

@@ -12,7 +12,9 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyRules;
+import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleAdmission;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import java.util.ArrayList;
@@ -133,6 +135,13 @@ public final class RuleMatchEvaluator
         .thenApply(_ -> matches);
   }
 
+  /** A rule without a selector repeats a released order, and refuses only replicated revisions. */
+  private static boolean isStanding(@Nullable Rule rule) {
+    return rule != null
+        && rule.phase() == RulePhase.ENFORCED
+        && !(rule.selector() instanceof RuleSelector.None);
+  }
+
   private static @Nullable Match findMatch(
       RuleAdmission admission, Document document, Probe probe, int revsLimit) {
     Edit.Replicate leaf = probe.leaf();
@@ -158,7 +167,7 @@ public final class RuleMatchEvaluator
             probe.key(),
             revision,
             isSuperseded ? Outcome.ERASED : Outcome.REFUSED,
-            admission.rules().findPhase(forbidden.ruleId()) == RulePhase.ENFORCED)
+            isStanding(admission.rules().findRule(forbidden.ruleId())))
         : null;
   }
 }

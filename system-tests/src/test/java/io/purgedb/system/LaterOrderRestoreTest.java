@@ -113,7 +113,7 @@ class LaterOrderRestoreTest extends BackupTestBase {
             "--confirm-registry-time",
             time);
 
-    sendRequest("PUT", "early", Map.of("patient", 1), 403);
+    sendRequest("PUT", "early?new_edits=false", Map.of("_rev", revision, "patient", 1), 403);
     List<JsonNode> repetitions =
         sendRequest("GET", "_erasures", null, 200)
             .path("erasures")
@@ -126,6 +126,41 @@ class LaterOrderRestoreTest extends BackupTestBase {
     waitForReceipt("_erasures/" + repetitionId, "erased");
     sendRequest("PUT", "chart?new_edits=false", Map.of("_rev", revision, "patient", 1), 403);
     sendRequest("POST", "_erasures/" + repetitionId + "/release", Map.of(), 200);
-    sendRequest("PUT", "readmission", Map.of("patient", 1), 201);
+    sendRequest("PUT", "readmission?new_edits=false", Map.of("_rev", revision, "patient", 1), 201);
+    assertThat(repetitions.getFirst().path("standing_scope").asString())
+        .isEqualTo("replicated_matches");
+  }
+
+  @Test
+  void repeatedOrderKeepsTheRecordsThatFollowedTheRelease() {
+    node.runCommand(0, "backup", name, backup);
+    sendRequest("PUT", "chart", Map.of("patient", 1), 201);
+    sendRequest("PUT", "_legal_holds/case", Map.of("ids", List.of("chart")), 201);
+    String orderPath = submitOrder(Map.of("patient", 1));
+    waitForReceipt(orderPath, "held");
+    sendRequest("DELETE", "_legal_holds/case", null, 200);
+    waitForReceipt(orderPath, "erased");
+    sendRequest("POST", orderPath + "/release?confirm=true", Map.of(), 200);
+    Map<String, Object> record = Map.of("patient", 1, "visit", 2);
+    sendRequest("PUT", "chart", record, 201);
+    sendRequest("PUT", "visit", record, 201);
+    JsonNode history = sendRequest("GET", "chart?revs=true", null, 200).path("_revisions");
+    String laterBackup = directory.resolve(name + ".later").toString();
+    String time = parseTime(node.runCommand(0, "backup", name, laterBackup));
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+
+    assertThat(
+            node.runCommand(
+                0, "restore", backup, "--registry", laterBackup, "--confirm-registry-time", time))
+        .contains("stands again");
+    Object leaf = Map.of("start", history.path("start"), "ids", history.path("ids"), "doc", record);
+    JsonNode diff = sendRequest("POST", "_purge_diff", Map.of("chart", List.of(leaf)), 200);
+    int writeStatus = node.sendUntilDefinite("PUT", database.getPath("new"), record).status();
+    node.runCommand(0, "restore", laterBackup, "--replace");
+    int readStatus = node.sendUntilDefinite("GET", database.getPath("visit"), null).status();
+
+    assertThat(List.of(diff.path("chart").path("purged").size(), writeStatus, readStatus))
+        .as("the device's purged leaves, and the statuses of a new record and a restored one")
+        .containsExactly(0, 201, 200);
   }
 }

@@ -11,9 +11,12 @@ import io.purgedb.coordinator.erasure.RestoredOrders;
 import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.coordinator.erasure.RestoredOrders.Repetition;
 import io.purgedb.model.Document;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.rule.RestoreRepetitions;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleSelector;
@@ -23,7 +26,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,14 +36,8 @@ import java.util.stream.Stream;
  * their matches out of {@code staging}. That database must have its registry. Thread-safe.
  */
 public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant backupTime) {
-  /**
-   * The orders that need a step of the restore's client.
-   *
-   * @param releasedIds the orders that {@link #repeatOrders} would repeat
-   */
-  public record Summary(List<ErasedSelector> erasedSelectors, List<String> releasedIds) {}
-
-  public CompletableFuture<Summary> summarizeOrders() {
+  /** Returns the orders whose selectors the restore's client must supply. */
+  public CompletableFuture<List<ErasedSelector>> listErasedSelectors() {
     List<StateReader.Source> sources = new ArrayList<>(StateReader.listShards(staging));
     sources.addAll(listFormerShards());
     Map<String, ErasedSelector> selectorsById = new TreeMap<>();
@@ -49,36 +45,33 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
         .thenCompose(
             rulesById ->
                 visitReceipts(
-                        sources,
-                        receipt ->
-                            RestoredOrders.findErasedSelector(
-                                    receipt,
-                                    rulesById
-                                        .getOrDefault(RegistryRecords.getOrderId(receipt), Map.of())
-                                        .values())
-                                .ifPresent(selector -> selectorsById.put(selector.id(), selector)))
-                    .thenCompose(_ -> createRepetitions(rulesById)))
-        .thenApply(
-            repetitions ->
-                new Summary(
-                    List.copyOf(selectorsById.values()), List.copyOf(repetitions.keySet())));
+                    sources,
+                    receipt ->
+                        RestoredOrders.findErasedSelector(
+                                receipt,
+                                rulesById
+                                    .getOrDefault(RegistryRecords.getOrderId(receipt), Map.of())
+                                    .values())
+                            .ifPresent(selector -> selectorsById.put(selector.id(), selector))))
+        .thenApply(_ -> List.copyOf(selectorsById.values()));
   }
 
   /**
-   * Stores a standing repetition of each of {@code releasedIds}, and returns the new ids by those.
+   * Stores one of the {@link RestoreRepetitions} of each order that needs it, and returns the new
+   * ids by the released ones. It stores none below feature level 6.
    */
-  public CompletableFuture<Map<String, String>> repeatOrders(Set<String> releasedIds) {
+  public CompletableFuture<Map<String, String>> repeatOrders() {
     Map<String, String> newIdsByReleasedId = new TreeMap<>();
-    return readRules(releasedIds.isEmpty() ? List.of() : StateReader.listShards(staging))
+    boolean hasLevel6 = context.metadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
+    return readRules(hasLevel6 ? StateReader.listShards(staging) : List.of())
         .thenCompose(this::createRepetitions)
         .thenCompose(
             repetitions ->
                 Futures.runInSequence(
-                    repetitions.entrySet().stream()
-                        .filter(entry -> releasedIds.contains(entry.getKey()))
-                        .toList(),
+                    List.copyOf(repetitions.entrySet()),
                     entry -> {
-                      newIdsByReleasedId.put(entry.getKey(), entry.getValue().id());
+                      newIdsByReleasedId.put(
+                          entry.getKey(), entry.getValue().rule().id().toString());
                       return storeRepetition(entry.getValue());
                     }))
         .thenApply(_ -> newIdsByReleasedId);
@@ -87,8 +80,8 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
   private CompletableFuture<?> storeRepetition(Repetition repetition) {
     StateWriter writer = context.writer();
     return Futures.awaitAll(
-            repetition.rulesByShard().entrySet().stream()
-                .map(entry -> new RuleBatch(entry.getKey(), List.of(entry.getValue())))
+            repetition.shardIndexes().stream()
+                .map(index -> new RuleBatch(index, List.of(repetition.rule())))
                 .map(
                     batch -> writer.storeShardRules(staging, batch, RestoreProtocol.Mode.STORE_ALL))
                 .toList())
@@ -117,10 +110,15 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
                   releasedRules.isEmpty() ? List.of() : StateReader.listShards(staging),
                   receipt -> {
                     String orderId = RegistryRecords.getOrderId(receipt);
-                    Map<Integer, Rule> rules = releasedRules.get(orderId);
-                    if (rules != null) {
+                    if (releasedRules.containsKey(orderId)) {
+                      RuleId newId =
+                          RestoreRepetitions.findUnreleasedId(
+                              RuleId.parseId(orderId),
+                              id ->
+                                  rulesById.getOrDefault(id.toString(), Map.of()).values().stream()
+                                      .anyMatch(rule -> rule.phase() == RulePhase.RELEASED));
                       repetitionsByReleasedId.put(
-                          orderId, orders.createRepetition(rules, receipt, context.loop()));
+                          orderId, orders.createRepetition(newId, receipt, context.loop()));
                     }
                   });
             })

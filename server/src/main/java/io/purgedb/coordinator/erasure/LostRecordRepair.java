@@ -87,7 +87,8 @@ record LostRecordRepair(OrderResources resources, OrderRecords records, String o
                 null,
                 null,
                 false,
-                records.database().getShardCount()),
+                records.database().getShardCount(),
+                null),
             0,
             0);
     return resources

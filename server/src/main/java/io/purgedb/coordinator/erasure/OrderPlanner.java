@@ -137,7 +137,8 @@ record OrderPlanner(
             hashPartition(order.scope()),
             digestPartition(orderId, order.scope()),
             false,
-            records.database().getShardCount());
+            records.database().getShardCount(),
+            null);
     long matchedCount = candidates.stream().filter(Candidate::isMatch).count();
     OrderRequest request =
         new OrderRequest(
@@ -204,7 +205,8 @@ record OrderPlanner(
             partition,
             digestPartition(orderId, scope),
             false,
-            records.database().getShardCount());
+            records.database().getShardCount(),
+            null);
     return new OrderRequest(
             OrderRecord.createAccepted(submission, 0, 0),
             List.of(),

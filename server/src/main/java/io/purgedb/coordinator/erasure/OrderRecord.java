@@ -31,6 +31,8 @@ record OrderRecord(
    * @param isStanding whether the order stands until an administrator releases it
    * @param isLegacy whether a release before 0.5.0 accepted the order
    * @param shardCount the count to which {@code shards} and {@code partition} refer, if recorded
+   * @param repeatedOrderId the released order, if this is one of its {@link
+   *     io.purgedb.rule.RestoreRepetitions}. It needs feature level 6
    */
   record Submission(
       String id,
@@ -47,7 +49,8 @@ record OrderRecord(
       @Nullable HashedPartition partition,
       @Nullable String partitionDigest,
       boolean isLegacy,
-      @Nullable Integer shardCount) {
+      @Nullable Integer shardCount,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String repeatedOrderId) {
     /** Returns the submission with the shards that it has after a reshard to {@code newCount}. */
     Submission withShardCount(int newCount) {
       if (shardCount == null || shardCount == newCount) {
@@ -71,7 +74,8 @@ record OrderRecord(
           partition == null ? null : partition.splitShards(newCount / formerCount),
           partitionDigest,
           isLegacy,
-          newCount);
+          newCount,
+          repeatedOrderId);
     }
 
     /** Returns the shards that store the order's rule. */

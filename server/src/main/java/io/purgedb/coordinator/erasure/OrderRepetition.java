@@ -2,7 +2,6 @@ package io.purgedb.coordinator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
@@ -21,7 +20,7 @@ final class OrderRepetition {
       @Nullable HashedPartition partition,
       long salt,
       String reference) {
-    String orderId = new RuleId(rule.id().high(), rule.id().mixInto(salt) >>> 16).toString();
+    String orderId = rule.id().deriveId(salt).toString();
     OrderRecord.Submission submission =
         new OrderRecord.Submission(
             orderId,
@@ -38,7 +37,8 @@ final class OrderRepetition {
             partition,
             null,
             false,
-            records.database().getShardCount());
+            records.database().getShardCount(),
+            null);
     return new OrderRequest(
         OrderRecord.createAccepted(submission, 0, 0),
         List.of(),

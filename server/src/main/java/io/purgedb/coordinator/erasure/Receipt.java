@@ -90,7 +90,9 @@ public record Receipt(
     /** Also those that match its selector. */
     TARGETS_AND_MATCHES,
     /** Some of those, because shards may lack the purges or the selector of the failed order. */
-    PARTIAL
+    PARTIAL,
+    /** The replicated revisions that match a released order, which a restore has repeated. */
+    REPLICATED_MATCHES
   }
 
   static Receipt describeOrder(OrderRecord order) {
@@ -146,6 +148,9 @@ public record Receipt(
   private static StandingScope computeScope(OrderRecord order) {
     if (order.outcome().error() != null) {
       return StandingScope.PARTIAL;
+    }
+    if (order.submission().repeatedOrderId() != null) {
+      return StandingScope.REPLICATED_MATCHES;
     }
     return order.submission().kind() == Kind.SELECTOR && !order.submission().isLeavesOnly()
         ? StandingScope.TARGETS_AND_MATCHES

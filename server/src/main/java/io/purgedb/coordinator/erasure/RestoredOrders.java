@@ -7,8 +7,8 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
-import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the receipts of a restore whose backup is older than their orders. Thread-safe. */
@@ -35,11 +34,8 @@ public final class RestoredOrders {
       long partitionHash,
       List<DocumentKey> deferredKeys) {}
 
-  /** A new order, its rule in each of its shards, and the states of its documents. */
-  public record Repetition(String id, Map<Integer, Rule> rulesByShard, List<Document> states) {}
-
-  /** Differs from the salts of handovers and repairs. */
-  private static final long REPETITION_SALT = Long.MIN_VALUE;
+  /** A new order, the shards that store its rule, and the states of its documents. */
+  public record Repetition(Rule rule, List<Integer> shardIndexes, List<Document> states) {}
 
   private final OrderRecords records;
 
@@ -82,52 +78,46 @@ public final class RestoredOrders {
   }
 
   /**
-   * Returns a saved, standing order with the selector of a released one, whose states are {@code
-   * rulesByShard}. The restore has omitted its matches, so it needs no scan and purges nothing.
+   * Returns the standing order {@code id}, which is one of the {@link
+   * io.purgedb.rule.RestoreRepetitions} of the order of {@code receipt}. It has nothing to erase.
    */
-  public Repetition createRepetition(
-      Map<Integer, Rule> rulesByShard, Document receipt, EventLoop loop) {
-    Rule rule = rulesByShard.values().stream().reduce(Rule::mergeRule).orElseThrow();
-    HashedPartition partition =
-        OrderRecords.parseRecord(receipt)
-            .withShardCount(records.database().getShardCount())
-            .submission()
-            .partition();
-    OrderRequest request =
-        OrderRepetition.createRequest(
-            records,
-            rule.withPhase(RulePhase.ENFORCED),
+  public Repetition createRepetition(RuleId id, Document receipt, EventLoop loop) {
+    int shardCount = records.database().getShardCount();
+    OrderRecord.Submission released =
+        OrderRecords.parseRecord(receipt).withShardCount(shardCount).submission();
+    HashedPartition partition = released.partition();
+    String orderId = id.toString();
+    OrderRecord.Submission submission =
+        new OrderRecord.Submission(
+            orderId,
+            "restore of " + released.id(),
+            null,
+            Receipt.Kind.SELECTOR,
+            false,
+            true,
+            OrderIds.formatCreationTime(orderId),
+            0L,
+            null,
+            false,
+            OrderPlanner.listSelectorShards(records, orderId, partition),
             partition,
-            REPETITION_SALT,
-            "restore of " + rule.id());
-    String orderId = request.order().getId();
+            null,
+            false,
+            shardCount,
+            released.id());
+    String time = OrderRecord.formatTime(loop);
     OrderRecord order =
-        request
-            .order()
-            .withSavedOutcome(
-                request.computeOutcome(records.deriveDigestKey(orderId)),
-                records.createSavedPhase(loop, Optional.empty(), records.getLossMarker()),
-                OrderRecord.Retention.NONE);
-    Map<Integer, Rule> newRules = new TreeMap<>();
-    for (int index : order.submission().listRuleShards()) {
-      Rule former =
-          rulesByShard.getOrDefault(
-              index, new Rule(rule.id(), rule.phase(), new RuleSelector.None()));
-      newRules.put(
-          index,
-          new Rule(
-              order.getRuleId(),
-              RulePhase.ENFORCED,
-              former.selector(),
-              former.partitionHash(),
-              DeferredTargets.fromKeys(former.deferredTargets().keys().stream())));
-    }
+        OrderRecord.createAccepted(submission, 0, 0)
+            .withPhase(new OrderRecord.Erased(time, null, time, List.of()));
     List<Document> states = new ArrayList<>();
     if (partition != null) {
       states.add(createState(OrderRecords.createEntryId(partition, orderId), Map.of()));
     }
     states.add(createState(HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId), order));
-    return new Repetition(orderId, newRules, states);
+    return new Repetition(
+        new Rule(id, RulePhase.ENFORCED, new RuleSelector.None()),
+        submission.listRuleShards(),
+        states);
   }
 
   private Document createState(byte[] id, Object body) {

@@ -41,7 +41,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 
 /**
  * The private protocol of the backup and restore commands, for the server administrator. Every
@@ -100,20 +99,16 @@ public final class BackupRoutes {
         "later_orders",
         (staging, request) ->
             openLaterOrders(staging, request)
-                .summarizeOrders()
+                .listErasedSelectors()
                 .thenApply(
-                    summary -> Response.serializeJson(200, AdminJson.MAPPER.valueToTree(summary))));
+                    selectors ->
+                        Response.serializeJson(200, AdminJson.MAPPER.valueToTree(selectors))));
     addStep(
         routes,
         "repeated_orders",
         (staging, request) ->
             openLaterOrders(staging, request)
-                .repeatOrders(
-                    Json.parse(request.getBody())
-                        .path("ids")
-                        .valueStream()
-                        .map(id -> id.asString(""))
-                        .collect(Collectors.toSet()))
+                .repeatOrders()
                 .thenApply(ids -> Response.serializeJson(200, ids)));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
