@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.chunk.ChunkMaintenance;
@@ -126,7 +127,9 @@ public final class Replication implements ChangeCursors {
     StampNegotiation stampNegotiation = new StampNegotiation(rpc, stamps);
     writer = new CopyWriter(store, context, stampNegotiation);
     stampNegotiation.registerMethods(copies, writer);
-    chunkClient = new ChunkClient(context);
+    chunkClient =
+        new ChunkClient(
+            context, () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6));
     editGate = new EditGate(loop);
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);

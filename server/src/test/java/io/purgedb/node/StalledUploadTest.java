@@ -119,6 +119,27 @@ final class StalledUploadTest {
         directory, head, body, "{\"_attachments.scan.digest\":\"md5-" + digest + "\"}");
   }
 
+  @Test
+  @Timeout(120)
+  void abortedUploadLeavesNoChunk(@TempDir Path directory) throws Exception {
+    String scan = "qzscan".repeat(100_000);
+    String head = "PUT /db/visit/scan" + HEADERS + "Content-Length: " + (scan.length() + 1);
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      cluster.startNodes().createDatabase("db");
+      try (Socket upload = openSocket(cluster)) {
+        upload.getOutputStream().write((head + "\r\n\r\n" + scan).getBytes(UTF_8));
+        while (!mayContainScan(directory)) {
+          Thread.sleep(50);
+        }
+      }
+
+      while (mayContainScan(directory)) {
+        Thread.sleep(200);
+      }
+      assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
+    }
+  }
+
   private static boolean mayContainScan(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {

@@ -206,14 +206,17 @@ public final class AttachmentService implements EditStage {
               .thenCompose(_ -> storeAttachment(database, owner, deferred, attachment))
               .thenAccept(stored::add);
     }
-    return uploads
-        .thenApply(_ -> withAttachments(edit, verifyPositions(owner, edit, stored)))
-        .thenCompose(
-            write ->
-                storeDeferredChunks(database, write, deferred)
-                    .thenCompose(
-                        _ -> storeDeferredChunks(database, write, next.context().deferredChunks()))
-                    .thenCompose(_ -> next.edit(database, write)));
+    return deferred.releaseOnFailure(
+        uploads
+            .thenApply(_ -> withAttachments(edit, verifyPositions(owner, edit, stored)))
+            .thenCompose(
+                write ->
+                    storeDeferredChunks(database, write, deferred)
+                        .thenCompose(
+                            _ ->
+                                storeDeferredChunks(
+                                    database, write, next.context().deferredChunks()))
+                        .thenCompose(_ -> next.edit(database, write))));
   }
 
   /**
@@ -233,7 +236,7 @@ public final class AttachmentService implements EditStage {
                   instanceof Verdict.Admitted(Mutation.AddLeaf write, _))) {
                 return completedFuture(null);
               }
-              ChunkPermit permit = ChunkPermit.createForWrite(write);
+              ChunkPermit permit = ChunkPermit.createForWrite(write, deferred.getClaim());
               return Futures.awaitAll(
                   Stream.generate(() -> storeNextChunks(database, owner, deferred, permit))
                       .limit(WINDOW_CHUNK_COUNT)

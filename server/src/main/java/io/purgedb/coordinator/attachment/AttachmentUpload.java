@@ -72,12 +72,15 @@ public final class AttachmentUpload {
     chunkIds.add(hash.id());
     checksums.add(hash.checksumHigh());
     checksums.add(hash.checksumLow());
+    deferred.setReleaseAction(
+        () -> chunks.releaseChunks(database, owner.key(), deferred.getClaim()));
     if (deferred.tryDeferChunk(bytes)) {
       return completedFuture(null);
     }
     pendingStores.add(
         chunks
-            .storeChunk(database, owner, hash.id(), bytes, ChunkPermit.UNTESTED)
+            .storeChunk(
+                database, owner, hash.id(), bytes, ChunkPermit.createUntested(deferred.getClaim()))
             .thenAccept(
                 isStored -> {
                   if (!isStored) {

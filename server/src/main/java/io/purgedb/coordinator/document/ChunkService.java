@@ -3,6 +3,7 @@ package io.purgedb.coordinator.document;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.chunk.ChunkClaim;
 import io.purgedb.replication.chunk.ChunkPermit;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -17,6 +18,11 @@ public interface ChunkService {
    */
   CompletableFuture<Boolean> storeChunk(
       DatabaseInfo database, Document owner, long chunkId, byte[] bytes, ChunkPermit permit);
+
+  /**
+   * Lets the copies erase the chunks of a failed write, unless another write or a leaf uses them.
+   */
+  CompletableFuture<Void> releaseChunks(DatabaseInfo database, DocumentKey owner, ChunkClaim claim);
 
   /**
    * Returns a chunk that passes {@code isExpected}, from a copy that may not know of a purge: check

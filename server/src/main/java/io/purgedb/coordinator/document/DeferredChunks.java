@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.document;
 
 import io.purgedb.model.Document;
+import io.purgedb.replication.chunk.ChunkClaim;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,6 +24,8 @@ public final class DeferredChunks {
 
   private final @Nullable Spool spool;
   private final Queue<byte[]> bufferedChunks = new ConcurrentLinkedQueue<>();
+  private final ChunkClaim claim = new ChunkClaim();
+  private volatile Runnable releaseAction = () -> {};
   private volatile @Nullable Document owner;
 
   /** {@code spool} is null if the attachments are in memory anyway. */
@@ -57,6 +60,26 @@ public final class DeferredChunks {
       spool.appendChunk(bytes);
     }
     return true;
+  }
+
+  /** Returns what identifies the chunks that this write has sent to the copies. */
+  public ChunkClaim getClaim() {
+    return claim;
+  }
+
+  /** Sets how {@link #releaseOnFailure} releases {@link #getClaim}. Precedes the first chunk. */
+  public void setReleaseAction(Runnable action) {
+    releaseAction = action;
+  }
+
+  /** Lets the copies erase the chunks that only {@code write} has stored, if it fails. */
+  public <T> CompletableFuture<T> releaseOnFailure(CompletableFuture<T> write) {
+    return write.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            releaseAction.run();
+          }
+        });
   }
 
   /** Removes any chunk, or returns no bytes after the last one. */

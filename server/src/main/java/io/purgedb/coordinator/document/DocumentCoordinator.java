@@ -11,6 +11,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
+import io.purgedb.replication.chunk.ChunkClaim;
 import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.quorum.EditProtocol;
@@ -117,6 +118,14 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         database.getShard(owner.key()),
         (worker, replicaSet) ->
             worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes, permit));
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseChunks(
+      DatabaseInfo database, DocumentKey owner, ChunkClaim claim) {
+    return runOnWorker(
+        database.getShard(owner),
+        (worker, replicaSet) -> worker.getChunkClient().releaseChunks(replicaSet, owner, claim));
   }
 
   @Override

@@ -21,12 +21,15 @@ final class ChunkSpool implements DeferredChunks.Spool {
     this.directory = directory;
   }
 
-  /** Runs {@code write}, and then closes the file of its deferred chunks. */
+  /**
+   * Runs {@code write}, releases its chunks if it fails, and closes the file of the deferred ones.
+   */
   static <T> CompletableFuture<T> runUpload(
       SpoolDirectory directory, Function<DeferredChunks, CompletableFuture<T>> write) {
     ChunkSpool spool = new ChunkSpool(directory);
-    return write
-        .apply(new DeferredChunks(spool))
+    DeferredChunks deferred = new DeferredChunks(spool);
+    return deferred
+        .releaseOnFailure(write.apply(deferred))
         .whenComplete(
             (_, _) -> {
               SpoolFile usedFile = spool.file;

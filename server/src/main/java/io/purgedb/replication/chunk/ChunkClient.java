@@ -19,7 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Stores and reads chunks for the coordinator of one worker. */
 public final class ChunkClient {
@@ -32,11 +34,14 @@ public final class ChunkClient {
   private static final Duration READ_HEDGE_DELAY = Duration.ofMillis(200);
 
   private final QuorumContext context;
+  private final BooleanSupplier supportsClaims;
   private final PeerHealth readHealth;
   private final Int2IntMap pendingCountsByNode = new Int2IntOpenHashMap();
 
-  public ChunkClient(QuorumContext context) {
+  /** {@code supportsClaims} tells whether every node knows the messages of a {@link ChunkClaim}. */
+  public ChunkClient(QuorumContext context, BooleanSupplier supportsClaims) {
     this.context = context;
+    this.supportsClaims = supportsClaims;
     readHealth = new PeerHealth(context.rpc(), HedgePolicy.createFixed(READ_HEDGE_DELAY));
   }
 
@@ -59,9 +64,40 @@ public final class ChunkClient {
             replicaSet,
             new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId),
             bytes,
-            permit);
+            permit,
+            claimChunk(permit.claim, chunkId));
     upload.sendToCopies();
     return upload.result;
+  }
+
+  /** Returns the id of {@code claim}, or 0 if the chunk cannot be released. */
+  private long claimChunk(@Nullable ChunkClaim claim, long chunkId) {
+    if (claim == null || !supportsClaims.getAsBoolean()) {
+      return 0;
+    }
+    if (claim.id == 0) {
+      claim.id = context.loop().getRandom().nextLong(1, Long.MAX_VALUE);
+    }
+    claim.chunkIds.add(chunkId);
+    return claim.id;
+  }
+
+  /** Asks each copy once to erase the chunks of a failed write. Otherwise they expire. */
+  public CompletableFuture<Void> releaseChunks(
+      ReplicaSet replicaSet, DocumentKey owner, ChunkClaim claim) {
+    ChunkStoreProtocol.Release release =
+        new ChunkStoreProtocol.Release(
+            replicaSet.getShard(), owner, claim.id, List.copyOf(claim.chunkIds));
+    for (int copyIndex = 0; claim.id != 0 && copyIndex < replicaSet.getCopyCount(); copyIndex++) {
+      context
+          .rpc()
+          .call(
+              replicaSet.getNodeId(copyIndex),
+              ChunkStoreProtocol.RELEASE,
+              release,
+              ChunkProtocol.TIMEOUT_NANOS);
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   /**
@@ -110,6 +146,7 @@ public final class ChunkClient {
     private final ChunkAddress address;
     private final byte[] bytes;
     private final ChunkPermit permit;
+    private final long claimId;
     private final long startNanos = context.loop().getNanos();
     private DatabaseException lastError =
         Refusals.createCopyUnavailable("The copies are overloaded.");
@@ -122,11 +159,17 @@ public final class ChunkClient {
 
     private boolean isRetryScheduled;
 
-    Upload(ReplicaSet replicaSet, ChunkAddress address, byte[] bytes, ChunkPermit permit) {
+    Upload(
+        ReplicaSet replicaSet,
+        ChunkAddress address,
+        byte[] bytes,
+        ChunkPermit permit,
+        long claimId) {
       this.replicaSet = replicaSet;
       this.address = address;
       this.bytes = bytes;
       this.permit = permit;
+      this.claimId = claimId;
     }
 
     void sendToCopies() {
@@ -158,11 +201,16 @@ public final class ChunkClient {
               bytes,
               permit.isExempt,
               testedDigest == 0 ? permit.write : null,
-              testedDigest);
+              testedDigest,
+              claimId);
       context.handleOutcome(
           context
               .rpc()
-              .call(nodeId, ChunkStoreProtocol.STORE, request, ChunkProtocol.TIMEOUT_NANOS),
+              .call(
+                  nodeId,
+                  claimId == 0 ? ChunkStoreProtocol.STORE : ChunkStoreProtocol.STORE_CLAIMED,
+                  request,
+                  ChunkProtocol.TIMEOUT_NANOS),
           response -> {
             finishCall(copyBit, nodeId);
             receiveResponse(copyBit, nodeId, response);

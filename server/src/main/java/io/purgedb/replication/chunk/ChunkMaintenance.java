@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +72,7 @@ public final class ChunkMaintenance {
    * starts at the last change of their owners, so an audit that starts again does not extend it.
    */
   public CompletableFuture<Void> eraseUnusedChunks(ShardCopy copy) {
-    Map<DocumentKey, LongSet> idsByOwner = copy.chunks.collectPendingIds();
+    Map<DocumentKey, LongSet> idsByOwner = copy.chunks.startAudit();
     CompletableFuture<Void> last =
         copy.chunks
             .findLastPendingNanos()
@@ -82,18 +83,19 @@ public final class ChunkMaintenance {
     for (Map.Entry<DocumentKey, LongSet> entry : idsByOwner.entrySet()) {
       last =
           last.thenComposeAsync(
-              _ -> eraseChunksIfUnused(copy, entry.getKey(), entry.getValue()), context.loop());
+              _ -> eraseChunksIfUnused(copy, entry.getKey(), entry.getValue()::contains),
+              context.loop());
     }
     return last;
   }
 
-  private static CompletableFuture<Void> eraseChunksIfUnused(
-      ShardCopy copy, DocumentKey owner, LongSet chunkIds) {
+  static CompletableFuture<Void> eraseChunksIfUnused(
+      ShardCopy copy, DocumentKey owner, LongPredicate isSelected) {
     return loadOwners(copy, owner)
         .thenAccept(
             states -> {
               CopyWriter.checkActive(copy);
-              copy.chunks.eraseUnusedChunks(owner, states, chunkIds::contains);
+              copy.chunks.eraseUnusedChunks(owner, states, isSelected);
             });
   }
 
@@ -170,7 +172,8 @@ public final class ChunkMaintenance {
             copy,
             owner,
             copy.chunks.findMissingIds(owner.key(), Chunks.collectIds(owner)),
-            MergePolicy.DEFAULT)
+            MergePolicy.DEFAULT,
+            () -> true)
         .thenAccept(
             isComplete -> {
               if (!isComplete) {

@@ -11,25 +11,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChunkPermit {
   /** For bytes that no rule tests, or that a restore has already tested. */
-  public static final ChunkPermit EXEMPT = new ChunkPermit(true, null);
-
-  /** For a write that is still incomplete. A copy whose rules might refuse it stores nothing. */
-  public static final ChunkPermit UNTESTED = new ChunkPermit(false, null);
+  public static final ChunkPermit EXEMPT = new ChunkPermit(true, null, null);
 
   final boolean isExempt;
   final Mutation.@Nullable AddLeaf write;
+
+  /** Null if the chunks are never released. */
+  final @Nullable ChunkClaim claim;
 
   /**
    * The digest of the rules that {@link #write} has passed on each node, so it is sent only once.
    */
   final Int2LongMap testedDigestsByNodeId = new Int2LongArrayMap();
 
-  private ChunkPermit(boolean isExempt, Mutation.@Nullable AddLeaf write) {
+  private ChunkPermit(
+      boolean isExempt, Mutation.@Nullable AddLeaf write, @Nullable ChunkClaim claim) {
     this.isExempt = isExempt;
     this.write = write;
+    this.claim = claim;
   }
 
-  public static ChunkPermit createForWrite(Mutation.AddLeaf write) {
-    return new ChunkPermit(false, write);
+  /** For a write that is still incomplete. A copy whose rules might refuse it stores nothing. */
+  public static ChunkPermit createUntested(ChunkClaim claim) {
+    return new ChunkPermit(false, null, claim);
+  }
+
+  public static ChunkPermit createForWrite(Mutation.AddLeaf write, ChunkClaim claim) {
+    return new ChunkPermit(false, write, claim);
   }
 }

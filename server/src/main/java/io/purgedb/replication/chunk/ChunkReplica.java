@@ -9,6 +9,7 @@ import io.purgedb.model.Mutation;
 import io.purgedb.replication.chunk.ChunkStoreProtocol.Outcome;
 import io.purgedb.replication.chunk.ChunkStoreProtocol.Request;
 import io.purgedb.replication.chunk.ChunkStoreProtocol.Response;
+import io.purgedb.replication.copy.ChunkClaims;
 import io.purgedb.replication.copy.ChunkProtocol;
 import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.CopyWriter;
@@ -17,6 +18,8 @@ import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.rule.RuleAdmission;
 import io.purgedb.transport.Rpc;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -34,6 +37,8 @@ public final class ChunkReplica {
 
   public void registerMethods(Rpc rpc) {
     rpc.register(ChunkStoreProtocol.STORE, this::storeChunk);
+    rpc.register(ChunkStoreProtocol.STORE_CLAIMED, this::storeChunk);
+    rpc.register(ChunkStoreProtocol.RELEASE, this::releaseChunks);
     rpc.register(ChunkProtocol.READ, this::readChunk);
   }
 
@@ -85,12 +90,24 @@ public final class ChunkReplica {
             request.address().chunkId(),
             request.bytes(),
             MergePolicy.DEFAULT,
+            request.claimId(),
             isPermitted)
         .thenApply(
             isStored -> {
               Outcome refusal = isPermitted.getAsBoolean() ? Outcome.PURGED : Outcome.NOT_PERMITTED;
               return new Response(isStored ? Outcome.STORED : refusal, testedDigest);
             });
+  }
+
+  private CompletableFuture<Boolean> releaseChunks(ChunkStoreProtocol.Release release) {
+    ShardCopy copy = copies.getServingCopy(release.shard());
+    DocumentKey owner = release.owner();
+    ChunkClaims claims = copy.chunks.claims;
+    LongSet chunkIds = new LongOpenHashSet(release.chunkIds());
+    claims.releaseClaim(owner, chunkIds, release.claimId());
+    return ChunkMaintenance.eraseChunksIfUnused(
+            copy, owner, id -> chunkIds.contains(id) && claims.isUnclaimed(owner, id))
+        .thenApply(_ -> true);
   }
 
   /** A copy that refuses service answers too: it may be the source of a recovery or a move. */

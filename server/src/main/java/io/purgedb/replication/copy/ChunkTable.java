@@ -29,6 +29,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,8 @@ public final class ChunkTable {
   /** The fetches in flight, by the key of their chunk. */
   final Map<DocumentKey, CompletableFuture<Boolean>> fetches = new HashMap<>();
 
+  public final ChunkClaims claims = new ChunkClaims();
+
   public boolean isRepairRunning;
 
   private final ShardStore store;
@@ -78,6 +81,7 @@ public final class ChunkTable {
   private final Set<DocumentKey> uploadingOwners = new HashSet<>();
 
   private long completeIntegrityId;
+  private long auditCount;
 
   ChunkTable(ShardStore store, UnsyncedChanges unsyncedChanges, long nowNanos) {
     this.store = store;
@@ -160,8 +164,10 @@ public final class ChunkTable {
     return LongArrayList.toList(ids.longStream().filter(id -> !hasChunk(owner, id)));
   }
 
-  void putChunk(DocumentKey owner, long chunkId, byte[] bytes, long nowNanos) {
-    if (!hasChunk(owner, chunkId)) {
+  void putChunk(DocumentKey owner, long chunkId, byte[] bytes, long claimId, long nowNanos) {
+    boolean isNew = !hasChunk(owner, chunkId);
+    claims.addClaim(owner, chunkId, claimId, isNew);
+    if (isNew) {
       DocumentKey key = Chunks.getKey(owner, chunkId);
       unsyncedChanges.putDocument(
           Document.createAbsent(key), Chunks.createDocument(key, bytes), NO_BYTES);
@@ -215,13 +221,23 @@ public final class ChunkTable {
     return !deferredOwners.isEmpty();
   }
 
-  /** Returns the time of the latest change of an owner in {@link #collectPendingIds}, if any. */
+  /** Returns the time of the latest change of an owner in {@link #startAudit}, if any. */
   public Optional<Long> findLastPendingNanos() {
     return Optional.ofNullable(pendingOwners.lastEntry()).map(Map.Entry::getValue);
   }
 
-  /** Returns the ids of all chunks of each owner that may have unused ones. */
-  public Map<DocumentKey, LongSet> collectPendingIds() {
+  /** Returns a condition that holds until the next {@link #startAudit}. */
+  BooleanSupplier createAuditFence() {
+    long count = auditCount;
+    return () -> auditCount == count;
+  }
+
+  /**
+   * Returns the ids of all chunks of each owner that may have unused ones. It interrupts the
+   * running fetches, whose leaves were tested only against earlier rules.
+   */
+  public Map<DocumentKey, LongSet> startAudit() {
+    auditCount++;
     Map<DocumentKey, LongSet> idsByOwner = new LinkedHashMap<>();
     pendingOwners
         .keySet()
@@ -248,6 +264,8 @@ public final class ChunkTable {
    */
   public void eraseUnusedChunks(
       DocumentKey owner, List<Document> states, LongPredicate isSelected) {
+    states.forEach(
+        state -> Chunks.collectIds(state).forEach(id -> claims.removeChunk(state.key(), id)));
     boolean hasUnusedChunk = false;
     for (long id : findUnusedIds(owner, states)) {
       if (isSelected.test(id)) {
@@ -272,6 +290,7 @@ public final class ChunkTable {
       // The hidden id keeps the purge record out of the feeds.
       unsyncedChanges.putDocument(chunk, Document.createAbsent(key), chunk.id());
     }
+    claims.removeChunk(owner, id);
     LongSet ids = idsByHigh.get(owner.high());
     ids.remove(id);
     if (ids.isEmpty()) {

@@ -237,7 +237,8 @@ public final class CopyWriter {
     return missingIds.isEmpty()
         ? allocateMissingSpace(document, next)
         : chunkFetcher
-            .fetchChunks(copy, document, missingIds, MergePolicy.DEFAULT)
+            .fetchChunks(
+                copy, document, missingIds, MergePolicy.DEFAULT, copy.chunks.createAuditFence())
             .thenAccept(
                 isComplete -> {
                   if (!isComplete) {
@@ -250,6 +251,7 @@ public final class CopyWriter {
    * Stores and syncs a chunk, unless a purge followed the state {@code owner}: no later purge might
    * erase such a chunk. Fails with status 409 if its key holds other bytes.
    *
+   * @param claimId see {@link ChunkClaims}
    * @return whether the chunk was stored
    */
   public CompletableFuture<Boolean> storeChunk(
@@ -258,6 +260,7 @@ public final class CopyWriter {
       long chunkId,
       byte[] bytes,
       MergePolicy policy,
+      long claimId,
       BooleanSupplier isPermitted) {
     CompletableFuture<Void> capacity =
         store.isOverloaded() ? store.awaitSync() : CompletableFuture.completedFuture(null);
@@ -266,7 +269,9 @@ public final class CopyWriter {
         .thenCompose(
             current -> {
               checkActive(copy);
-              if (!current.covers().equals(owner.covers()) || !isPermitted.getAsBoolean()) {
+              if (!current.covers().equals(owner.covers())
+                  || copy.chunks.claims.isReleased(claimId)
+                  || !isPermitted.getAsBoolean()) {
                 return CompletableFuture.completedFuture(false);
               }
               reserve.checkSpace(bytes.length, policy);
@@ -277,10 +282,10 @@ public final class CopyWriter {
               CompletableFuture<Void> allocation = allocateMissingSpace(bytes.length, false);
               if (allocation != null) {
                 return allocation.thenCompose(
-                    _ -> storeChunk(copy, owner, chunkId, bytes, policy, isPermitted));
+                    _ -> storeChunk(copy, owner, chunkId, bytes, policy, claimId, isPermitted));
               }
               boolean isNew = !copy.chunks.hasChunk(owner.key(), chunkId);
-              copy.chunks.putChunk(owner.key(), chunkId, bytes, clock.getAsLong());
+              copy.chunks.putChunk(owner.key(), chunkId, bytes, claimId, clock.getAsLong());
               CompletableFuture<Void> sync = copy.store.awaitSync();
               return (isNew
                       ? sync
@@ -456,7 +461,8 @@ public final class CopyWriter {
                 }
                 if (needsChunks) {
                   return chunkFetcher
-                      .fetchChunks(copy, previous, missingIds, policy)
+                      .fetchChunks(
+                          copy, previous, missingIds, policy, copy.chunks.createAuditFence())
                       .thenCompose(
                           isComplete ->
                               merge(copy, incoming, id, policy, isComplete, chosenStamps));

@@ -22,6 +22,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.pipeline.TestPipelines;
+import io.purgedb.replication.chunk.ChunkClaim;
 import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
@@ -70,6 +71,12 @@ final class AttachmentRoutesTest implements ChunkService {
     }
     chunksById.put(chunkId, bytes);
     return completedFuture(true);
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseChunks(
+      DatabaseInfo database, DocumentKey owner, ChunkClaim claim) {
+    return completedFuture(null);
   }
 
   @Override

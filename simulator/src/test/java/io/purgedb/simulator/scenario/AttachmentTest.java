@@ -14,6 +14,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.replication.chunk.ChunkClaim;
 import io.purgedb.replication.chunk.ChunkPermit;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
@@ -293,7 +294,7 @@ class AttachmentTest extends AttachmentTestBase {
                     Document.createAbsent(collidingKey),
                     Chunks.computeHash(collidingKey, bytes).id(),
                     bytes,
-                    ChunkPermit.UNTESTED));
+                    ChunkPermit.createUntested(new ChunkClaim())));
 
     // No id with such a key is known, so the purge goes to the copy by key.
     SimulatedCopy copy = Scenario.getCopy(second);
@@ -326,7 +327,7 @@ class AttachmentTest extends AttachmentTestBase {
                         Document.createAbsent(key),
                         chunkId,
                         bytes,
-                        ChunkPermit.UNTESTED)));
+                        ChunkPermit.createUntested(new ChunkClaim()))));
   }
 
   private void sendRandomRequests(CompletableFuture<Void> completion) {

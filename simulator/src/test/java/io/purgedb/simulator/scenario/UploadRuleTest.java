@@ -3,11 +3,17 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.RuleId;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -75,6 +81,77 @@ class UploadRuleTest {
 
     fixture.scheduler.await(write);
     assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
+  }
+
+  @SeededTest
+  void chunkThatACopyFetchesDuringTheAuditIsNotStored(long seed) {
+    startCluster(seed);
+    SimulatedNode proposer = fixture.getNode(2);
+    fixture.network.block(proposer.id, orders.excludedNode.id);
+    Attachment stored = storeChunks(new DeferredChunks(null));
+    assertThat(fixture.findNodesWithMarker(MARKER)).containsExactly(0, 1);
+    fixture.network.heal();
+    fixture.network.holdMessagesContaining(MARKER);
+    CompletableFuture<?> write =
+        proposer.call(
+            () -> proposer.getDocuments().edit(fixture.getDatabase(), createEdit(stored)));
+    fixture.scheduler.runUntil(fixture.network::hasHeldMessages);
+
+    String orderId = orders.saveOrder(LENGTH_SELECTOR);
+    fixture.runForSeconds(3);
+    fixture.network.holdMessagesUnless((_, _, _) -> true);
+    fixture.network.releaseHeldMessages();
+    orders.waitUntilErased(orderId);
+
+    assertRefusedWithoutChunk(write);
+  }
+
+  @SeededTest
+  void writeThatLosesToAConcurrentEditLeavesNoChunk(long seed) {
+    startCluster(seed);
+    CompletableFuture<?> write = startWriteAndPauseAtFirstChunk();
+
+    fixture.saveDocument("visit", "{}");
+    orders.excludedNode.getProcess().resume();
+    fixture.scheduler.runUntil(write::isDone);
+    fixture.runForSeconds(10);
+
+    assertThat(write.exceptionNow()).hasMessageContaining("conflict");
+    assertThat(fixture.findNodesWithMarker(MARKER)).isEmpty();
+  }
+
+  @SeededTest
+  void failedUploadLeavesTheChunksOfItsRetry(long seed) {
+    startCluster(seed);
+    DeferredChunks abandoned = new DeferredChunks(null);
+    storeChunks(abandoned);
+    Attachment stored = storeChunks(new DeferredChunks(null));
+
+    orders.excludedNode.call(
+        () -> abandoned.releaseOnFailure(CompletableFuture.failedFuture(new IOException("reset"))));
+    fixture.runForSeconds(10);
+    fixture.saveEdit(0, createEdit(stored));
+
+    assertThat(fixture.findNodesWithMarker(MARKER)).containsExactly(0, 1, 2);
+  }
+
+  private Attachment storeChunks(DeferredChunks deferred) {
+    Document owner = fixture.readDocument("visit");
+    AttachmentService attachments = orders.excludedNode.getAttachments();
+    AttachmentUpload upload =
+        attachments.startUpload(
+            fixture.getDatabase(), owner, deferred, Attachment.decodeAll(CONTENT).getFirst());
+    for (int offset = 0; offset < SCAN.length; offset += attachments.getChunkSizeBytes()) {
+      byte[] chunk =
+          Arrays.copyOfRange(
+              SCAN, offset, Math.min(SCAN.length, offset + attachments.getChunkSizeBytes()));
+      fixture.callNode(orders.excludedNode.id, () -> upload.appendChunk(chunk));
+    }
+    return fixture.callNode(orders.excludedNode.id, upload::finishUpload);
+  }
+
+  private static Edit createEdit(Attachment stored) {
+    return new Edit.Update("visit".getBytes(UTF_8), null, CONTENT.withAttachments(List.of(stored)));
   }
 
   private CompletableFuture<?> startWriteAndPauseAtFirstChunk() {
