@@ -110,6 +110,15 @@ defineTest('reducers follow updates, deletions and purges', [
   }
 });
 
+defineTest('a value that _sum cannot add fails only its group', [
+  { _id: 'a', ward: 1, dose: 2 }, { _id: 'b', ward: 1, dose: 3 }, { _id: 'c', ward: 2 }, { _id: 'd', ward: 2, dose: 5 }, { _id: 'e', ward: 3, dose: 'x' },
+  { _id: '_design/app', views: { sum: { map: 'function (doc) { emit(doc.ward, doc.dose); }', reduce: '_sum' } } },
+], async ({ compareAnswers }) => {
+  for (const query of ['', 'group=true', 'key=1', 'key=2']) {
+    await compareAnswers('GET', `/_design/app/_view/sum?${query}`, undefined, (json) => json.rows.map(({ key, value }) => [key, value.error ?? value]));
+  }
+}, '?q=1');
+
 const MAP_FUNCTIONS = {
   modern: 'function (doc) { for (const tag of doc.tags) { const upper = `${tag}`.toUpperCase(); emit(upper, Math.max(...doc.tags.map((each) => each.length))); } }',
   statements: '// A comment.\nfunction double(value) { return 2 * value; }\nfunction (doc) { for (i = 0; i < 2; i++) emit(doc._id, double(i)); };',

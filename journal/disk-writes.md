@@ -45,7 +45,7 @@ The cost: a start zeroes the retired range, up to about seven segments for each 
 ## Index files
 
 A new segment is written over the largest replaced file with at most 1.5 times its documents, and only the rest is zeroed. An
-erasure pass zeroes all spare files. They may double the disk use of an index, and `index_bytes` omits them.
+erasure pass zeroes all spare files. They may double the disk use of an index.
 
 ## Result
 

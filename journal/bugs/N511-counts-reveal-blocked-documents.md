@@ -14,6 +14,8 @@ and `execution_stats` its indexed values. A view's `script_error` named its id. 
 | Counting only loaded matches, and omitting what the index alone computes | Chosen |
 
 **Fix.** A shard returns a placeholder for a blocked match, and the coordinator continues after it until it has 101 readable matches or the page.
-Scores use no document frequency, so rare words lose their higher weight while the hold lasts. The rounded average length still includes blocked documents.
+Scores use no document frequency, so rare words lose their higher weight while the hold lasts. The average length is a constant, and `total_rows` of `_all_docs` is `null`.
 
-**Tests.** In `LegalHoldApiTest`: `revealsNo…`, `namesNoBlockedDocumentInTheFailureOfAView` and `pagesThroughTheHitsThatFollowManyBlockedOnes`.
+**Remains.** `doc_count` includes blocked documents. It reveals only their number: a read of a blocked id gets 403 anyway. Replicators and clients need a number there, and an exact one needs the scan of the first option.
+
+**Tests.** In `LegalHoldApiTest`: `revealsNo…`, `namesNoBlockedDocumentInTheFailureOfAView` and `pagesThroughTheHitsThatFollowManyBlockedOnes`. `NoninterferenceTest` compares `total_rows` too.

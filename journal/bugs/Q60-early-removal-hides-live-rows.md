@@ -6,8 +6,10 @@
 
 **Cause.** The early removal took every changed document with covers, and left the live ones to a later batch. A query that an earlier batch had released could read the index in between.
 
-**Fix.** Only an index that is still being built, which no query has read, removes live documents early. A ready one removes only the documents that it no longer includes, as any batch may.
+**Fix.** From such a removal until the next complete batch, the feeder refuses a query that has not started its read (`IndexFeeder.canStartRead`). Another copy answers it.
 
-**Cost.** In a ready index that lags, the rows of a purged conflict, or of an id that was created again, wait for the scan, and can outlast `erasure_deadline`.
+**Failed attempt.** The first fix let a ready index keep its live documents. The rows of a purged conflict, or of an id that was created again, then outlasted `erasure_deadline`.
 
-**Test.** `BuildErasureTest.laggingIndexKeepsLiveDocumentsWithAnEarlierPurge`.
+**Cost.** A query that waits in a queue of the lagging copy gets 503 from it, as every later one does.
+
+**Test.** `BuildErasureTest.queuedQueryOfALaggingViewOmitsNoLiveDocument`. It replaces `laggingIndexKeepsLiveDocumentsWithAnEarlierPurge`, which asserted the first fix's internal count instead of what queries return.

@@ -392,11 +392,15 @@ public final class IndexManager {
     return runScan(copy, indexId, scan::scanOrdinals, IntArrayList::toIntArray);
   }
 
-  public CompletableFuture<ViewPage> scanView(ShardStore copy, ViewRequest request) {
+  /** See {@link ViewScanner#scanView}. */
+  public CompletableFuture<ViewPage> scanView(
+      ShardStore copy,
+      ViewRequest request,
+      Function<String, CompletableFuture<Boolean>> isUnreadable) {
     FedCopy fed = findCopy(copy, request.indexId());
     return fed == null
         ? refuseMissingIndex(copy, request.indexId())
-        : viewScanner.scanView(fed, request);
+        : viewScanner.scanView(fed, request, isUnreadable);
   }
 
   private <P, T> CompletableFuture<T> runScan(
@@ -416,7 +420,7 @@ public final class IndexManager {
 
   private <P> CompletableFuture<P> startScan(
       FedCopy fed, Function<SegmentIndex, CompletableFuture<P>> scan) {
-    if (!fed.feeder().checkIntegrity()) {
+    if (!fed.feeder().canStartRead()) {
       throw fed.feeder().createRefusal();
     }
     return scan.apply(fed.index().segments);
@@ -529,7 +533,7 @@ public final class IndexManager {
         fed.feeder().getPosition().purgeSequence(),
         locations.getCount(),
         parts.segments.size(),
-        parts.getDiskSizeBytes() / copyCount,
+        fed.index().segments.getDiskSizeBytes() / copyCount,
         parts.getHeapSizeBytes() / copyCount + locations.getHeapSizeBytes());
   }
 

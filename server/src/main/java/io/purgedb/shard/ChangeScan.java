@@ -216,7 +216,12 @@ final class ChangeScan {
   /** The count of a partition must not depend on the other partitions of the shard. */
   private long countPendingRows(long cursor, int minShardCount) {
     if (partition != null) {
-      return partition.streamMembers().filter(ordinal -> isAfterCursor(ordinal, cursor)).count();
+      // An unfinished scan may have stopped before a member among the untested documents.
+      boolean hasCandidate =
+          partition.streamCandidates().anyMatch(ordinal -> isAfterCursor(ordinal, cursor));
+      return Math.max(
+          partition.streamMembers().filter(ordinal -> isAfterCursor(ordinal, cursor)).count(),
+          hasCandidate ? minShardCount : 0);
     }
     long changeCount = copy.estimateChangeCount(isDescending ? 0 : cursor);
     // After a sweep, any change must count, because 0 means that the reader is at the head.

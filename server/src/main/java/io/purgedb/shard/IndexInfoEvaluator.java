@@ -33,6 +33,11 @@ public final class IndexInfoEvaluator implements ShardEvaluator<Long, IndexInfo>
   }
 
   @Override
+  public boolean requiresSavedState(Long indexId) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<IndexInfo> evaluate(Evaluation evaluation, Long indexId) {
     return evaluation
         .<IndexInfo>mapCopies(

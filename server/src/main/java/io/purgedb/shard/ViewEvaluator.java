@@ -1,19 +1,24 @@
 package io.purgedb.shard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.buffer.ByteBuf;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.view.ViewPage;
 import io.purgedb.index.view.ViewRange;
 import io.purgedb.index.view.ViewRequest;
 import io.purgedb.index.view.ViewRow;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.Partition;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Returns the first rows or groups of a view, without loading a document. */
+/** Returns the first rows or groups of a view. */
 public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage> {
   public static final ShardMethod<ViewRequest, ViewPage> METHOD =
       ShardMethod.create(
@@ -23,6 +28,8 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
 
   private static final int MAY_BLOCK_READS = 1;
   private static final int DEFERS_LARGE_VALUES = 2;
+  private static final int ACCEPTS_SUM_ERRORS = 4;
+  private static final int HAS_RESUMED_ROWS = 8;
 
   private final IndexManager indexes;
 
@@ -41,8 +48,29 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
     return evaluation
         .<Void>mapCopies(
             copy ->
-                indexes.scanView(copy, request).thenAccept(page -> addPage(pages, page, request)))
+                indexes
+                    .scanView(
+                        copy,
+                        request,
+                        id ->
+                            request.mayBlockReads()
+                                ? isUnreadable(evaluation, copy, id)
+                                : completedFuture(false))
+                    .thenAccept(page -> addPage(pages, page, request)))
         .thenApply(_ -> ViewPage.mergePages(pages, request.isDescending()));
+  }
+
+  /** The loader removes the leaves of a document whose reads a legal hold blocks. */
+  private static CompletableFuture<Boolean> isUnreadable(
+      Evaluation evaluation, ShardStore copy, String id) {
+    DocumentKey key = evaluation.getDatabase().computeKey(id.getBytes(UTF_8));
+    return evaluation
+        .getLoader()
+        .mapPrefix(
+            List.of(new DocumentLoader.Target(copy, key)),
+            null,
+            document -> document.leaves().isEmpty())
+        .thenApply(List::getFirst);
   }
 
   /** Merges after each large value, so that they do not add up. */
@@ -72,7 +100,12 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
     buffer.writeInt(request.maxRowCount()).writeInt(request.maxBytes());
     buffer.writeByte(
         (request.mayBlockReads() ? MAY_BLOCK_READS : 0)
-            | (request.defersLargeValues() ? DEFERS_LARGE_VALUES : 0));
+            | (request.defersLargeValues() ? DEFERS_LARGE_VALUES : 0)
+            | (request.acceptsSumErrors() ? ACCEPTS_SUM_ERRORS : 0)
+            | (request.resumedRowCount() > 0 ? HAS_RESUMED_ROWS : 0));
+    if (request.resumedRowCount() > 0) {
+      Encoding.writeVarLong(buffer, request.resumedRowCount());
+    }
   }
 
   private static ViewRequest readRequest(ByteBuf buffer) {
@@ -86,7 +119,9 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
         buffer.readInt(),
         buffer.readInt(),
         (buffer.getByte(buffer.readerIndex()) & MAY_BLOCK_READS) != 0,
-        (buffer.readByte() & DEFERS_LARGE_VALUES) != 0);
+        (buffer.getByte(buffer.readerIndex()) & DEFERS_LARGE_VALUES) != 0,
+        (buffer.getByte(buffer.readerIndex()) & ACCEPTS_SUM_ERRORS) != 0,
+        (buffer.readByte() & HAS_RESUMED_ROWS) != 0 ? Encoding.readVarInt(buffer) : 0);
   }
 
   private static void writePage(ByteBuf buffer, ViewPage page) {

@@ -1,39 +1,91 @@
 package io.purgedb.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.view.ViewDefinition;
+import io.purgedb.index.view.ViewPage;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
 import io.purgedb.script.Script;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BuildErasureTest {
   private static final long INDEX_ID = 9;
   private static final String MARKER = "7351982467";
+  private static final String COUNT_FUNCTION =
+      "function (keys, values, rereduce) { return rereduce ? sum(values) : values.length; }";
 
   @Test
-  void laggingIndexKeepsLiveDocumentsWithAnEarlierPurge() {
+  void queuedQueryOfALaggingViewOmitsNoLiveDocument() {
     IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(40, 0, 1000));
-    List<String> ids = IntStream.range(0, 1500).mapToObj(index -> "visit" + index).toList();
+    fixture.setDefinitions(List.of(createView(COUNT_FUNCTION)));
+    List<String> ids = IntStream.range(0, 600).mapToObj(index -> "visit" + index).toList();
     ids.forEach(fixture::purge);
     ids.forEach(id -> fixture.write(id, "first"));
     fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
-    fixture.process.setOffloadInterceptor(
-        (_, task) -> fixture.scheduler.schedule(Duration.ofMillis(100).toNanos(), task));
-    fixture.storeDisk.setCacheMissRate(0);
+    delayOffloadedTasks(fixture);
 
+    // The view is current now, but these queries read it one after the other.
+    List<CompletableFuture<ViewPage>> queries =
+        Stream.generate(() -> startCount(fixture)).limit(400).toList();
     ids.forEach(id -> fixture.write(id, "second"));
+    fixture.scheduler.runUntil(() -> queries.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(queries)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .allMatch(query -> DatabaseException.hasStatus(query.exceptionNow(), 503));
+    assertThat(queries)
+        .filteredOn(query -> !query.isCompletedExceptionally())
+        .extracting(query -> query.resultNow().totalRowCount())
+        .containsOnly((long) ids.size());
+    fixture.scheduler.runUntil(() -> fixture.getStatus(INDEX_ID).pendingChangeCount() == 0);
+    assertThat(fixture.await(startCount(fixture)).totalRowCount()).isEqualTo(ids.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingViewErasesThePurgedRowsOfALiveDocumentByTheDeadline(boolean purgesConflict) {
+    IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(40, 0, 1000));
+    fixture.setDefinitions(List.of(createView("_count")));
+    byte[] id = "patient".getBytes(UTF_8);
+    Revision purged = Revision.parse("1-" + "f".repeat(32));
+    Edit survivor =
+        new Edit.Replicate(
+            id, List.of(Revision.parse("1-" + "a".repeat(32))), IndexFixture.createContent("{}"));
+    fixture.edit(
+        "patient",
+        new Edit.Replicate(
+            id, List.of(purged), IndexFixture.createContent("{\"text\":" + MARKER + "}")));
+    List<String> ids = IntStream.range(0, 1500).mapToObj(index -> "visit" + index).toList();
+    ids.forEach(other -> fixture.write(other, "first"));
+    fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
+    assertThat(fixture.indexDisk.findFilesContaining(MARKER)).isNotEmpty();
+    delayOffloadedTasks(fixture);
+
+    ids.forEach(other -> fixture.write(other, "second"));
+    if (purgesConflict) {
+      fixture.edit("patient", survivor);
+      fixture.edit("patient", new Edit.Purge(id, List.of(purged)));
+    } else {
+      fixture.purge("patient");
+      fixture.write("patient", "new");
+    }
+    assertThat(fixture.load("patient").leaves()).hasSize(1);
     fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
 
-    IndexStatus status = fixture.getStatus(IndexFixture.TEXT_INDEX);
-    assertThat(status.pendingChangeCount()).isPositive();
-    // The running batch may have removed the former states of its own documents.
-    assertThat(status.documentCount())
-        .isGreaterThanOrEqualTo(ids.size() - fixture.config.maxBatchDocumentCount());
+    assertThat(fixture.getStatus(INDEX_ID).pendingChangeCount()).isPositive();
+    assertThat(fixture.indexDisk.findFilesContaining(MARKER)).isEmpty();
   }
 
   @Test
@@ -46,13 +98,7 @@ class BuildErasureTest {
     }
     fixture.waitUntilIdle();
     fixture.process.setMaxOffloadDelay(Duration.ofMillis(200));
-    ViewDefinition view =
-        new ViewDefinition(
-            "function (doc) { emit(1, doc.text); }", Script.NO_MODULES, "_count", true, false);
-    fixture.setDefinitions(
-        List.of(
-            new IndexDefinition(
-                INDEX_ID, "_design/a", "a", IndexDefinition.Type.VIEW, view.formatFields())));
+    fixture.setDefinitions(List.of(createView("_count")));
     fixture.scheduler.runUntil(() -> fixture.indexDisk.containsText(MARKER));
 
     fixture.purge("patient");
@@ -60,5 +106,23 @@ class BuildErasureTest {
 
     assertThat(fixture.getStatus(INDEX_ID).state()).isEqualTo(IndexStatus.State.BUILDING);
     assertThat(fixture.indexDisk.findFilesContaining(MARKER)).isEmpty();
+  }
+
+  private static IndexDefinition createView(String reduce) {
+    ViewDefinition view =
+        new ViewDefinition(
+            "function (doc) { emit(1, doc.text); }", Script.NO_MODULES, reduce, true, false);
+    return new IndexDefinition(
+        INDEX_ID, "_design/a", "a", IndexDefinition.Type.VIEW, view.formatFields());
+  }
+
+  private static void delayOffloadedTasks(IndexFixture fixture) {
+    fixture.process.setOffloadInterceptor(
+        (_, task) -> fixture.scheduler.schedule(Duration.ofMillis(100).toNanos(), task));
+    fixture.storeDisk.setCacheMissRate(0);
+  }
+
+  private static CompletableFuture<ViewPage> startCount(IndexFixture fixture) {
+    return fixture.startViewScan(INDEX_ID, 0);
   }
 }

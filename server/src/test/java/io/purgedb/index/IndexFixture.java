@@ -12,6 +12,9 @@ import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.search.SortOrder;
 import io.purgedb.index.search.TextSearch;
 import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.index.view.ViewPage;
+import io.purgedb.index.view.ViewRange;
+import io.purgedb.index.view.ViewRequest;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -210,6 +213,23 @@ final class IndexFixture {
               }
               return results.getFirst();
             });
+  }
+
+  CompletableFuture<ViewPage> startViewScan(long indexId, int groupLevel) {
+    ViewRequest request =
+        new ViewRequest(
+            indexId,
+            null,
+            List.of(ViewRange.ALL),
+            false,
+            groupLevel,
+            10_000,
+            1 << 20,
+            false,
+            false,
+            false,
+            0);
+    return manager.scanView(copy, request, _ -> CompletableFuture.completedFuture(false));
   }
 
   CompletableFuture<Void> compactIndexes() {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.segment.IndexAudit;
 import io.purgedb.index.view.ViewDefinition;
-import io.purgedb.index.view.ViewRange;
 import io.purgedb.index.view.ViewRequest;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -212,18 +211,7 @@ class ViewIndexTest {
   }
 
   private List<String> scanView(int groupLevel) {
-    ViewRequest request =
-        new ViewRequest(
-            INDEX_ID,
-            null,
-            List.of(ViewRange.ALL),
-            false,
-            groupLevel,
-            10_000,
-            1 << 20,
-            false,
-            false);
-    return fixture.await(fixture.manager.scanView(fixture.copy, request)).rows().stream()
+    return fixture.await(fixture.startViewScan(INDEX_ID, groupLevel)).rows().stream()
         .map(
             row ->
                 String.join(

@@ -6,6 +6,7 @@ import io.purgedb.node.RandomQueries.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,7 +40,9 @@ final class NoninterferenceTest extends SingleNodeTestBase {
     for (String fields : List.of("'code'", "'code','age'", "'_id','age'", "'tags.[]'")) {
       sendJson("POST", "/_index", "{'index':{'fields':[" + fields + "]}}", 200);
     }
-    writeDocuments(IntStream.range(0, 30).mapToObj(index -> "c1:r" + index).toList(), false);
+    writeDocuments(
+        IntStream.range(0, 30).mapToObj(index -> "c1:r" + index).toList(),
+        id -> generator.createDocument(id, false));
   }
 
   @Test
@@ -51,7 +54,7 @@ final class NoninterferenceTest extends SingleNodeTestBase {
             .toList();
     List<Query> queries = generator.createQueries(PARTITION_PATH, hiddenIds, QUERY_COUNT);
 
-    assertUnchangedResponses(reader, queries, hiddenIds, SHARD_MEMBERS);
+    assertUnchangedResponses(reader, queries, hiddenIds, 8, SHARD_MEMBERS);
   }
 
   @Test
@@ -65,12 +68,17 @@ final class NoninterferenceTest extends SingleNodeTestBase {
       queries.addAll(generator.createQueries(prefix, hiddenIds, QUERY_COUNT / 2));
     }
 
-    // The manual lets the document count include them, and `pending` tell whether a change follows.
-    assertUnchangedResponses(member, queries, hiddenIds, SHARD_MEMBERS + "|total_rows|pending");
+    // The manual lets `pending` tell whether a change follows.
+    assertUnchangedResponses(member, queries, hiddenIds, 1, SHARD_MEMBERS + "|pending");
   }
 
+  /** The map functions exceed a limit on the first {@code failureCount} of {@code hiddenIds}. */
   private void assertUnchangedResponses(
-      Map<String, String> user, List<Query> queries, List<String> hiddenIds, String ignoredNames)
+      Map<String, String> user,
+      List<Query> queries,
+      List<String> hiddenIds,
+      int failureCount,
+      String ignoredNames)
       throws Exception {
     Pattern ignored = Pattern.compile("\"(" + ignoredNames + ")\":(\"[^\"]*\"|\\d+)");
     List<String> expected = new ArrayList<>();
@@ -81,7 +89,10 @@ final class NoninterferenceTest extends SingleNodeTestBase {
         .filteredOn(each -> each.contains("c1:r"))
         .hasSizeGreaterThan(queries.size() / 3);
 
-    writeDocuments(hiddenIds, true);
+    writeDocuments(hiddenIds.subList(0, failureCount), generator::createUnmappableDocument);
+    writeDocuments(
+        hiddenIds.subList(failureCount, hiddenIds.size()),
+        id -> generator.createDocument(id, true));
 
     for (int index = 0; index < queries.size(); index++) {
       assertThat(sendQuery(user, queries.get(index), ignored))
@@ -101,11 +112,9 @@ final class NoninterferenceTest extends SingleNodeTestBase {
     return reply.getStatus() + ignored.matcher(reply.response().body().strip()).replaceAll("");
   }
 
-  private void writeDocuments(List<String> ids, boolean isHidden) throws Exception {
-    String documents =
-        ids.stream()
-            .map(id -> generator.createDocument(id, isHidden))
-            .collect(Collectors.joining(","));
+  private void writeDocuments(List<String> ids, UnaryOperator<String> createDocument)
+      throws Exception {
+    String documents = ids.stream().map(createDocument).collect(Collectors.joining(","));
     assertThat(
             sendJson("POST", "/_bulk_docs", "{'docs':[" + documents + "]}", 201)
                 .findValues("error"))

@@ -15,7 +15,7 @@ final class RandomQueries {
       """
       {'views':{
          'codes':{'map':'function (doc) { emit(doc.code, doc.age); }','reduce':'_stats'},
-         'links':{'map':'function (doc) { emit(doc.code, {_id: doc.link}); }'}},
+         'links':{'map':'function (doc) { do emit(doc.code, {_id: doc.link}); while (doc.extraRowCount--); }'}},
        'filters':{'young':'function (doc) { return doc.age < 40; }'},
        'nouveau':{'text':{'fields':['note'],'value_fields':{'code':'string','age':'double'}}}}""";
 
@@ -43,6 +43,11 @@ final class RandomQueries {
             createCode(),
             note,
             selectAny("c1:r1", "c1:r1h", "c2:r1"));
+  }
+
+  /** Returns a hidden document with more rows in the view {@code links} than its limit. */
+  String createUnmappableDocument(String id) {
+    return "{'extraRowCount':10000," + createDocument(id, true).substring(1);
   }
 
   /** The queries also name {@code unreadableIds}. */

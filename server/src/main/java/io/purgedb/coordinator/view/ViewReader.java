@@ -18,6 +18,7 @@ import io.purgedb.index.view.ViewPage;
 import io.purgedb.index.view.ViewRange;
 import io.purgedb.index.view.ViewRequest;
 import io.purgedb.index.view.ViewRow;
+import io.purgedb.index.view.ViewTerms;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.FeatureLevels;
@@ -77,6 +78,9 @@ public final class ViewReader {
   private final LongFunction<CompletableFuture<Void>> reserveMemory;
   private boolean mayBlockReads;
 
+  /** As of the start of the current page. */
+  private boolean hasLevel6;
+
   /** Follows the number of rows whose documents fit in a page, because the others are discarded. */
   private int maxPageSize = MAX_PAGE_SIZE;
 
@@ -84,6 +88,14 @@ public final class ViewReader {
 
   /** The position of the last scanned row, if it is in the range at {@link #nextRangeIndex}. */
   private byte @Nullable [] lastPosition;
+
+  /**
+   * The rows with the key and the id of that row, and the number of them that were scanned. An
+   * update of their document can change their positions, but not this number.
+   */
+  private @Nullable ViewRange lastEqualRange;
+
+  private int lastEqualCount;
 
   private long remainingSkipCount;
   private long remainingRowCount;
@@ -187,7 +199,10 @@ public final class ViewReader {
                 .subList(
                     nextRangeIndex,
                     Math.min(options.ranges().size(), nextRangeIndex + MAX_RANGE_COUNT)));
-    if (lastPosition != null) {
+    hasLevel6 = metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
+    if (lastEqualRange != null && hasLevel6) {
+      ranges.set(0, ranges.getFirst().resumeAt(lastEqualRange, options.isDescending()));
+    } else if (lastPosition != null) {
       ranges.set(0, ranges.getFirst().resumeAfter(lastPosition, options.isDescending()));
     }
     return scanShards(
@@ -209,7 +224,9 @@ public final class ViewReader {
             Math.min(shardLimit, maxShardLimit),
             MAX_SCANNED_BYTES / shards.cardinality(),
             mayBlockReads,
-            metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6));
+            /* defersLargeValues= */ hasLevel6,
+            /* acceptsSumErrors= */ hasLevel6,
+            hasLevel6 ? lastEqualCount : 0);
     return runRequest(request)
         .thenCompose(
             page -> {
@@ -304,7 +321,7 @@ public final class ViewReader {
                 advancePastPage(page, rangeCount);
                 maxPageSize = Math.min(MAX_PAGE_SIZE, 2 * maxPageSize);
               } else {
-                advancePastRow(selected.get(consumedCount - 1));
+                advancePastRow(page, selected.get(consumedCount - 1));
                 maxPageSize = consumedCount;
               }
             });
@@ -320,14 +337,36 @@ public final class ViewReader {
     if (page.isComplete()) {
       nextRangeIndex += rangeCount;
       lastPosition = null;
+      lastEqualRange = null;
+      lastEqualCount = 0;
     } else {
-      advancePastRow(page.rows().getLast());
+      advancePastRow(page, page.rows().getLast());
     }
   }
 
-  private void advancePastRow(ViewRow row) {
+  private void advancePastRow(ViewPage page, ViewRow row) {
+    if (!isReduced) {
+      ViewRange equalRange = ViewTerms.createEqualRange(row);
+      boolean isContinued =
+          row.rangeIndex() == 0
+              && lastEqualRange != null
+              && lastEqualRange.startsWith(equalRange, false);
+      lastEqualCount = (isContinued ? lastEqualCount : 0) + countEqualRows(page, row, equalRange);
+      lastEqualRange = equalRange;
+    }
     nextRangeIndex += row.rangeIndex();
     lastPosition = row.position();
+  }
+
+  /** Returns the number of rows of {@code page} in {@code equalRange}, through {@code last}. */
+  private static int countEqualRows(ViewPage page, ViewRow last, ViewRange equalRange) {
+    return (int)
+        page.rows().subList(0, page.rows().lastIndexOf(last) + 1).reversed().stream()
+            .takeWhile(
+                row ->
+                    row.rangeIndex() == last.rangeIndex()
+                        && equalRange.startsWith(ViewTerms.createEqualRange(row), false))
+            .count();
   }
 
   /**

@@ -27,6 +27,29 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code _all_docs}, {@code _design_docs} and {@code _local_docs}. */
 final class AllDocsHandler implements ListingHandler {
+  /** Writes the members before the rows. */
+  private record Header(boolean mayCountBlockedDocuments, byte @Nullable [] changeToken) {
+    /** A negative {@code offset} is unknown. */
+    void writeTo(JsonWriter writer, long documentCount, long offset) {
+      writeCount(
+          writer.beginObject().writeName("total_rows"),
+          mayCountBlockedDocuments ? -1 : documentCount);
+      writeCount(writer.writeName("offset"), offset);
+      if (changeToken != null) {
+        writer.writeName("update_seq").writeSafeString(changeToken);
+      }
+      writer.writeName("rows").beginArray();
+    }
+
+    private static void writeCount(JsonWriter writer, long count) {
+      if (count < 0) {
+        writer.writeNull();
+      } else {
+        writer.writeNumber(count);
+      }
+    }
+  }
+
   private final QueryService queries;
   private final AttachmentService attachments;
   private final IdScope scope;
@@ -68,6 +91,9 @@ final class AllDocsHandler implements ListingHandler {
     long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
     IdRange range = parseRange(parameters);
     List<byte[]> keys = KeyList.findKeys(parameters);
+    Header header =
+        new Header(
+            scope == IdScope.ALL && database.getHolds().mayBlockReadsIn(partition), changeToken);
     if (keys == null) {
       IdRange restricted =
           partition == null
@@ -77,9 +103,7 @@ final class AllDocsHandler implements ListingHandler {
           queries.openRange(database, restricted, skipCount, limit, renderer.isIncluded());
       return renderer.createResponse(
           new RangeRenderer(
-              partition == null ? reader : reader.restrictToShardOf(partition),
-              renderer,
-              changeToken));
+              partition == null ? reader : reader.restrictToShardOf(partition), renderer, header));
     }
     if (range.startId() != null || range.endId() != null) {
       throw createParseError("`keys` is incompatible with `key`, `start_key` and `end_key`");
@@ -97,7 +121,7 @@ final class AllDocsHandler implements ListingHandler {
     return documentCount.thenCompose(
         count ->
             renderer.createResponse(
-                new KeysRenderer(fetcher, partition, renderer, changeToken, selectedKeys, count)));
+                new KeysRenderer(fetcher, partition, renderer, header, selectedKeys, count)));
   }
 
   private static IdRange parseRange(Parameters parameters) {
@@ -130,21 +154,6 @@ final class AllDocsHandler implements ListingHandler {
     return new DatabaseException(400, "query_parse_error", reason);
   }
 
-  /** A negative {@code offset} is unknown. */
-  private static void writeHeader(
-      JsonWriter writer, long documentCount, long offset, byte @Nullable [] changeToken) {
-    writer.beginObject().writeName("total_rows").writeNumber(documentCount).writeName("offset");
-    if (offset < 0) {
-      writer.writeNull();
-    } else {
-      writer.writeNumber(offset);
-    }
-    if (changeToken != null) {
-      writer.writeName("update_seq").writeSafeString(changeToken);
-    }
-    writer.writeName("rows").beginArray();
-  }
-
   private static void writeRow(JsonWriter writer, Document document, RowDocuments renderer) {
     Leaf winner = Objects.requireNonNull(document.getWinner());
     writer.beginObject().writeName("id").writeString(document.id());
@@ -174,13 +183,13 @@ final class AllDocsHandler implements ListingHandler {
   private static final class RangeRenderer implements RowStream.BatchRenderer {
     private final RangeReader reader;
     private final RowDocuments renderer;
-    private final byte @Nullable [] changeToken;
+    private final Header header;
     private boolean hasHeader;
 
-    RangeRenderer(RangeReader reader, RowDocuments renderer, byte @Nullable [] changeToken) {
+    RangeRenderer(RangeReader reader, RowDocuments renderer, Header header) {
       this.reader = reader;
       this.renderer = renderer;
-      this.changeToken = changeToken;
+      this.header = header;
     }
 
     @Override
@@ -191,7 +200,7 @@ final class AllDocsHandler implements ListingHandler {
               documents -> {
                 if (!hasHeader) {
                   hasHeader = true;
-                  writeHeader(writer, reader.getDocumentCount(), reader.getOffset(), changeToken);
+                  header.writeTo(writer, reader.getDocumentCount(), reader.getOffset());
                 }
                 documents.forEach(document -> writeRow(writer, document, renderer));
                 return writeTrailer(writer, reader.isFinished());
@@ -203,7 +212,7 @@ final class AllDocsHandler implements ListingHandler {
     private final DocumentFetcher fetcher;
     private final @Nullable Partition partition;
     private final RowDocuments renderer;
-    private final byte @Nullable [] changeToken;
+    private final Header header;
     private final List<byte[]> keys;
     private final long documentCount;
     private int rowCount;
@@ -212,13 +221,13 @@ final class AllDocsHandler implements ListingHandler {
         DocumentFetcher fetcher,
         @Nullable Partition partition,
         RowDocuments renderer,
-        byte @Nullable [] changeToken,
+        Header header,
         List<byte[]> keys,
         long documentCount) {
       this.fetcher = fetcher;
       this.partition = partition;
       this.renderer = renderer;
-      this.changeToken = changeToken;
+      this.header = header;
       this.keys = keys;
       this.documentCount = documentCount;
     }
@@ -230,7 +239,7 @@ final class AllDocsHandler implements ListingHandler {
           .thenApply(
               documents -> {
                 if (rowCount == 0) {
-                  writeHeader(writer, documentCount, -1, changeToken);
+                  header.writeTo(writer, documentCount, -1);
                 }
                 documents.forEach(document -> writeKeyRow(writer, keys.get(rowCount++), document));
                 return writeTrailer(writer, rowCount == keys.size());

@@ -77,6 +77,9 @@ public final class IndexFeeder {
   /** A call of {@link #removePurgedAhead} that waits for the running batch. */
   private @Nullable CompletableFuture<Void> earlyRemoval;
 
+  /** Is set from an early removal of a live document until the next complete batch. */
+  private boolean lacksLiveDocuments;
+
   /** That of the last durable commit. */
   private @Nullable Origin committedOrigin;
 
@@ -179,7 +182,8 @@ public final class IndexFeeder {
   }
 
   private CompletableFuture<Void> removePurgedAfter(long sequence) {
-    PurgeScan scan = PurgeScan.scanChanges(copy, consumer, sequence, state != State.READY);
+    PurgeScan scan = PurgeScan.scanChanges(copy, consumer, sequence);
+    lacksLiveDocuments |= scan.includesLive();
     return consumer
         .applyBatch(new Batch(scan.ordinals(), IntList.of(), LongList.of(), List.of(), 0, position))
         .thenCompose(
@@ -394,6 +398,7 @@ public final class IndexFeeder {
               position = appliedPosition;
               if (reader.isComplete() && position.equals(batch.position()) && checkValidity()) {
                 state = State.READY;
+                lacksLiveDocuments = false;
                 completeSequence = position.updateSequence();
                 waiters.completeThrough(completeSequence);
               }
@@ -414,6 +419,14 @@ public final class IndexFeeder {
       invalidationListener.accept("the copy lost records");
     }
     return !isClosed;
+  }
+
+  /**
+   * Returns whether a query that {@link #awaitCurrent} has released may start its read now. An
+   * early removal may have followed that release.
+   */
+  public boolean canStartRead() {
+    return checkIntegrity() && !lacksLiveDocuments;
   }
 
   /** Rebuilds a corrupt index, logs other I/O errors, and stops the node on a defect. */
@@ -467,6 +480,9 @@ public final class IndexFeeder {
   }
 
   public DatabaseException createRefusal() {
+    if (!isClosed && state == State.READY) {
+      return createUnavailable("is too far behind");
+    }
     return createUnavailable(
         isClosed
             ? "was dropped or is being rebuilt"

@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -45,6 +46,9 @@ public final class ManagedIndex {
    */
   private static final long MIN_EARLY_PURGE_COUNT = 1 << 19;
 
+  /** The least time between the start of an erasure pass and that of an unscheduled one. */
+  private static final long EXTRA_PASS_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   public final long databaseId;
   public final long indexId;
   public final Analyzer analyzer;
@@ -64,6 +68,7 @@ public final class ManagedIndex {
   private long changedAtNanos;
   private long nextCommitNanos;
   private long nextErasureNanos;
+  private long lastErasureStartNanos;
 
   /** The purge sequence of each copy at the start of the last complete pass, if that is known. */
   private Map<IndexMember, Long> erasedPurgeSequences = Map.of();
@@ -90,6 +95,7 @@ public final class ManagedIndex {
     auditReader = new AuditReader(resources, this);
     erasedAtNanos = resources.loop.getNanos();
     changedAtNanos = resources.loop.getNanos();
+    lastErasureStartNanos = resources.loop.getNanos();
     // The age of the purges in existing files is unknown, so the first erasure is early.
     nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);
     nextCommitNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
@@ -170,21 +176,43 @@ public final class ManagedIndex {
     IndexConfig config = resources.config;
     if (nowNanos - nextErasureNanos >= 0 || (lastErasure.isDone() && retainsTooManyKeys())) {
       scheduleRegularErasure();
-      // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
-      lastErasure = erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure()));
       handleOutcome(
-          lastErasure.whenComplete(
-              (_, failure) -> {
-                if (failure != null
-                    && DatabaseException.unwrap(failure) instanceof IOException cause) {
-                  handleErasureFailure(cause, nowNanos);
-                }
-              }));
+          startBackgroundErasure(nowNanos)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null
+                        && DatabaseException.unwrap(failure) instanceof IOException cause) {
+                      handleErasureFailure(cause, nowNanos);
+                    }
+                  }));
+    } else if (needsExtraPass(nowNanos)
+        && resources.tryReserveExtraPass(segments.parts.getDiskSizeBytes())) {
+      // The scheduled pass meets the deadline, so a failure of this one starts no rebuild.
+      handleOutcome(startBackgroundErasure(nowNanos));
     }
     if ((nowNanos - nextCommitNanos >= 0 || segments.awaitsSpareFile()) && commitLock.isIdle()) {
       nextCommitNanos = nowNanos + config.commitIntervalNanos();
       handleOutcome(commitIfChanged());
     }
+  }
+
+  private CompletableFuture<Void> startBackgroundErasure(long nowNanos) {
+    lastErasureStartNanos = nowNanos;
+    // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
+    lastErasure = erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure()));
+    return lastErasure;
+  }
+
+  /** Returns whether the files may hold purged content that should not wait for the schedule. */
+  private boolean needsExtraPass(long nowNanos) {
+    return analyzer.dependsOnContent()
+        && lastErasure.isDone()
+        && nowNanos - lastErasureStartNanos >= EXTRA_PASS_INTERVAL_NANOS
+        && copies.stream()
+            .anyMatch(
+                copy ->
+                    copy.member.copy.getPurgeLog().getSequence()
+                        > erasedPurgeSequences.getOrDefault(copy.member, 0L));
   }
 
   /**

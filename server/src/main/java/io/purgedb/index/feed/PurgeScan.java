@@ -6,16 +6,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The documents among a range of a copy's changes whose indexed state may have been purged. */
-record PurgeScan(IntList ordinals, long lastSequence, boolean isComplete) {
+/**
+ * The documents among a range of a copy's changes whose indexed state may have been purged.
+ *
+ * @param includesLive whether the index must add one of them again
+ */
+record PurgeScan(IntList ordinals, boolean includesLive, long lastSequence, boolean isComplete) {
   private static final int MAX_CHANGE_COUNT = 8192;
 
-  /**
-   * Only an index that no query can read yet may set {@code includesLive}: it then lacks those
-   * documents until its scan reaches them.
-   */
-  static PurgeScan scanChanges(
-      ShardStore copy, IndexConsumer consumer, long afterSequence, boolean includesLive) {
+  static PurgeScan scanChanges(ShardStore copy, IndexConsumer consumer, long afterSequence) {
     IntList ordinals = new IntArrayList();
     LongArrayList sequences = LongArrayList.of(afterSequence);
     boolean isComplete =
@@ -26,11 +25,14 @@ record PurgeScan(IntList ordinals, long lastSequence, boolean isComplete) {
                     && ordinals.add(ordinal)
                     && sequences.add(sequence));
     ordinals.removeIf(
-        (int ordinal) ->
-            !(includesLive
-                ? consumer.mayHoldPurgedState(ordinal, copy.getFlags(ordinal))
-                : consumer.classifyChange(ordinal, copy.getFlags(ordinal))
-                    == IndexConsumer.Action.REMOVE));
-    return new PurgeScan(ordinals, sequences.topLong(), isComplete);
+        (int ordinal) -> !consumer.mayHoldPurgedState(ordinal, copy.getFlags(ordinal)));
+    boolean includesLive =
+        ordinals
+            .intStream()
+            .anyMatch(
+                ordinal ->
+                    consumer.classifyChange(ordinal, copy.getFlags(ordinal))
+                        == IndexConsumer.Action.REINDEX);
+    return new PurgeScan(ordinals, includesLive, sequences.topLong(), isComplete);
   }
 }

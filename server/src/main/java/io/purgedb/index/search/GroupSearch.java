@@ -59,6 +59,7 @@ public final class GroupSearch {
 
   private CompletableFuture<Void> addResult(List<SearchResult> results) {
     removeInvalidCopies();
+    copies.removeIf(copy -> !copy.feeder().canStartRead());
     if (copies.isEmpty() || resources.loop.getNanos() - deadlineNanos > 0) {
       return CompletableFuture.completedFuture(null);
     }

@@ -16,11 +16,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** What the indexes of one worker share: their environment, memory budget and task limits. */
 public final class IndexResources {
   private static final int MAX_QUEUED_QUERY_COUNT = 50_000;
+
+  private static final long EXTRA_PASS_BYTES_PER_SECOND = 1 << 20;
 
   public final EventLoop loop;
   final FileSystem fileSystem;
@@ -60,10 +63,14 @@ public final class IndexResources {
   /** The total size of the buffers that await their flush. */
   long frozenBufferBytes;
 
+  /** The time from which the worker's budget permits another erasure pass before its schedule. */
+  private long nextExtraPassNanos;
+
   public IndexResources(EventLoop loop, FileSystem fileSystem, IndexConfig config) {
     this.loop = loop;
     this.fileSystem = fileSystem;
     this.config = config;
+    this.nextExtraPassNanos = loop.getNanos();
     this.cachedReader = new CachedRegionReader(loop);
     this.fileCache =
         new ReopeningFileSystem(fileSystem, config.maxOpenFileCount(), new BadBlocks(() -> false));
@@ -156,6 +163,21 @@ public final class IndexResources {
       }
       largest.freezeBuffer();
     }
+  }
+
+  /**
+   * Returns whether an index of {@code sizeBytes} may start an unscheduled erasure pass, and then
+   * charges it to the budget. An index that would use the budget of a sixth of the deadline never
+   * may.
+   */
+  public boolean tryReserveExtraPass(long sizeBytes) {
+    long nowNanos = loop.getNanos();
+    long costNanos = TimeUnit.SECONDS.toNanos(1 + sizeBytes / EXTRA_PASS_BYTES_PER_SECOND);
+    if (nowNanos - nextExtraPassNanos < 0 || costNanos > config.erasureDeadlineNanos() / 6) {
+      return false;
+    }
+    nextExtraPassNanos = nowNanos + costNanos;
+    return true;
   }
 
   /** Returns a time between {@code minDelayNanos} and that plus {@code spreadNanos} from now. */

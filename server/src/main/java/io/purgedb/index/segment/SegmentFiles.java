@@ -175,6 +175,10 @@ final class SegmentFiles {
     return awaitAll(runningOverwrites);
   }
 
+  long getSpareBytes() {
+    return spareFiles.getSizeBytes();
+  }
+
   boolean hasReleasedFiles() {
     return !releasedPaths.isEmpty();
   }

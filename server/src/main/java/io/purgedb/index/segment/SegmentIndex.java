@@ -89,6 +89,11 @@ public final class SegmentIndex {
     return files.getPath();
   }
 
+  /** Returns the size of the segments and of the spare files. */
+  public long getDiskSizeBytes() {
+    return parts.getDiskSizeBytes() + files.getSpareBytes();
+  }
+
   /** Adds {@code copy}, whose shard has no open member. */
   public IndexMember addMember(ShardStore copy, boolean isFirstCopy) {
     IndexMember member = new IndexMember(this, analyzer, copy, isFirstCopy);

@@ -36,6 +36,10 @@ final class SpareFiles {
     }
   }
 
+  long getSizeBytes() {
+    return totalBytes;
+  }
+
   boolean isPending(Path path) {
     return pendingFiles.containsKey(path);
   }

@@ -27,16 +27,40 @@ public enum BuiltInReducer implements Reducer {
   /** Keeps the {@link #MAX_HASH_COUNT} smallest hashes of keys, and estimates from the largest. */
   APPROX_COUNT_DISTINCT;
 
+  private static final class InvalidSummandException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    InvalidSummandException() {
+      super(null, null, false, false);
+    }
+  }
+
   /** Gives a standard error of 2.2%. */
   private static final int MAX_HASH_COUNT = 2048;
 
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final List<String> STATISTICS = List.of("sum", "count", "min", "max", "sumsqr");
 
+  /**
+   * The partial result of a {@code _sum} that has a value which it cannot add. No sum is a string.
+   */
+  private static final JsonNode INVALID_SUM = NODES.stringNode("");
+
+  private static final String ERROR_NAME = "builtin_reduce_error";
+  private static final String SUM_ERROR_REASON =
+      "`_sum` needs numbers, arrays of numbers, or objects of these, and cannot add an object to a number or an array.";
+
   public static Optional<BuiltInReducer> findByName(String name) {
     return Arrays.stream(values())
         .filter(reducer -> name.equals("_" + reducer.name().toLowerCase(Locale.ROOT)))
         .findFirst();
+  }
+
+  /** Throws status 400 if {@code reduction} is the partial result of a failed {@code _sum}. */
+  static void requireValidSum(byte[] reduction) {
+    if (reduction[0] == '"') {
+      throw createError(SUM_ERROR_REASON);
+    }
   }
 
   @Override
@@ -47,6 +71,10 @@ public enum BuiltInReducer implements Reducer {
   @Override
   public byte[] finishReduction(byte[] reduction) {
     JsonNode value = JsonTrees.parse(reduction);
+    if (value.equals(INVALID_SUM)) {
+      return JsonTrees.serialize(
+          NODES.objectNode().put("error", ERROR_NAME).put("reason", SUM_ERROR_REASON));
+    }
     return JsonTrees.serialize(
         this == APPROX_COUNT_DISTINCT ? estimateKeyCount(value) : roundNumbers(value));
   }
@@ -57,7 +85,7 @@ public enum BuiltInReducer implements Reducer {
             input.rows().stream().map(this::reduceRow),
             input.reductions().stream().map(JsonTrees::parse));
     return switch (this) {
-      case COUNT, SUM -> reductions.reduce(BuiltInReducer::addValues).orElseThrow();
+      case COUNT, SUM -> computeSum(reductions);
       case STATS -> reductions.reduce(BuiltInReducer::mergeStatistics).orElseThrow();
       case APPROX_COUNT_DISTINCT -> {
         ArrayNode hashes = NODES.arrayNode();
@@ -76,7 +104,7 @@ public enum BuiltInReducer implements Reducer {
   private JsonNode reduceRow(ViewRow row) {
     return switch (this) {
       case COUNT -> NODES.numberNode(1);
-      case SUM -> checkSummand(JsonTrees.parse(row.value()));
+      case SUM -> JsonTrees.parse(row.value());
       case STATS -> {
         JsonNode value = JsonTrees.parse(row.value());
         yield value.isArray()
@@ -94,12 +122,23 @@ public enum BuiltInReducer implements Reducer {
     };
   }
 
+  private static JsonNode computeSum(Stream<JsonNode> values) {
+    try {
+      return values
+          .map(BuiltInReducer::checkSummand)
+          .reduce(BuiltInReducer::addValues)
+          .orElseThrow();
+    } catch (InvalidSummandException _) {
+      return INVALID_SUM;
+    }
+  }
+
   private static JsonNode checkSummand(JsonNode value) {
     if (value.isObject()) {
       value.forEach(BuiltInReducer::checkSummand);
     } else if (!value.isNumber()
         && !(value.isArray() && value.valueStream().allMatch(JsonNode::isNumber))) {
-      throw createError("`_sum` needs numbers, arrays of numbers, or objects of these.");
+      throw new InvalidSummandException();
     }
     return value;
   }
@@ -112,7 +151,7 @@ public enum BuiltInReducer implements Reducer {
       return NODES.numberNode(total.decimalValue().add(value.decimalValue()));
     }
     if (total.isObject() != value.isObject()) {
-      throw createError("`_sum` cannot add an object to a number or an array.");
+      throw new InvalidSummandException();
     }
     if (total instanceof ObjectNode members) {
       value.forEachEntry(
@@ -207,6 +246,6 @@ public enum BuiltInReducer implements Reducer {
   }
 
   private static DatabaseException createError(String reason) {
-    return new DatabaseException(400, "builtin_reduce_error", reason);
+    return new DatabaseException(400, ERROR_NAME, reason);
   }
 }

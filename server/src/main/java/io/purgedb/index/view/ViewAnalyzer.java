@@ -2,6 +2,9 @@ package io.purgedb.index.view;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.IdAnalyzer;
@@ -12,6 +15,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Partition;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptQueue;
 import io.purgedb.script.ScriptResult;
@@ -23,11 +27,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -35,20 +38,25 @@ import tools.jackson.core.JacksonException;
  * that fails the queries, so the index still advances, and delays no erasure.
  */
 public final class ViewAnalyzer implements Analyzer {
-  /** While this many documents fail, each of which may take seconds, no other is mapped. */
+  /**
+   * While this many documents of a partition, or of a global view, fail, no other of it is mapped.
+   * Each failure may take seconds.
+   */
   private static final int MAX_FAILURE_COUNT = 2;
 
   /** A batch ends with the document whose terms reach this total size. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** Counts the changes of the JavaScript runtime that give a map function other rows. */
-  private static final long RUNTIME_REVISION = 1;
+  private static final long RUNTIME_REVISION = 2;
 
   private final ViewDefinition definition;
   private final Script script;
   private final boolean isPartitioned;
   private final ScriptQueue scripts;
-  private final Set<DocumentKey> failedKeys = ConcurrentHashMap.newKeySet();
+
+  /** The {@link #getScope} of each document on which the function was aborted. */
+  private final Map<DocumentKey, String> failedScopesByKey = new ConcurrentHashMap<>();
 
   public ViewAnalyzer(
       ViewDefinition definition,
@@ -66,12 +74,12 @@ public final class ViewAnalyzer implements Analyzer {
   }
 
   void resetFailureCount() {
-    failedKeys.clear();
+    failedScopesByKey.clear();
   }
 
   @Override
   public void discardRemovedKeys(Predicate<DocumentKey> isRemoved) {
-    failedKeys.removeIf(isRemoved);
+    failedScopesByKey.keySet().removeIf(isRemoved);
   }
 
   /** Replaces the body of each winner by its terms, each after its length (4). */
@@ -82,27 +90,47 @@ public final class ViewAnalyzer implements Analyzer {
         : scripts.offloadTask(script, runner -> mapBatch(runner, documents));
   }
 
+  /** Ends with the first failure, which may have taken seconds. */
   private List<Document> mapBatch(ScriptRunner runner, List<Document> documents) {
-    documents.forEach(document -> failedKeys.remove(document.key()));
+    documents.forEach(document -> failedScopesByKey.remove(document.key()));
+    Map<String, Long> failureCounts =
+        failedScopesByKey.values().stream().collect(groupingBy(identity(), counting()));
+    Predicate<Document> isSkipped =
+        document -> failureCounts.getOrDefault(getScope(document), 0L) >= MAX_FAILURE_COUNT;
     List<byte[]> inputs =
-        documents.stream().filter(this::includesDocument).map(ViewAnalyzer::createInput).toList();
+        documents.stream()
+            .filter(this::includesDocument)
+            .filter(isSkipped.negate())
+            .map(ViewAnalyzer::createInput)
+            .toList();
     ArrayDeque<ScriptResult> results = new ArrayDeque<>();
     List<Document> mapped = new ArrayList<>(documents.size());
     int inputIndex = 0;
-    for (long sizeBytes = 0; sizeBytes < MAX_BATCH_BYTES && mapped.size() < documents.size(); ) {
-      Document document = documents.get(mapped.size());
+    long sizeBytes = 0;
+    for (Document document : documents) {
       List<byte[]> terms = List.of();
-      if (includesDocument(document)) {
-        if (results.isEmpty() && failedKeys.size() < MAX_FAILURE_COUNT) {
+      if (includesDocument(document) && isSkipped.test(document)) {
+        terms = List.of(ViewTerms.createSkippedTerm(document.id()));
+      } else if (includesDocument(document)) {
+        if (results.isEmpty()) {
           results.addAll(runner.callPrefix(script, inputs.subList(inputIndex, inputs.size())));
         }
         inputIndex++;
-        terms = createTerms(document, results.poll());
+        terms = createTerms(document, results.remove());
       }
       mapped.add(replaceBody(document, terms));
       sizeBytes += mapped.getLast().getContentSizeBytes();
+      if (sizeBytes >= MAX_BATCH_BYTES || failedScopesByKey.containsKey(document.key())) {
+        break;
+      }
     }
     return mapped;
+  }
+
+  /** Returns the partition of {@code document}, or the empty string in a global view. */
+  private String getScope(Document document) {
+    byte[] id = document.id();
+    return isPartitioned ? new String(id, 0, Partition.findNameLength(id) + 1, UTF_8) : "";
   }
 
   private boolean includesDocument(Document document) {
@@ -120,13 +148,10 @@ public final class ViewAnalyzer implements Analyzer {
         List.of(RevisionTrees.serializeLeaf(document, document.leaves().getFirst())));
   }
 
-  private List<byte[]> createTerms(Document document, @Nullable ScriptResult result) {
+  private List<byte[]> createTerms(Document document, ScriptResult result) {
     byte[] id = document.id();
-    if (result == null) {
-      return List.of(ViewTerms.createSkippedTerm(id));
-    }
     if (result.status() != ScriptResult.Status.RETURNED) {
-      failedKeys.add(document.key());
+      failedScopesByKey.put(document.key(), getScope(document));
       return List.of(ViewTerms.createFailureTerm(id, new String(result.output(), UTF_8)));
     }
     try {

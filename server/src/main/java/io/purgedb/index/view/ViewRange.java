@@ -23,6 +23,16 @@ public record ViewRange(byte[] lower, byte[] upper) {
         : new ViewRange(lower, Arrays.compareUnsigned(end, upper) < 0 ? end : upper);
   }
 
+  /** Returns whether a scan enters this range and {@code other} at the same position. */
+  public boolean startsWith(ViewRange other, boolean isDescending) {
+    return isDescending ? Arrays.equals(upper, other.upper) : Arrays.equals(lower, other.lower);
+  }
+
+  /** Returns the part that a scan visits from the start of {@code part}. */
+  public ViewRange resumeAt(ViewRange part, boolean isDescending) {
+    return isDescending ? new ViewRange(lower, part.upper) : new ViewRange(part.lower, upper);
+  }
+
   /** Returns the part that a scan visits after the row or group at {@code position}. */
   public ViewRange resumeAfter(byte[] position, boolean isDescending) {
     return isDescending

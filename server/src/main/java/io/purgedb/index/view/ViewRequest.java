@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param mayBlockReads whether a legal hold may block the reads of a document in the view
  * @param defersLargeValues whether a value above {@code maxBytes} is replaced by its size; see
  *     {@link ViewRow#deferValue}. It needs feature level 6
+ * @param acceptsSumErrors whether the caller can combine the error of a group's {@code _sum}. It
+ *     needs feature level 6
+ * @param resumedRowCount the rows to skip among those with the key and the id at which the first
+ *     range starts. A value above 0 needs feature level 6
  */
 public record ViewRequest(
     long indexId,
@@ -24,7 +28,9 @@ public record ViewRequest(
     int maxRowCount,
     int maxBytes,
     boolean mayBlockReads,
-    boolean defersLargeValues) {
+    boolean defersLargeValues,
+    boolean acceptsSumErrors,
+    int resumedRowCount) {
   public static final int NO_REDUCTION = -1;
 
   /** Returns the request for the value of {@code deferred}, which was the first row. */
@@ -41,6 +47,8 @@ public record ViewRequest(
         1,
         maxBytes,
         mayBlockReads,
-        /* defersLargeValues= */ false);
+        /* defersLargeValues= */ false,
+        acceptsSumErrors,
+        resumedRowCount);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.index.segment.RegionReader;
 import io.purgedb.index.view.ReductionPlan.Reduction;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
 import io.purgedb.script.ScriptResult;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class ViewScan {
   private final ViewRequest request;
   private final List<PartCursor> cursors;
+  private final @Nullable Reducer reducer;
 
   /** Is null if no reduction needs more than the number of its rows. */
   private final @Nullable ReductionPlan plan;
 
   private final List<ViewRow> rows = new ArrayList<>();
   private long sizeBytes;
+  private int remainingSkipCount;
 
   ViewScan(
       ViewRequest request, List<PartRows> parts, RegionReader regions, @Nullable Reducer reducer) {
     this.request = request;
+    this.reducer = reducer;
+    this.remainingSkipCount = request.resumedRowCount();
     this.cursors = parts.stream().map(part -> new PartCursor(part, regions, request)).toList();
     this.plan =
         reducer == null || reducer == BuiltInReducer.COUNT ? null : new ReductionPlan(reducer);
@@ -41,21 +47,23 @@ final class ViewScan {
   /**
    * Throws if the map function failed on a document of the request's partition, or skipped one
    * because of a failure. Returns nothing if it skipped one, although no failure remains.
+   *
+   * @param unreadableIds documents whose rows the caller omits, so that their failures do not count
    */
-  Optional<ViewPage> readPage() throws IOException {
+  Optional<ViewPage> readPage(Set<String> unreadableIds) throws IOException {
+    byte[] failure = findFailure(unreadableIds);
+    if (failure != null) {
+      throw new MapFailureException(ViewTerms.getFailedId(failure), createError(failure));
+    }
     Partition partition = request.partition();
-    byte[] failurePrefix = {ViewTerms.FAILURE_NAMESPACE};
-    byte[] failure = findLiveTerm(failurePrefix, term -> ViewTerms.isFailureIn(term, partition));
     byte[] skippedPrefix =
         ViewTerms.createSkippedTerm(partition == null ? new byte[0] : partition.getLowerBound());
-    if (failure == null && findLiveTerm(skippedPrefix, _ -> true) != null) {
-      failure = findLiveTerm(failurePrefix, _ -> true);
+    if (findLiveTerm(skippedPrefix, _ -> true) != null) {
+      failure = findFailure(Set.of());
       if (failure == null) {
         return Optional.empty();
       }
-    }
-    if (failure != null) {
-      throw ScriptResult.createError(ViewTerms.describeFailure(failure, request));
+      throw createError(failure);
     }
     long totalRowCount = 0;
     long offset = 0;
@@ -72,7 +80,25 @@ final class ViewScan {
     if (plan != null) {
       plan.computePending();
     }
+    if (reducer == BuiltInReducer.SUM && !request.acceptsSumErrors()) {
+      rows.forEach(row -> BuiltInReducer.requireValidSum(row.value()));
+    }
     return Optional.of(endAtLargeValue(new ViewPage(rows, isComplete, totalRowCount, offset)));
+  }
+
+  private byte @Nullable [] findFailure(Set<String> ignoredIds) throws IOException {
+    Partition partition = request.partition();
+    return findLiveTerm(
+        new byte[] {ViewTerms.FAILURE_NAMESPACE},
+        term -> {
+          String id = ViewTerms.getFailedId(term);
+          return !ignoredIds.contains(id)
+              && (partition == null || partition.containsId(id.getBytes(UTF_8)));
+        });
+  }
+
+  private DatabaseException createError(byte[] failureTerm) {
+    return ScriptResult.createError(ViewTerms.describeFailure(failureTerm, request));
   }
 
   /** A merge of such pages keeps the large value of only one row or group. */
@@ -115,7 +141,9 @@ final class ViewScan {
         }
         if (request.groupLevel() == ViewRequest.NO_REDUCTION) {
           PartCursor cursor = queue.remove();
-          addRow(getNextRow(cursor));
+          if (!trySkipRow(getNextRow(cursor))) {
+            addRow(getNextRow(cursor));
+          }
           cursor.skipRow();
           queueCursor(queue, cursor);
         } else {
@@ -124,6 +152,19 @@ final class ViewScan {
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code row} is one of the {@link ViewRequest#resumedRowCount}. */
+  private boolean trySkipRow(ViewRow row) {
+    boolean isSkipped =
+        remainingSkipCount > 0
+            && row.rangeIndex() == 0
+            && request
+                .ranges()
+                .getFirst()
+                .startsWith(ViewTerms.createEqualRange(row), request.isDescending());
+    remainingSkipCount = isSkipped ? remainingSkipCount - 1 : 0;
+    return isSkipped;
   }
 
   private void addGroup(PriorityQueue<PartCursor> queue) throws IOException {

@@ -12,13 +12,16 @@ import io.purgedb.script.Script;
 import io.purgedb.script.ScriptQueue;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -43,12 +46,46 @@ public final class ViewScanner {
     this.invalidationListener = invalidationListener;
   }
 
-  /** Brings the view up to the state of its copy, and scans it. */
-  public CompletableFuture<ViewPage> scanView(FedCopy fed, ViewRequest request) {
+  /**
+   * Brings the view up to the state of its copy, and scans it.
+   *
+   * @param isUnreadable tests whether the caller would omit the rows of a document id. A failure of
+   *     the map function on such a document does not fail the scan
+   */
+  public CompletableFuture<ViewPage> scanView(
+      FedCopy fed, ViewRequest request, Function<String, CompletableFuture<Boolean>> isUnreadable) {
+    return scanReadable(fed, request, isUnreadable, new HashSet<>());
+  }
+
+  private CompletableFuture<ViewPage> scanReadable(
+      FedCopy fed,
+      ViewRequest request,
+      Function<String, CompletableFuture<Boolean>> isUnreadable,
+      Set<String> unreadableIds) {
+    return scanCurrent(fed, request, unreadableIds)
+        .exceptionallyCompose(
+            cause ->
+                DatabaseException.unwrap(cause) instanceof MapFailureException failure
+                    ? isUnreadable
+                        .apply(failure.id)
+                        .thenComposeAsync(
+                            isOmitted -> {
+                              if (!isOmitted) {
+                                throw failure.error;
+                              }
+                              unreadableIds.add(failure.id);
+                              return scanReadable(fed, request, isUnreadable, unreadableIds);
+                            },
+                            resources.loop)
+                    : CompletableFuture.failedFuture(cause));
+  }
+
+  private CompletableFuture<ViewPage> scanCurrent(
+      FedCopy fed, ViewRequest request, Set<String> unreadableIds) {
     ViewAnalyzer analyzer = (ViewAnalyzer) fed.index().analyzer;
     return fed.feeder()
         .awaitCurrent(true)
-        .thenCompose(_ -> queueScan(fed, analyzer.getDefinition(), request))
+        .thenCompose(_ -> queueScan(fed, analyzer.getDefinition(), request, unreadableIds))
         .handle(
             (page, failure) -> {
               if (failure != null && !(DatabaseException.unwrap(failure) instanceof IOException)) {
@@ -68,23 +105,29 @@ public final class ViewScanner {
   }
 
   private CompletableFuture<Optional<ViewPage>> queueScan(
-      FedCopy fed, ViewDefinition definition, ViewRequest request) {
+      FedCopy fed, ViewDefinition definition, ViewRequest request, Set<String> unreadableIds) {
     if (request.groupLevel() == ViewRequest.NO_REDUCTION) {
-      return resources.submitQuery(() -> startScan(fed, request, null));
+      return resources.submitQuery(() -> startScan(fed, request, unreadableIds, null));
     }
     Script script = definition.findReduceScript(fed.index().databaseId);
     return script == null
         ? resources.submitLongQuery(
             () ->
                 startScan(
-                    fed, request, BuiltInReducer.findByName(definition.reduce()).orElseThrow()))
+                    fed,
+                    request,
+                    unreadableIds,
+                    BuiltInReducer.findByName(definition.reduce()).orElseThrow()))
         : scripts.submitTask(
-            script, () -> startScan(fed, request, new ScriptReducer(scripts.getRunner(), script)));
+            script,
+            () ->
+                startScan(
+                    fed, request, unreadableIds, new ScriptReducer(scripts.getRunner(), script)));
   }
 
   private CompletableFuture<Optional<ViewPage>> startScan(
-      FedCopy fed, ViewRequest request, @Nullable Reducer reducer) {
-    if (!fed.feeder().checkIntegrity()) {
+      FedCopy fed, ViewRequest request, Set<String> unreadableIds, @Nullable Reducer reducer) {
+    if (!fed.feeder().canStartRead()) {
       throw fed.feeder().createRefusal();
     }
     SegmentIndex index = fed.index().segments;
@@ -99,12 +142,14 @@ public final class ViewScanner {
         (reducer == null || reducer == BuiltInReducer.COUNT)
             && request.ranges().size() <= MAX_INLINE_RANGE_COUNT;
     return index.readParts(
-        isShort, regions -> readPage(new ViewScan(request, parts, regions, reducer)));
+        isShort,
+        regions -> readPage(new ViewScan(request, parts, regions, reducer), unreadableIds));
   }
 
-  private static Optional<ViewPage> readPage(ViewScan scan) throws IOException {
+  private static Optional<ViewPage> readPage(ViewScan scan, Set<String> unreadableIds)
+      throws IOException {
     try {
-      return scan.readPage();
+      return scan.readPage(unreadableIds);
     } catch (JacksonException _) {
       throw DatabaseException.createBadRequest(
           "A value of the view is nested too deeply for a reduction.");

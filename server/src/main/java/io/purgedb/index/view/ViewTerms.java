@@ -114,9 +114,8 @@ public final class ViewTerms {
     return prefixBytes(SKIPPED_NAMESPACE, id);
   }
 
-  /** Returns whether the document of a failure term is in {@code partition}, or that is null. */
-  static boolean isFailureIn(byte[] term, @Nullable Partition partition) {
-    return partition == null || partition.containsId(splitFailure(term)[1].getBytes(UTF_8));
+  static String getFailedId(byte[] failureTerm) {
+    return splitFailure(failureTerm)[1];
   }
 
   private static String[] splitFailure(byte[] term) {
@@ -126,9 +125,8 @@ public final class ViewTerms {
   /** Returns the reason in a failure term, with its id if {@code request} may read that. */
   static String describeFailure(byte[] term, ViewRequest request) {
     String[] parts = splitFailure(term);
-    boolean isReadable = !request.mayBlockReads() && isFailureIn(term, request.partition());
     return "The map function fails on "
-        + (isReadable ? "`" + parts[1] + "`" : "a document")
+        + (request.mayBlockReads() ? "a document" : "`" + parts[1] + "`")
         + ". "
         + parts[0];
   }
@@ -147,6 +145,12 @@ public final class ViewTerms {
         id,
         Arrays.copyOfRange(term, positionEnd + 1, keyEnd),
         Arrays.copyOfRange(term, keyEnd + 1, term.length));
+  }
+
+  /** Returns the range of the rows that have the key and the id of {@code row}. */
+  public static ViewRange createEqualRange(ViewRow row) {
+    return ViewRange.createForPrefix(
+        Arrays.copyOf(row.position(), row.position().length - Short.BYTES));
   }
 
   /** Returns the length of the sort key, with which the position of {@code row} starts. */

@@ -1,6 +1,8 @@
 package io.purgedb.script.process;
 
 import io.purgedb.runtime.linux.CoreDumps;
+import io.purgedb.runtime.linux.StackCanary;
+import io.purgedb.script.Script;
 import io.purgedb.script.ScriptResult;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -43,6 +45,9 @@ public final class ScriptHost {
       ScriptResult.createAborted(
           "The function needed over " + MAX_HEAP_MEBIBYTES + " MiB of memory.");
 
+  private static final ScriptResult STACK_FAILURE =
+      ScriptResult.createAborted("The function exhausted its stack.");
+
   private final DataInputStream requests =
       new DataInputStream(
           new BufferedInputStream(
@@ -51,6 +56,7 @@ public final class ScriptHost {
       new DataOutputStream(
           new BufferedOutputStream(
               new FileOutputStream(FileDescriptor.out), ScriptProtocol.BUFFER_BYTES));
+  private final StackCanary stackCanary = new StackCanary();
   private final ScriptEngine engine = new ScriptEngine();
   private final List<ScriptResult> results = new ArrayList<>();
 
@@ -94,6 +100,9 @@ public final class ScriptHost {
       for (byte[] input : batch.inputs()) {
         callPhase.incrementAndGet();
         ScriptResult result = function.apply(input);
+        if (stackCanary.pollOverflow() && isIndexFunction(batch.script())) {
+          result = STACK_FAILURE;
+        }
         finishCall(result);
         sizeBytes += result.output().length;
         if (result.status() == ScriptResult.Status.ABORTED
@@ -108,6 +117,15 @@ public final class ScriptHost {
     }
     ScriptProtocol.writeResults(responses, results);
     results.clear();
+  }
+
+  /**
+   * Every copy must get the same result from such a function. The depth that fits in the stack
+   * depends on the JIT compiler, so a call has no result after an overflow, even if it catches the
+   * error.
+   */
+  private static boolean isIndexFunction(Script script) {
+    return script.kind() == Script.Kind.MAP || script.kind() == Script.Kind.REDUCE;
   }
 
   private synchronized void finishCall(ScriptResult result) {

@@ -9,7 +9,6 @@
   const { keys: listKeys, defineProperty } = Object;
   const { deleteProperty, set: setProperty } = Reflect;
   const SystemFunction = Function;
-  const SystemRangeError = RangeError;
   const EMPTY_PATTERN = /(?:)/;
   const execRegExp = Function.prototype.call.bind(RegExp.prototype.exec);
   const global = globalThis;
@@ -102,11 +101,9 @@
   function callMap(map, document) {
     try {
       map(document);
-    } catch (thrown) {
-      // As in CouchDB, such a document has no rows. But the depth that fits in the stack depends on
-      // the JIT compiler, so another copy may have rows after an overflow.
-      return thrown instanceof SystemRangeError && thrown.message === 'Maximum call stack size exceeded'
-        ? { status: 'ABORTED', output: 'The function exhausted its stack.' } : '';
+    } catch {
+      // As in CouchDB, such a document has no rows. `ScriptHost` detects a stack overflow.
+      return '';
     }
     return rowCount <= MAX_ROW_COUNT
       ? rows : { status: 'ABORTED', output: `The function emitted over ${MAX_ROW_COUNT} rows.` };

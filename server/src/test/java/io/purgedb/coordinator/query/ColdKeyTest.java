@@ -89,6 +89,22 @@ class ColdKeyTest {
   }
 
   @Test
+  void exportsEveryCoverEvenIfOrdinalsAreReusedDuringTheScan() {
+    Set<DocumentKey> keys = new HashSet<>();
+    StateScan.Cursor cursor = readStates(StateScan.Cursor.START, keys);
+    List<String> unreadIds = purgedIds.stream().filter(id -> !keys.contains(toKey(id))).toList();
+    releaseKeys();
+    // These take the lowest ordinals, which the scan has passed.
+    cluster.write(unreadIds.subList(0, 300), "{}");
+    assertThat(getCopy(0).findOrdinal(toKey(unreadIds.getFirst())))
+        .isBetween(0, cursor.nextOrdinal() - 1);
+    while (!cursor.isFinished()) {
+      cursor = readStates(cursor, keys);
+    }
+    assertThat(keys).isEqualTo(Set.copyOf(purgedIds.stream().map(this::toKey).toList()));
+  }
+
+  @Test
   void incrementalScanOmitsTheColdEntryOfAnUnchangedDocument() {
     releaseKeys();
     cluster.write(purgedIds.getFirst(), "{}");

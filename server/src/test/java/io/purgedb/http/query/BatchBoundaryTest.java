@@ -11,10 +11,12 @@ import io.purgedb.rule.HoldScope;
 import io.purgedb.rule.LegalHold;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** A purge, an update and a blocking hold between two batches of a response. */
 class BatchBoundaryTest {
@@ -84,6 +86,55 @@ class BatchBoundaryTest {
         .doesNotContain("former", PURGED_ID, BLOCKED_ID)
         .contains(IDS.subList(0, 56))
         .contains(UPDATED_ID, "current");
+  }
+
+  /**
+   * Each document has {@code rowCount} large rows with one key, and the number of others changes.
+   */
+  @ParameterizedTest
+  @CsvSource({"false,1,0,1", "true,1,1,0", "false,4,3,1", "true,4,1,3"})
+  void unchangedRowsOccurOnceIfTheirDocumentChangesOtherRows(
+      boolean isDescending, int rowCount, int oldOtherCount, int newOtherCount) {
+    cluster.write(
+        "_design/rows",
+        """
+        {"views":{"v":{"map":"function (doc) { while (doc.otherCount--) emit(0); while (doc.rowCount--) emit(1, [doc.rowCount, doc.padding]); }"}}}""");
+    List<String> ids = IDS.subList(0, 100 / rowCount / 2);
+    String template = "{\"rowCount\":%d,\"otherCount\":%d,\"padding\":\"" + PADDING + "\"}";
+    cluster.write(ids, template.formatted(rowCount, oldOtherCount));
+
+    SimulatedClient.Reply reply =
+        client.sendPostWithPause(
+            "/patients/_partition/a/_design/rows/_view/v?key=1&descending=" + isDescending,
+            "{}",
+            () -> cluster.write(ids, template.formatted(rowCount, newOtherCount)));
+
+    List<String> expected =
+        ids.stream()
+            .flatMap(id -> IntStream.range(0, rowCount).mapToObj(row -> id + "/" + row))
+            .toList();
+    assertThat(reply.isChunked()).isTrue();
+    assertThat(reply.json().path("rows"))
+        .extracting(row -> row.path("id").asString() + "/" + row.at("/value/0"))
+        .isEqualTo(isDescending ? expected.reversed() : expected);
+  }
+
+  @Test
+  void pendingIsPositiveIfAPartitionsBatchEndsAtItsSizeLimit() {
+    cluster.write("_design/f", "{\"filters\":{\"typed\":\"function (doc) { return doc.type; }\"}}");
+    String since = client.sendGet("/patients/_partition/a").json().path("update_seq").asString();
+    cluster.write(IDS.subList(0, 7), "{}");
+    for (String id : IDS.subList(7, 10)) {
+      cluster.write(id, "{\"type\":1,\"padding\":\"" + "x".repeat(4_500_000) + "\"}");
+    }
+
+    JsonNode page =
+        client
+            .sendGet("/patients/_partition/a/_changes?filter=f/typed&limit=1&since=" + since)
+            .json();
+
+    assertThat(page.findValuesAsString("id")).containsExactly(IDS.get(7));
+    assertThat(page.path("pending").asInt()).isPositive();
   }
 
   @Test

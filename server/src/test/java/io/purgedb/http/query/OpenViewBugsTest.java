@@ -6,7 +6,6 @@ import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.testing.KnownBugs;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -15,31 +14,23 @@ class OpenViewBugsTest {
   private final QueryCluster cluster = new QueryCluster(1, 1);
 
   @Test
-  void expectedFailureUnchangedRowOccursOnceIfItsDocumentGainsAnEmission() {
+  void expectedFailureViewAnswersAlthoughADocumentExceedsALimit() {
     RouteTable routes = new RouteTable();
     new QueryRoutes(
             cluster.getQueries(0), cluster.createAttachmentService(0), cluster.createPipeline(0))
         .addTo(routes);
     cluster.write(
         "_design/app",
-        """
-        {"views":{"v":{"map":
-          "function (doc) { if (doc.hasSecondRow) emit(0); emit(doc._id, doc.padding); }"}}}""");
-    List<String> ids = QueryCluster.createIds("id", 60);
-    String template = "{\"hasSecondRow\":%b,\"padding\":\"" + "x".repeat(200_000) + "\"}";
-    cluster.write(ids, template.formatted(false));
+        "{\"views\":{\"v\":{\"map\":\"function (doc) { while (doc.count--) emit(doc._id); }\"}}}");
+    cluster.write("small", "{\"count\":1}");
+    cluster.write("large", "{\"count\":10001}");
 
-    List<String> rowIds =
+    SimulatedClient.Reply reply =
         new SimulatedClient(cluster.scheduler, routes, cluster::getDatabase)
-            .sendPostWithPause(
-                "/patients/_design/app/_view/v",
-                "{}",
-                () -> cluster.write(ids, template.formatted(true)))
-            .json()
-            .findValuesAsString("id");
+            .sendPost("/patients/_design/app/_view/v", "{\"key\":\"small\"}");
 
-    assertThat(rowIds).containsAll(ids);
-    KnownBugs.expectFailure("Q53", () -> assertThat(rowIds).doesNotHaveDuplicates());
+    assertThat(reply.json().path("error").asString("script_error")).isEqualTo("script_error");
+    KnownBugs.expectFailure("J24", () -> assertThat(reply.status()).isEqualTo(200));
   }
 
   @Test

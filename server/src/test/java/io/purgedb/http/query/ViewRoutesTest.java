@@ -134,6 +134,44 @@ class ViewRoutesTest {
         .isEqualTo(expectedSuffixes);
   }
 
+  @Test
+  void failuresThatStopTheMappingOfAPartitionStopNoOther() {
+    cluster.write(List.of("a:1", "a:2", "a:3"), "{\"count\":10001}");
+    String path = "/patients/_partition/%s/_design/local/_view/rows";
+    assertThat(client.sendGet(path.formatted("a")).status()).isEqualTo(500);
+
+    for (char name = 'b'; name <= 'm'; name++) {
+      cluster.write(name + ":1", "{\"count\":2}");
+      assertThat(listNumbers(client.sendGet(path.formatted(name)), "value")).containsExactly(2);
+    }
+  }
+
+  @Test
+  void valueThatCannotBeAddedFailsOnlyItsGroup() {
+    defineReducer("_sum");
+    cluster.write(List.of("a:1", "b:1", "c:1"), "{\"key\":1,\"value\":4}");
+    cluster.write(List.of("a:2", "b:2", "c:2"), "{\"key\":2,\"value\":4}");
+    cluster.write("d:2", "{\"key\":2}");
+    cluster.write(List.of("a:3", "b:3", "c:3"), "{\"key\":3,\"value\":{\"fee\":1}}");
+    cluster.write("d:3", "{\"key\":3,\"value\":{\"fee\":{\"net\":1}}}");
+    String path = "/patients/_design/sums/_view/rows";
+
+    assertThat(client.sendGet(path + "?group=true").json().findValues("value"))
+        .extracting(value -> value.path("error").asString(value.toString()))
+        .containsExactly("12", "builtin_reduce_error", "builtin_reduce_error");
+    assertThat(client.sendGet(path).json().at("/rows/0/value/error").asString())
+        .isEqualTo("builtin_reduce_error");
+  }
+
+  private void defineReducer(String reduce) {
+    cluster.write(
+        "_design/sums",
+        """
+        {"options":{"partitioned":false},
+         "views":{"rows":{"map":"function (doc) { emit(doc.key, doc.value); }","reduce":"%s"}}}"""
+            .formatted(reduce));
+  }
+
   private static List<Integer> listNumbers(SimulatedClient.Reply reply, String name) {
     return reply.json().path("rows").valueStream().map(row -> row.path(name).asInt()).toList();
   }

@@ -25,6 +25,9 @@ class ScriptProcessPoolTest {
       for (var index = 0; index <= 1e4; index++) emit() | rows
       emit('x'.repeat(2e6)) | bytes
       emit(1); (function recurse() { recurse(); })() | stack
+      var depth = 0; try { (function recurse() { depth++; recurse(); })(); } catch { emit(depth); } | stack
+      emit((function recurse(depth) { try { depth = recurse(depth + 1); } finally { return depth; } })(0)) | stack
+      var depth = 0; (async function recurse() { depth++; recurse(); })(); emit(depth) | stack
       """)
   void abortsOnlyTheCallThatExceedsALimit(String statement, String expectedReason) {
     Script script = createMap("if (doc.isHostile) { " + statement + " } emit(1)");

@@ -98,6 +98,15 @@ class UnsavedChangeTest {
   }
 
   @SeededTest
+  void deletionThatAnIndexCountOmittedSurvivesTheLossOfItsCopy(long seed) {
+    storeUnsavedDeletion(seed);
+    IndexDefinition index = database.indexes().getFirst();
+    assertThat(runQuery(queries -> queries.readIndexInfo(database, index)).documentCount())
+        .isZero();
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
   void deletionThatASearchOmittedSurvivesTheLossOfItsCopy(long seed) {
     storeUnsavedDeletion(seed);
     // A search prefers the first copy.

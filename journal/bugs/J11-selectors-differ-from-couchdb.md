@@ -1,0 +1,9 @@
+# J11: empty operands, and `1.0` in `$all`, differ from CouchDB
+
+**Found by** a comparison of generated selectors with CouchDB 3.3.1, run by a model.
+
+**Decision.** They stay, as the compatibility reference has listed them since 0.5.0.
+
+- CouchDB has no single answer to copy. In a second comparison, each of `{"$or":[]}`, `{"$and":[]}`, `{"$nor":[]}` and their negations matched no document in `_find`, but all 7 in `_changes`. A selector and its negation thus match the same documents.
+- Standing orders, legal holds and validations store selectors. Reading a nested `{}` as an equality would narrow a hold without its release, and a change for queries alone would make `_find` disagree with the order that it previews.
+- A JavaScript client cannot keep `1.0` apart from `1`, so with CouchDB's `$all` an edit of another member would change whether a document matches.
