@@ -146,8 +146,28 @@ final class DocumentValidator implements EditStage {
     return functions
         .loadScript(database, definition)
         .thenCompose(script -> scripts.callScript(script, arguments))
-        .thenApply(ScriptResult::requireOutput)
-        .thenApply(_ -> resolved);
+        .thenApply(
+            result -> {
+              if (!isCouchDbRoleRefusal(database, definition, result)) {
+                result.requireOutput();
+              }
+              return resolved;
+            });
+  }
+
+  /**
+   * A migration copies CouchDB's own validation of users, which does not know the role {@code
+   * _backup}. The built-in rules of {@code _users} decide on system roles instead.
+   */
+  private static boolean isCouchDbRoleRefusal(
+      DatabaseInfo database, IndexDefinition definition, ScriptResult result) {
+    return result.status() == ScriptResult.Status.THROWN
+        && database.name().equals(DatabaseInfo.USER_DATABASE_NAME)
+        && definition.designDocumentId().equals("_design/_auth")
+        && JsonTrees.parse(result.output())
+            .path("reason")
+            .stringValue("")
+            .startsWith("No system roles ");
   }
 
   private static byte[] serializeRevision(byte[] id, List<Revision> path, Content content) {

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 public record SplitSelector(@Nullable String hashedJson, @Nullable String plainJson) {
   static SplitSelector splitSelector(Selector selector, byte[] hashKey) {
     List<JsonNode> conjuncts = new ArrayList<>();
-    collectConjuncts(JsonTrees.parse(selector.getJson()), conjuncts);
+    collectConjuncts(JsonTrees.parse(selector.getJson()), false, conjuncts);
     ArrayNode hashed = JsonNodeFactory.instance.arrayNode();
     ArrayNode plain = JsonNodeFactory.instance.arrayNode();
     JsonHasher hasher = new JsonHasher(hashKey);
@@ -37,14 +37,19 @@ public record SplitSelector(@Nullable String hashedJson, @Nullable String plainJ
     return new SplitSelector(formatConjunction(hashed), formatConjunction(plain));
   }
 
-  private static void collectConjuncts(JsonNode selector, List<JsonNode> conjuncts) {
+  private static void collectConjuncts(
+      JsonNode selector, boolean isInField, List<JsonNode> conjuncts) {
+    if (isInField && (!selector.isObject() || selector.isEmpty())) {
+      conjuncts.add(JsonNodeFactory.instance.objectNode().set("$eq", selector));
+      return;
+    }
     selector.forEachEntry(
         (name, argument) -> {
           if (name.equals("$and") && !argument.isEmpty()) {
-            argument.forEach(operand -> collectConjuncts(operand, conjuncts));
+            argument.forEach(operand -> collectConjuncts(operand, isInField, conjuncts));
           } else if (!name.startsWith("$") && argument.isObject() && !argument.isEmpty()) {
             List<JsonNode> nested = new ArrayList<>();
-            collectConjuncts(argument, nested);
+            collectConjuncts(argument, true, nested);
             nested.forEach(
                 each -> conjuncts.add(JsonNodeFactory.instance.objectNode().set(name, each)));
           } else {

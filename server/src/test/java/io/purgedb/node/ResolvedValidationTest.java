@@ -26,6 +26,26 @@ final class ResolvedValidationTest extends SingleNodeTestBase {
               .encodeToString(AttachmentUpload.createMd5().digest(BYTES.getBytes(UTF_8)));
 
   @Test
+  void migratedUserValidationPermitsTheBackupRoleAndKeepsItsOtherRules() throws Exception {
+    databasePath = "/_users";
+    putDocument(
+        "/_design/_auth",
+        """
+        {'validate_doc_update':'function (doc) {
+          if (doc.isInvalid) throw {forbidden: `invalid`};
+          if (doc.roles.some((role) => role[0] === `_`)) throw {forbidden: `No system roles (starting with underscore) in users db.`};
+        }'}"""
+            .replace('\n', ' '));
+    String user =
+        "{'type':'user','name':'nightly','roles':['%s'],'password':'secret','isInvalid':%b}";
+    String path = "/org.couchdb.user:nightly";
+
+    sendJson("PUT", path, user.formatted("_backup", true), 403);
+    sendJson("PUT", path, user.formatted("_admin", false), 403);
+    sendJson("PUT", path, user.formatted("_backup", false), 201);
+  }
+
+  @Test
   void aNamedTombstoneIsTheOldDocument() throws Exception {
     putDocument("/a:1?new_edits=false&rev=" + REVISION, "{}");
     putDocument("/a:1?new_edits=false&rev=1-" + "b".repeat(32), "{}");

@@ -1,6 +1,7 @@
 package io.purgedb.script.process;
 
 import com.oracle.js.parser.TokenType;
+import com.oracle.js.parser.ir.BaseNode;
 import com.oracle.js.parser.ir.BinaryNode;
 import com.oracle.js.parser.ir.Expression;
 import com.oracle.js.parser.ir.ExpressionStatement;
@@ -22,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 record EntryDeclaration(VarNode declaration) {
   /**
-   * Returns null if the source has no declaration, if it ends with a constant, or if another one
-   * uses the last one without being used by it.
+   * Returns null if the source has no declaration, if it ends with a constant, if its last
+   * expression is a reference, or if a definition uses the last declaration without being used by
+   * it.
    *
    * @param statements those of the program, in source order
    */
@@ -35,16 +37,53 @@ record EntryDeclaration(VarNode declaration) {
             .toList();
     if (declarations.isEmpty()
         || (statements.getLast() instanceof ExpressionStatement last
-            && last.getExpression() instanceof LiteralNode)) {
+            && last.getExpression() instanceof LiteralNode)
+        || hasFinalReference(statements)) {
       return null;
     }
     EntryDeclaration entry = new EntryDeclaration(declarations.getLast());
     Set<String> usedNames = entry.collectUsedNames(statements);
     boolean isHelper =
-        declarations.stream()
-            .filter(other -> !usedNames.contains(other.getName().getName()))
+        statements.stream()
+            .filter(
+                other -> findDefinedName(other) instanceof String name && !usedNames.contains(name))
             .anyMatch(entry::isUsedBy);
     return isHelper ? null : entry;
+  }
+
+  /** A variable or member as a statement has no effect, so it can only name the function. */
+  private static boolean hasFinalReference(List<Statement> statements) {
+    for (Statement statement : statements.reversed()) {
+      if (statement instanceof ExpressionStatement last) {
+        return findRootName(last.getExpression()) != null;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the variable that {@code statement} declares, or that it assigns or assigns a member
+   * of. Returns null for any other statement, and for one that only defines an alias.
+   */
+  private static @Nullable String findDefinedName(Statement statement) {
+    return switch (statement) {
+      case VarNode node when !(node.getInit() instanceof IdentNode) -> node.getName().getName();
+      case ExpressionStatement node
+          when node.getExpression() instanceof BinaryNode assignment
+              && assignment.isAssignment()
+              && !(assignment.getRhs() instanceof IdentNode) ->
+          findRootName(assignment.getLhs());
+      default -> null;
+    };
+  }
+
+  /** Returns {@code a} for {@code a}, {@code a.b} and {@code a[b]}, and otherwise null. */
+  private static @Nullable String findRootName(Expression expression) {
+    return switch (expression) {
+      case IdentNode identifier -> identifier.getName();
+      case BaseNode member -> findRootName(member.getBase());
+      default -> null;
+    };
   }
 
   String getName() {
@@ -75,8 +114,12 @@ record EntryDeclaration(VarNode declaration) {
     for (int previousCount = 0; names.size() > previousCount; ) {
       previousCount = names.size();
       for (Statement statement : statements) {
-        if (statement instanceof VarNode node && names.contains(node.getName().getName())) {
-          names.addAll(collectFreeNames(node));
+        String name =
+            statement instanceof VarNode node
+                ? node.getName().getName()
+                : findDefinedName(statement);
+        if (names.contains(name)) {
+          names.addAll(collectFreeNames(statement));
         }
       }
     }

@@ -46,6 +46,17 @@ class FunctionSemanticsTest {
         "var a, b; a = 1, b = function () {}; function map(doc) { emit(doc.code); }",
         "(function () { return (doc) => emit(getCode(doc)); })(); HELPER",
         "function (doc) { emit(doc.code); } HELPER",
+        "var map = function (doc) { emit(getCode(doc)); }; map; HELPER",
+        "var map = function (doc) { emit(doc.code); }; map; HELPER",
+        "map = function (doc) { emit(getCode(doc)); }; HELPER",
+        "var api = {}; api.map = (doc) => emit(getCode(doc)); HELPER",
+        "var api = {map: (doc) => emit(getCode(doc))}; api.map; HELPER",
+        "var api = {map: (doc) => emit(doc.code)}; api['map']; HELPER",
+        "const map = (doc) => emit(getCode(doc)); map.bind(null); HELPER",
+        "const wrap = (read) => (doc) => emit(read(doc)); map = wrap(getCode); HELPER",
+        "var api = {}; api.map = map; function map(doc) { emit(doc.code); }",
+        "var api = {}; api.visit = (doc) => doc.parts?.forEach(map); function map(doc) { emit(doc.code); api.visit(doc); }",
+        "map.cache = {name: map.name}; function map(doc) { emit(doc.code); }",
         "(function () { return function (doc) { emit(doc.code); }; })()",
         "'use strict'; function map(doc) { try { undeclared = 1; } catch { emit(doc.code); } }",
         "/* 😀 */ class Row { #code = 7n; read() { return Number(this.#code); } }\r\n() => emit(new Row().read(), /;/.x ?? null)",
@@ -63,7 +74,15 @@ class FunctionSemanticsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"function map(doc) { emit(getCode(doc)); } HELPER", "HELPER 1", "", "() => {"})
+      strings = {
+        "function map(doc) { emit(getCode(doc)); } HELPER",
+        "var map = function (doc) { emit(getCode(doc)); }; HELPER",
+        "HELPER; const map = (doc) => emit(getCode(doc));",
+        "var api = {}; api.absent; HELPER",
+        "HELPER 1",
+        "",
+        "() => {"
+      })
   void callsNoHelperInPlaceOfAMissingFunction(String source) {
     ScriptResult result = callMap(source.replace("HELPER", HELPER));
 
