@@ -47,7 +47,7 @@ public final class ManagedIndex {
   private static final long MIN_EARLY_PURGE_COUNT = 1 << 19;
 
   /** The least time between the start of an erasure pass and that of an unscheduled one. */
-  private static final long EXTRA_PASS_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long MIN_EXTRA_PASS_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   public final long databaseId;
   public final long indexId;
@@ -207,7 +207,8 @@ public final class ManagedIndex {
   private boolean needsExtraPass(long nowNanos) {
     return analyzer.dependsOnContent()
         && lastErasure.isDone()
-        && nowNanos - lastErasureStartNanos >= EXTRA_PASS_INTERVAL_NANOS
+        && nowNanos - lastErasureStartNanos
+            >= Math.max(MIN_EXTRA_PASS_INTERVAL_NANOS, resources.config.erasureDeadlineNanos() / 60)
         && copies.stream()
             .anyMatch(
                 copy ->
