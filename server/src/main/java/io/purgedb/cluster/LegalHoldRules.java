@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The metadata of legal holds. Each is a property of its database, which is never replaced. */
+/**
+ * The metadata of legal holds. Each is a property of its database, of which only the count can
+ * change.
+ */
 public final class LegalHoldRules {
   /** With a hold's name: the database property that holds {@link LegalHold#formatJson}. */
   public static final String PROPERTY_PREFIX = "legal_hold/";
@@ -60,8 +63,14 @@ public final class LegalHoldRules {
       if (released != null && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
         UnblockedVersions.recordRelease(properties, released, state.version() + 1);
       }
-    } else if (!properties.computeIfAbsent(command.name(), _ -> value).equals(value)) {
-      throw createNameConflict();
+    } else {
+      String stored = properties.put(command.name(), value);
+      if (stored != null
+          && !stored.equals(value)
+          && !(state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+              && LegalHold.parseJson(value).hasLowerCountThan(LegalHold.parseJson(stored)))) {
+        throw createNameConflict();
+      }
     }
     Collection<String> holds = selectHolds(properties).values();
     if (holds.size() > MAX_HOLD_COUNT

@@ -139,6 +139,10 @@ public final class HoldSet {
     return holdsByName.get(name);
   }
 
+  public boolean containsHold(LegalHold hold) {
+    return hold.equals(findHold(hold.name()));
+  }
+
   public boolean coversDocument(Document document) {
     return !findHoldNames(document).isEmpty();
   }

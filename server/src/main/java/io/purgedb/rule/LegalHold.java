@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -14,7 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param createdAt ISO 8601
  * @param blocksReads whether queries omit those documents, and only administrators read them
- * @param matchedCount the documents in {@code scope} immediately before the hold was saved
+ * @param matchedCount the documents in {@code scope} both before and after the hold took effect
  */
 public record LegalHold(
     String name,
@@ -30,6 +31,17 @@ public record LegalHold(
 
   public static LegalHold parseJson(String json) {
     return JsonMapper.shared().readValue(json, LegalHold.class);
+  }
+
+  public LegalHold withMatchedCount(long count) {
+    return new LegalHold(name, reference, user, createdAt, blocksReads, count, scope);
+  }
+
+  /** Returns whether {@code other} is the same hold with a higher {@code matchedCount}. */
+  public boolean hasLowerCountThan(@Nullable LegalHold other) {
+    return other != null
+        && matchedCount < other.matchedCount
+        && equals(other.withMatchedCount(matchedCount));
   }
 
   public String formatJson() {

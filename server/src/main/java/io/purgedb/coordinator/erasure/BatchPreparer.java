@@ -34,6 +34,7 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
         .thenComposeAsync(
             entries ->
                 prepareRules(entries)
+                    .thenCompose(this::deferHeldTargets)
                     .thenCompose(
                         findings -> loop.offload(() -> proposeDecisions(entries, findings)))
                     .thenCompose(decisions -> saveLargeTargets(entries, decisions)),
@@ -104,6 +105,29 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
                           }
                         },
                         resources.loop()));
+  }
+
+  /**
+   * Defers the matches that were tested without a hold that is in effect now, or all matches if the
+   * holds cannot be read. A later hold finds the blocked rules in its {@link PreparedOrderBarrier}.
+   * Completes on the loop.
+   */
+  private CompletableFuture<Map<String, DatabaseScan.Findings>> deferHeldTargets(
+      Map<String, DatabaseScan.Findings> findingsByOrderId) {
+    return records
+        .queries()
+        .getMetadata()
+        .readFromQuorum(records.getCurrentDatabase())
+        .thenApply(state -> state.getCurrentState(records.database()).getHolds().getVersion())
+        .exceptionally(_ -> Long.MAX_VALUE)
+        .thenApplyAsync(
+            holdVersion -> {
+              for (DatabaseScan.Findings findings : findingsByOrderId.values()) {
+                findings.matches.replaceAll(match -> match.deferIfPossiblyHeld(holdVersion));
+              }
+              return findingsByOrderId;
+            },
+            resources.loop());
   }
 
   private List<Decision> proposeDecisions(

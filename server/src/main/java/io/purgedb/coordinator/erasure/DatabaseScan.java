@@ -114,7 +114,7 @@ final class DatabaseScan {
                 prepared.values().forEach(findings -> findings.addCount(result));
                 for (RulePreparer.Match match : result.matches()) {
                   Findings findings = Objects.requireNonNull(prepared.get(match.target().ruleId()));
-                  findings.matches.add(match.deferIfPossiblyHeld(findings.request.holdVersion()));
+                  findings.matches.add(match);
                 }
               }
               return finalFindings;

@@ -260,6 +260,11 @@ public final class ErasureService {
                     : failedFuture(failure));
   }
 
+  /** See {@link PreparedOrderBarrier}. */
+  CompletableFuture<Void> awaitPreparedOrders(DatabaseInfo database) {
+    return new PreparedOrderBarrier(scheduler.resources, openRecords(database)).awaitOrders();
+  }
+
   /** Purges the targets that saved orders retain only under released holds. */
   CompletableFuture<Void> purgeRetainedTargets(DatabaseInfo database) {
     OrderRecords records = openRecords(database);

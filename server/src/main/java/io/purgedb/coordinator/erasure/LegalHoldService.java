@@ -8,6 +8,7 @@ import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Partition;
 import io.purgedb.rule.HoldScope;
 import io.purgedb.rule.LegalHold;
@@ -47,9 +48,9 @@ public final class LegalHoldService {
   }
 
   /**
-   * Completes once the hold applies to every later request. Repeating it changes nothing. Fails
-   * with status 409 if the name has another hold, and with 400 if the selector would miss a
-   * document.
+   * Completes once the hold applies to every later request, and no earlier order can purge a
+   * document that it counts. Repeating it changes nothing. Fails with status 409 if the name has
+   * another hold, and with 400 if the selector would miss a document.
    */
   public CompletableFuture<PlacedHold> placeHold(DatabaseInfo database, HoldRequest request) {
     return erasures
@@ -64,7 +65,37 @@ public final class LegalHoldService {
                           return metadata
                               .readLatest()
                               .thenCompose(latest -> submitHold(latest, database, request, count));
-                        }));
+                        }))
+        .thenCompose(placed -> recountMatches(database, request, placed));
+  }
+
+  /**
+   * Lowers the count by what was purged or edited before the hold took effect. A document that has
+   * entered the scope since the first count may as well have followed the hold.
+   */
+  private CompletableFuture<PlacedHold> recountMatches(
+      DatabaseInfo database, HoldRequest request, PlacedHold placed) {
+    return erasures
+        .awaitPreparedOrders(database)
+        .thenCompose(
+            _ ->
+                erasures.previewOrder(
+                    metadata.getCurrent().getCurrentState(database), createCountScope(request)))
+        .thenCompose(
+            count -> {
+              if (count.matchedCount() >= placed.hold.matchedCount()) {
+                return CompletableFuture.completedFuture(placed);
+              }
+              LegalHold hold = placed.hold.withMatchedCount(count.matchedCount());
+              ClusterMetadata state = metadata.getCurrent();
+              CompletableFuture<?> update =
+                  state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+                          && hold.hasLowerCountThan(
+                              state.getCurrentState(database).getHolds().findHold(hold.name()))
+                      ? submitChange(database, hold.name(), hold.formatJson())
+                      : CompletableFuture.completedFuture(null);
+              return update.thenApply(_ -> new PlacedHold(hold, placed.unknownIds));
+            });
   }
 
   private CompletableFuture<PlacedHold> submitHold(

@@ -6,7 +6,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
 import io.purgedb.rule.HoldSet;
-import io.purgedb.rule.LegalHold;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +26,10 @@ record RetentionJob(
 
   record PurgeTargets(OrderRecord order) implements Effect {}
 
-  /** Waits until one of {@code names} no longer has the hold that it has in {@code holds}. */
+  /**
+   * Waits until one of {@code names} no longer has the hold that it has in {@code holds}, or until
+   * another hold is placed, which the receipt may have to name.
+   */
   record AwaitRelease(HoldSet holds, List<String> names) implements Effect {}
 
   record CloseRetention() implements Effect {}
@@ -37,7 +39,7 @@ record RetentionJob(
   /** {@code holds} are those from before the purges. */
   record Purged(OrderRecord order, HoldSet holds) implements Event {}
 
-  record HoldReleased() implements Event {}
+  record HoldsChanged() implements Event {}
 
   record Closed() implements Event {}
 
@@ -59,7 +61,7 @@ record RetentionJob(
               purged.order.retainsTargets()
                   ? new AwaitRelease(purged.holds, purged.order.getRetention().holdNames())
                   : new CloseRetention());
-      case HoldReleased _ -> step(order, null);
+      case HoldsChanged _ -> step(order, null);
       case Closed _ -> new Step<>(order, null);
     };
   }
@@ -122,12 +124,16 @@ record RetentionJob(
             .findDatabase(records.database().id())
             .map(DatabaseInfo::getHolds)
             .orElse(HoldSet.NONE);
-    for (String name : release.names) {
-      LegalHold hold = current.findHold(name);
-      if (hold == null || !hold.equals(release.holds.findHold(name))) {
-        event.complete(new HoldReleased());
-        return;
-      }
+    boolean hasRelease =
+        release.names.stream()
+            .map(current::findHold)
+            .anyMatch(hold -> hold == null || !release.holds.containsHold(hold));
+    boolean hasPlacement =
+        current.getVersion() != release.holds.getVersion()
+            && !current.listHolds().stream().allMatch(release.holds::containsHold);
+    if (hasRelease || hasPlacement) {
+      event.complete(new HoldsChanged());
+      return;
     }
     resources
         .loop()

@@ -109,15 +109,8 @@ public final class ShardRulePreparer implements RulePreparer {
               .handle((_, _) -> shard)
               .thenComposeAsync(
                   _ -> new Preparation(this, getDatabase()).prepareRules(rules), worker.loop())
-              .thenApply(_ -> deferHeldTargets(matches.createResult(ruleIds)));
+              .thenApply(_ -> matches.createResult(ruleIds));
       lastPreparation = result;
-      return result;
-    }
-
-    /** Lets a hold that was saved during the scan protect its documents too. */
-    private Result deferHeldTargets(Result result) {
-      long holdVersion = getDatabase().getHolds().getVersion();
-      result.matches().replaceAll(match -> match.deferIfPossiblyHeld(holdVersion));
       return result;
     }
 

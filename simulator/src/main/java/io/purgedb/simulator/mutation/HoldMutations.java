@@ -21,7 +21,10 @@ final class HoldMutations {
           new SourceMutation(
               "ORDER_IGNORES_HOLD_VERSION",
               "LegalHoldTest#orderDefersTheMatchesOfCopiesThatLackAHold",
-              new Patch("coordinator/erasure/DatabaseScan", "findings.request.holdVersion()", "0")),
+              new Patch(
+                  "coordinator/erasure/BatchPreparer",
+                  "match.deferIfPossiblyHeld(holdVersion)",
+                  "match")),
           new SourceMutation(
               "RULE_DROPS_DEFERRED_TARGET",
               "LegalHoldTest#restoreIntoANewClusterKeepsTheHoldsAndTheRetainedTargets",

@@ -134,6 +134,21 @@ class LegalHoldTest extends RestoreTestBase {
   }
 
   @SeededTest
+  void receiptNamesAHoldThatIsPlacedAfterItsOrder(long seed) {
+    startCluster(seed);
+    saveDocument("a", null, MATCH);
+    placeHold("first", "a");
+    String orderId = saveIdOrder("a");
+    fixture.waitForState(orderId, Receipt.State.HELD);
+
+    placeHold("second");
+
+    scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(fixture.waitForState(orderId, Receipt.State.HELD).legalHolds())
+        .containsExactly("first", "second");
+  }
+
+  @SeededTest
   void targetOfAReleasedOrderAcceptsNoWriteBeforeItsPurge(long seed) {
     startCluster(seed);
     Revision revision = saveDocument("a", null, MATCH);

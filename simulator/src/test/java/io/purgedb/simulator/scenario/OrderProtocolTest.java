@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.Receipt.State;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.OrderSteps.Step;
 import java.time.Duration;
 import java.util.List;
@@ -79,6 +81,36 @@ class OrderProtocolTest {
         .isEqualTo(receipt.purgedCount())
         .isZero();
     assertThat(writeDocument("later", SELECTOR)).isEqualTo(201);
+  }
+
+  @SeededTest
+  void holdCountsOnlyTheDocumentsThatAnOverlappingOrderRetains(long seed) {
+    for (Step step : List.of(Step.AFTER_SCAN, Step.AFTER_PREPARE, Step.BEFORE_APPLY)) {
+      startCluster(seed);
+      CompletableFuture<Void> resumption = fixture.steps.holdStep(ownerId, step);
+      String orderId = submitOrder(ownerId, createScope(SELECTOR), true);
+      waitUntilHeld(resumption);
+      fixture.scheduler.schedule(Duration.ofSeconds(2).toNanos(), () -> resumption.complete(null));
+      SimulatedNode node = fixture.getNode(otherId);
+      LegalHoldService.HoldRequest request =
+          new LegalHoldService.HoldRequest("case", "", "admin", seed % 2 == 0, ids, null, null);
+
+      LegalHoldService.PlacedHold placed =
+          fixture.callErasures(
+              otherId,
+              service ->
+                  new LegalHoldService(
+                          node.getWorkers().getFirst().getLoop(), node.metadata, service)
+                      .placeHold(fixture.getDatabase(), request));
+
+      fixture.scheduler.runUntil(() -> resumption.isDone());
+      fixture.runForSeconds(2);
+      assertThat(readReceipt(orderId).savedAt()).isNotNull();
+      assertThat(placed.hold().matchedCount())
+          .as("%s", step)
+          .isEqualTo(ids.size() - countPurged(ids));
+      assertThat(fixture.getDatabase().getHolds().findHold("case")).isEqualTo(placed.hold());
+    }
   }
 
   @SeededTest
