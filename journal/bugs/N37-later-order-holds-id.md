@@ -18,4 +18,9 @@ selector orders, because a digest cannot be compared with a range or a pattern. 
 
 **Cost** (reasoned, not measured). One listing for each group of finished orders, and one read for each later unfinished order. Under a stream of selector orders or repeated ids, `erased` takes about twice as long.
 
-**Tests.** `OrderEvidenceTest.orderWaitsForALaterOrderThatHoldsItsId`. `orderIsErasedUnderAStreamOfOrdersWithItsId` shows progress, and the remainder as an expected failure.
+**In 0.6.0.** Release 0.5.0 removed that barrier, although a `leaves_only` selector is still text, and the fix of [N402](N402-order-omits-a-purged-id-from-the-feed.md) added ids as text.
+From feature level 6, each such order has an entry under `erasure/plain/`. After a clean audit, an order lists the entries once, waits until those orders have purged their text, and audits their shards (`PlainRequestBarrier`).
+Each group of finished orders costs one listing, which needs a quorum of every shard. A `leaves_only` order that waits for a stopped node delays all receipts of its database, which owe `await_order`.
+The tests are `FeedIdRetentionTest` and `OrderEvidenceTest.orderWaitsForALeavesOnlyOrderWhoseSelectorNamesItsId`.
+
+**Tests of the first fix.** `OrderEvidenceTest.orderWaitsForALaterOrderThatHoldsItsId`. `orderIsErasedUnderAStreamOfOrdersWithItsId` shows progress, and the remainder as an expected failure.

@@ -17,6 +17,6 @@ The first version of that exemption ignored which revision the other purge cover
 which the feed skips. Two copies agreed that there was no leaf, so every saved revision has an earlier record.
 
 **In 0.6.0.** From feature level 6, the request stores the ids without a revision while the database has a consumer, so a resumed order delivers them. They stay in that request until the order is saved,
-even if another order erases them meanwhile. The check now requires every id of an order by ids, unless another order may have purged it: delivering that id would store it again.
+so [another order's receipt waits](N37-later-order-holds-id.md) for it. The check now requires every id of an order by ids, unless another order may have purged it: delivering that id would store it again.
 
 **Tests.** `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision`, `orderDeliversIdsThatWereAlreadyPurged` and `feedContinuesPastARepeatedOrderAndAReboot`.

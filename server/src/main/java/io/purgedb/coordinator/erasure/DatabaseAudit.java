@@ -10,6 +10,7 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +30,23 @@ import java.util.stream.Stream;
  * once their ages are similar, and the number of groups is logarithmic in the oldest age.
  */
 final class DatabaseAudit {
+  /** What the result of an {@link AuditedOrder} needs. */
+  private enum Goal {
+    /** Every copy is available. */
+    COPIES,
+    /** No file of either cluster holds what the order has purged. */
+    ERASURE,
+    /** No file of this cluster holds the text that other orders have purged. */
+    OTHER_REQUESTS
+  }
+
   private static final class AuditedOrder {
     final OrderRecord.Submission submission;
     final SavedOrder saved;
     final boolean needsMetadataAudit;
     final BitSet shards = new BitSet();
 
-    /** Whether {@code result} needs only every copy to be available, and no erasure. */
-    final boolean awaitsOnlyCopies;
-
+    final Goal goal;
     final CompletableFuture<List<UnerasedDisk>> result = new CompletableFuture<>();
 
     /** The latest obligations of the order's group. */
@@ -45,11 +54,11 @@ final class DatabaseAudit {
 
     int storedObligationsHash;
 
-    AuditedOrder(OrderRecord order, boolean awaitsOnlyCopies) {
+    AuditedOrder(OrderRecord order, Goal goal) {
       submission = order.submission();
       saved = new SavedOrder(order);
       needsMetadataAudit = order.needsMetadataAudit();
-      this.awaitsOnlyCopies = awaitsOnlyCopies;
+      this.goal = goal;
       submission.shards().forEach(shards::set);
     }
   }
@@ -75,7 +84,12 @@ final class DatabaseAudit {
   private final OrderRecords records;
   private final ClusterAudit audit;
   private final StandbyConfirmations standby;
+  private final PlainRequestBarrier plainRequests;
   private final long sessionId;
+
+  /** The obligations of the orders that wait for {@link #plainRequests}. */
+  private final Map<String, List<Obligation>> waitsByOrderId = new HashMap<>();
+
   private final SortedMap<String, AuditedOrder> ordersById = new TreeMap<>();
 
   /** The key is {@link OrderGroup#includesSuperseded}. */
@@ -90,9 +104,13 @@ final class DatabaseAudit {
   private boolean isRunning;
 
   DatabaseAudit(
-      EventLoop loop, OrderRecords records, ClusterAudit audit, StandbyConfirmations standby) {
+      OrderResources resources,
+      OrderRecords records,
+      ClusterAudit audit,
+      StandbyConfirmations standby) {
     this.standby = standby;
-    this.loop = loop;
+    loop = resources.loop();
+    plainRequests = new PlainRequestBarrier(resources, records);
     this.records = records;
     this.audit = audit;
     sessionId = loop.getRandom().nextLong();
@@ -103,23 +121,59 @@ final class DatabaseAudit {
    * the disks that no audit reaches. Fails with status 404 if the database is deleted or replaced.
    */
   CompletableFuture<List<UnerasedDisk>> awaitErasure(OrderRecord order) {
-    return addOrder(new AuditedOrder(order, false));
+    return addOrder(new AuditedOrder(order, Goal.ERASURE))
+        .thenCompose(disks -> auditOtherRequests(order, disks));
+  }
+
+  /**
+   * Erases the text of the orders that are stored now. A later order is a new write of that text,
+   * and a stream of them would delay the receipt without limit.
+   */
+  private CompletableFuture<List<UnerasedDisk>> auditOtherRequests(
+      OrderRecord order, List<UnerasedDisk> disks) {
+    waitsByOrderId.put(order.getId(), List.of());
+    return plainRequests
+        .listOrders()
+        .thenCompose(
+            listed -> {
+              List<OrderRecord> others =
+                  listed.stream().filter(other -> !other.getId().equals(order.getId())).toList();
+              AuditedOrder audited = new AuditedOrder(order, Goal.OTHER_REQUESTS);
+              others.stream().flatMap(plainRequests::streamShards).forEach(audited.shards::set);
+              return others.isEmpty()
+                  ? completedFuture(List.<UnerasedDisk>of())
+                  : Futures.runInSequence(others, other -> awaitOrder(audited, other))
+                      .thenCompose(_ -> addOrder(audited));
+            })
+        .whenComplete((_, _) -> waitsByOrderId.remove(order.getId()))
+        .thenApply(added -> Stream.concat(disks.stream(), added.stream()).distinct().toList());
+  }
+
+  private CompletableFuture<Void> awaitOrder(AuditedOrder audited, OrderRecord other) {
+    Obligation obligation =
+        new Obligation(
+            OrderIds.getAcceptingNodeId(other.getId()),
+            Obligation.Task.AWAIT_ORDER,
+            other.getId(),
+            plainRequests.streamShards(other).distinct().sorted().toList());
+    waitsByOrderId.put(audited.submission.id(), List.of(obligation));
+    return plainRequests.awaitPurge(other);
   }
 
   /** Completes once every copy answers and is current. Meanwhile {@code order} has obligations. */
   CompletableFuture<?> awaitCopies(OrderRecord order) {
-    return addOrder(new AuditedOrder(order, true));
+    return addOrder(new AuditedOrder(order, Goal.COPIES));
   }
 
   boolean isIdle() {
-    return !isRunning;
+    return !isRunning && waitsByOrderId.isEmpty();
   }
 
   /** Returns an empty list if the order is absent or has not been audited. */
   List<Obligation> listObligations(String orderId) {
     AuditedOrder order = ordersById.get(orderId);
     return order == null
-        ? List.of()
+        ? waitsByOrderId.getOrDefault(orderId, List.of())
         : Obligation.restrictToShards(order.groupObligations, order.shards);
   }
 
@@ -127,7 +181,7 @@ final class DatabaseAudit {
     ordersById.put(order.submission.id(), order);
     newOrdersByKind
         .computeIfAbsent(
-            order.submission.kind() != Receipt.Kind.IDS && !order.awaitsOnlyCopies,
+            order.submission.kind() != Receipt.Kind.IDS && order.goal == Goal.ERASURE,
             _ -> new ArrayList<>())
         .add(order);
     if (!isRunning) {
@@ -214,7 +268,7 @@ final class DatabaseAudit {
     standby.pollStandby(
         findings.database(),
         ordersById.values().stream()
-            .filter(order -> !order.awaitsOnlyCopies)
+            .filter(order -> order.goal == Goal.ERASURE)
             .map(order -> order.saved)
             .collect(Collectors.toCollection(LinkedHashSet::new)));
     List<AuditedOrder> cleanOrders = new ArrayList<>();
@@ -225,7 +279,8 @@ final class DatabaseAudit {
           Obligation.collectShards(
               owed.stream().filter(each -> AVAILABILITY_TASKS.contains(each.task())).toList());
       for (AuditedOrder order : groups.get(index).orders) {
-        if (order.shards.intersects(order.awaitsOnlyCopies ? unavailableShards : pendingShards)) {
+        if (order.shards.intersects(
+            order.goal == Goal.COPIES ? unavailableShards : pendingShards)) {
           order.groupObligations = owed;
         } else if (order.needsMetadataAudit && !findings.metadataObligations().isEmpty()) {
           order.groupObligations = findings.metadataObligations();
@@ -255,7 +310,7 @@ final class DatabaseAudit {
   }
 
   private boolean awaitsStandby(DatabaseInfo database, AuditedOrder order) {
-    return !order.awaitsOnlyCopies && standby.isAwaited(database, order.saved);
+    return order.goal == Goal.ERASURE && standby.isAwaited(database, order.saved);
   }
 
   /** A standby that is added after the latest metadata was read receives no purged document. */

@@ -43,7 +43,11 @@ public record Obligation(int node, Task task, @Nullable String consumer, List<In
     /** The node holds a staging copy of an unfinished restore, which the purges did not reach. */
     FINISH_RESTORE,
     /** The standby has yet to receive the purges and to erase its files. */
-    ERASE_STANDBY
+    ERASE_STANDBY,
+    /**
+     * The order that {@code consumer} names has yet to purge its text. It needs feature level 6.
+     */
+    AWAIT_ORDER
   }
 
   private static final Comparator<Obligation> GROUP_ORDER =

@@ -17,6 +17,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code erasure/open/<id>/marker}: keeps a saved order unfinished until it is erased.
  *   <li>{@code erasure/open/<id>/release}: a requested release, until it is saved.
  *   <li>{@code erasure/open/<id>/retention}: lists a {@link RetentionJob}, until it ends.
+ *   <li>{@code erasure/plain/<id>}: lists an order whose request has text, until it is erased.
  *   <li>{@code erasure/receipt/<id>}: the {@link OrderRecord}, for as long as the database exists.
  *   <li>{@code erasure/partition/<hash>/<id>}: lists the record under its partition, for as long.
  * </ul>
@@ -64,6 +66,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   static final String RETENTION_SUFFIX = "/retention";
 
   private static final String OPEN_PREFIX = "erasure/open/";
+  private static final String PLAIN_PREFIX = "erasure/plain/";
   private static final String REQUEST_SUFFIX = "/order";
   private static final String DECISION_SUFFIX = "/decision";
   private static final String TARGETS_SUFFIX = "/targets";
@@ -147,7 +150,28 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             : createDocument(createEntryId(partition, orderId), Map.of());
     return entry
         .thenCompose(_ -> createOpenDocument(orderId, REQUEST_SUFFIX, request))
-        .thenCompose(_ -> mergeRecord(request.order()));
+        .thenCompose(_ -> createRecord(request));
+  }
+
+  private CompletableFuture<OrderRecord> createRecord(OrderRequest request) {
+    CompletableFuture<?> entry =
+        request.hasPlainText() && hasPlainEntries()
+            ? createDocument(HiddenIds.createId(PLAIN_PREFIX + request.order().getId()), Map.of())
+            : completedFuture(null);
+    return entry.thenCompose(
+        _ -> mergeRecord(request.order().withShardCount(database.getShardCount())));
+  }
+
+  /** Returns the unfinished orders whose request {@link OrderRequest#hasPlainText has text}. */
+  CompletableFuture<List<OrderRecord>> listPlainRequests() {
+    return hasPlainEntries()
+        ? readListedRecords(PLAIN_PREFIX, null, Integer.MAX_VALUE).thenApply(Page::orders)
+        : completedFuture(List.of());
+  }
+
+  /** A node of release 0.5.0 would not purge the entry. */
+  private boolean hasPlainEntries() {
+    return queries.getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
   }
 
   /** Also completes a {@link #createOrder} that stored only the request. */
@@ -158,12 +182,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                 order.isPresent()
                     ? completedFuture(order.get())
                     : findRequest(orderId)
-                        .thenCompose(
-                            request ->
-                                mergeRecord(
-                                    requirePresent(request)
-                                        .order()
-                                        .withShardCount(database.getShardCount()))));
+                        .thenCompose(request -> createRecord(requirePresent(request))));
   }
 
   /** Fails with status 404 if there is no record. */
@@ -274,7 +293,15 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   CompletableFuture<?> closeOrder(String orderId) {
-    return purgeOpenDocument(orderId, MARKER_SUFFIX);
+    byte[] entryId = HiddenIds.createId(PLAIN_PREFIX + orderId);
+    return documents
+        .read(database, entryId, false)
+        .thenCompose(
+            entry ->
+                entry.leaves().isEmpty()
+                    ? completedFuture(null)
+                    : documents.edit(database, new Edit.PurgeAll(entryId, 0)))
+        .thenCompose(_ -> purgeOpenDocument(orderId, MARKER_SUFFIX));
   }
 
   CompletableFuture<?> requestRelease(String orderId, OrderRecord.Release release) {
@@ -331,7 +358,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     HashedPartition partition = HashedPartition.fromPartition(database, filter.partition());
     CompletableFuture<Page> pageRead =
         partition != null
-            ? readPartitionPage(partition, beforeId, pageSize)
+            ? readListedRecords(formatEntryPrefix(partition), beforeId, pageSize)
             : filter.acceptsOnlyOpenOrders()
                 ? readUnfinishedPage(beforeId, pageSize)
                 : readPage(beforeId, pageSize);
@@ -365,9 +392,9 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         .thenCompose(this::readRecords);
   }
 
-  private CompletableFuture<Page> readPartitionPage(
-      HashedPartition partition, @Nullable String beforeId, int limit) {
-    String prefix = formatEntryPrefix(partition);
+  /** Reads the orders whose ids follow {@code prefix} in the ids of other documents. */
+  private CompletableFuture<Page> readListedRecords(
+      String prefix, @Nullable String beforeId, int limit) {
     return readRows(prefix, beforeId, limit, false)
         .thenApply(
             rows ->

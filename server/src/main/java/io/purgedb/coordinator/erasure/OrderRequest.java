@@ -112,6 +112,11 @@ record OrderRequest(
         .collect(Collectors.toMap(id -> database.computeKey(id.getBytes(UTF_8)), id -> id));
   }
 
+  /** Returns whether the request has ids or a selector as text. */
+  boolean hasPlainText() {
+    return order.submission().isLeavesOnly() || (feedIds != null && !feedIds.isEmpty());
+  }
+
   boolean purgesMatches() {
     return sparesMatches == null;
   }

@@ -173,7 +173,7 @@ final class OrderScheduler implements JobSource {
         records.database().id(),
         _ ->
             new DatabaseAudit(
-                resources.loop(),
+                resources,
                 records,
                 clusterAudit,
                 new StandbyConfirmations(resources.loop(), standbyAudit)));

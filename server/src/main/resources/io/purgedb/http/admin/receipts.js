@@ -33,6 +33,7 @@ const TASK_DESCRIPTIONS = {
   erase_purge_records: 'overwrite the purge records',
   finish_restore: 'finish a restore',
   erase_standby: 'erase its copy',
+  await_order: 'finish the order',
 };
 
 let maxRowCount = PAGE_ROW_COUNT;

@@ -237,6 +237,25 @@ class OrderEvidenceTest {
     finishStalledOrder(orderId, id);
   }
 
+  @SeededTest
+  void orderWaitsForALeavesOnlyOrderWhoseSelectorNamesItsId(long seed) {
+    startCluster(seed, 4, 1);
+    String id = "qzvalue";
+    fixture.pushRevision(id, createContent("{}"));
+    String stalledId =
+        submitOrder(
+            blockScansOfNodeWithoutCopy(),
+            new ErasureService.SelectorScope(parseSelector(SELECTOR), 1, true, Duration.ZERO));
+    String orderId = submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id)));
+
+    runForSeconds(60);
+
+    Receipt receipt = readReceipt(orderId);
+    assertThat(receipt.state()).isEqualTo(Receipt.State.SAVED);
+    assertThat(receipt.owed()).map(Obligation::consumer).containsExactly(stalledId);
+    finishStalledOrder(orderId, id);
+  }
+
   private void assertNoFileContains(String id) {
     assertThat(holders).noneMatch(node -> node.disk.containsText(id));
   }
