@@ -16,4 +16,4 @@ Only the choices were built.
 A profile resolves it. Three nodes of 2 workers and the generator on 8 cores, 200,000 documents, the main workload in a closed loop at 23,000 to 24,000 requests a second, three profiles of about 30,000 samples:
 the recorder and the writer had 4.3%, 4.1% and 4.1% of the samples outside the JIT compiler. That omits the garbage collection and the kernel's write-back that they cause.
 
-**Limits.** A search scans the files. The entries of purges and of refused callers are not bounded while the log is unwritable.
+**Limits.** A search scans the files. While the log is unwritable, the entries of purges and of refused callers are dropped above 32 MiB, and a `gap` follows.

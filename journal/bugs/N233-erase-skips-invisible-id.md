@@ -6,8 +6,8 @@
 
 **Cause.** Its line counted as blank.
 
-**Fix.** The command looks up the text of each skipped row, and refuses the file before any order if that is an id. `verify-receipt` has no database, so it still treats such a row as blank.
+**Fix.** The command looks up the text of each skipped row, and refuses the file before any order if that is an id. `verify-receipt` has no database, so it refuses a row of only invisible characters, unless those are white space or a byte order mark.
 
 **Cost** (reasoned). One more id in the preview for each distinct blank text.
 
-**Test.** `IdListFileTest.refusesABlankRowThatIsAKnownId`.
+**Tests.** `IdListFileTest.refusesABlankRowThatIsAKnownId` and `VerifyReceiptCommandTest.refusesARowOfOnlyInvisibleCharacters`.

@@ -17,21 +17,25 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends entries to one file for each UTC day, and syncs them from its own thread. After a crash,
- * the first entry says that earlier ones may be missing. Thread-safe.
+ * Appends entries to one file for each UTC day, and syncs them from its own thread. After a crash
+ * or an overflow of its queue, an entry says that earlier ones may be missing. Thread-safe.
  */
 public final class AccessLogWriter implements AutoCloseable {
   static final String FILE_SUFFIX = ".jsonl";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AccessLogWriter.class);
   private static final long FLUSH_PERIOD_MILLIS = 100;
-  private static final int MAX_PENDING_BYTES = 16 << 20;
+  private static final int MAX_BACKLOG_BYTES = 16 << 20;
+
+  /** Purges, administration and refused callers add entries despite a backlog, up to this size. */
+  private static final int MAX_PENDING_BYTES = 2 * MAX_BACKLOG_BYTES;
 
   private final FileSystem fileSystem;
   private final Path directory;
@@ -42,6 +46,7 @@ public final class AccessLogWriter implements AutoCloseable {
 
   private final Queue<byte[]> pendingLines = new ConcurrentLinkedQueue<>();
   private final AtomicLong pendingBytes = new AtomicLong();
+  private final AtomicBoolean hasGap = new AtomicBoolean();
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("access-log").factory());
@@ -51,7 +56,7 @@ public final class AccessLogWriter implements AutoCloseable {
 
   private @Nullable Path path;
   private long durableBytes;
-  private boolean followsCrash;
+  private volatile boolean followsCrash;
   private boolean hasCreatedMarker;
   private volatile boolean isActive;
   private volatile boolean isFailing;
@@ -64,6 +69,10 @@ public final class AccessLogWriter implements AutoCloseable {
     this.clock = clock;
     openMarker = directory.resolveSibling(directory.getFileName() + ".open");
     followsCrash = fileSystem.exists(openMarker);
+    // The marker must precede the first entry, or a crash before the first flush would leave no
+    // gap.
+    isActive = fileSystem.exists(directory);
+    flushLines();
     var _ =
         executor.scheduleWithFixedDelay(
             this::flushLines, FLUSH_PERIOD_MILLIS, FLUSH_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
@@ -78,35 +87,49 @@ public final class AccessLogWriter implements AutoCloseable {
     isActive = true;
     if (followsCrash) {
       followsCrash = false;
-      appendLine(
-          "{\"time\":\"%s\",%s}\n"
-              .formatted(clock.instant().truncatedTo(ChronoUnit.MILLIS), AccessLogSearch.GAP_MEMBER)
-              .getBytes(StandardCharsets.UTF_8));
+      queueGap();
     }
   }
 
-  /** {@code line} ends with a line feed. */
+  /** {@code line} ends with a line feed. It is dropped if the queue is full. */
   public void appendLine(byte[] line) {
+    if (pendingBytes.get() < MAX_PENDING_BYTES) {
+      queueLine(line);
+    } else {
+      hasGap.set(true);
+    }
+  }
+
+  private void queueGap() {
+    queueLine(
+        "{\"time\":\"%s\",%s}\n"
+            .formatted(clock.instant().truncatedTo(ChronoUnit.MILLIS), AccessLogSearch.GAP_MEMBER)
+            .getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void queueLine(byte[] line) {
     pendingBytes.addAndGet(line.length);
     pendingLines.add(line);
   }
 
   /** Returns whether requests that need an entry must be refused. */
   public boolean isBacklogged() {
-    return isFailing || pendingBytes.get() > MAX_PENDING_BYTES;
+    return isFailing || pendingBytes.get() > MAX_BACKLOG_BYTES;
   }
 
   @Override
   public void close() throws IOException {
     executor.close();
-    flushLines();
-    if (hasCreatedMarker && pendingBytes.get() == 0) {
+    do {
+      flushLines();
+    } while (!isFailing && !pendingLines.isEmpty());
+    if (hasCreatedMarker && !followsCrash && pendingBytes.get() == 0) {
       fileSystem.delete(openMarker);
     }
   }
 
   private void flushLines() {
-    while (batch.size() < 2 * MAX_PENDING_BYTES && !pendingLines.isEmpty()) {
+    while (batch.size() < MAX_PENDING_BYTES && !pendingLines.isEmpty()) {
       batch.writeBytes(pendingLines.remove());
     }
     try {
@@ -121,6 +144,9 @@ public final class AccessLogWriter implements AutoCloseable {
       pendingBytes.addAndGet(-batch.size());
       batch.reset();
       isFailing = false;
+      if (hasGap.getAndSet(false)) {
+        queueGap();
+      }
     } catch (IOException failure) {
       if (!isFailing) {
         LOGGER.error(

@@ -154,6 +154,13 @@ final class VerifyReceiptCommand implements Callable<Integer> {
             entry.lineNumber(), IdListFile.STRAY_QUOTE_PROBLEM + ", or remove its line breaks");
       }
     }
+    for (IdListFile.Entry entry : list.getSkippedEntries()) {
+      if (!IdPadding.stripQuotes(entry.text()).replace("\uFEFF", "").isBlank()) {
+        throw list.createError(
+            entry.lineNumber(),
+            "the row has only invisible characters, which may be an id; delete the row if it is none");
+      }
+    }
     List<String> distinctTexts = texts.stream().distinct().toList();
     if (!hasTargets(receipts, texts)
         && !hasTargets(receipts, distinctTexts)

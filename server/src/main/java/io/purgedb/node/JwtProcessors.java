@@ -9,9 +9,9 @@ import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.ConfigurableJWTProcessor;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import com.nimbusds.jwt.proc.JWTProcessor;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
@@ -47,7 +47,7 @@ final class JwtProcessors {
   private JwtProcessors() {}
 
   /** Throws {@link ConfigException} for an unusable key or URL. */
-  static JWTProcessor<SecurityContext> createProcessor(JwtConfig config) {
+  static ConfigurableJWTProcessor<SecurityContext> createProcessor(JwtConfig config) {
     DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,5 +32,39 @@ final class AccessLogWriterTest {
     assertThat(Files.readAllLines(file))
         .containsExactly(
             "{torn", "{\"time\":\"1970-01-01T00:00:00Z\",\"event\":\"gap\"}", "{}", "{}");
+  }
+
+  @Test
+  void unwritableLogDropsTheEntriesAboveItsBoundAndAddsAGap(@TempDir Path parent)
+      throws IOException {
+    // A file in place of the directory makes every write fail.
+    Path directory = Files.createFile(parent.resolve("log"));
+    byte[] line = ("x".repeat((1 << 20) - 1) + "\n").getBytes(StandardCharsets.UTF_8);
+
+    try (AccessLogWriter writer = createWriter(directory)) {
+      writer.activateLog();
+      IntStream.range(0, 40).forEach(_ -> writer.appendLine(line));
+      Files.delete(directory);
+    }
+
+    assertThat(Files.readAllLines(directory.resolve("1970-01-01.jsonl")))
+        .map(text -> text.contains("gap"))
+        .hasSize(33)
+        .containsOnlyOnce(true)
+        .endsWith(true);
+  }
+
+  @Test
+  void startWithAnEarlierLogCreatesTheMarkerBeforeAnyEntry(@TempDir Path parent)
+      throws IOException {
+    try (AccessLogWriter writer = createWriter(Files.createDirectory(parent.resolve("log")))) {
+      assertThat(writer.getDirectory().resolveSibling("log.open")).exists();
+    }
+    assertThat(parent.resolve("log.open")).doesNotExist();
+  }
+
+  private static AccessLogWriter createWriter(Path directory) throws IOException {
+    return new AccessLogWriter(
+        new LinuxFileSystem(), directory, InstantSource.fixed(Instant.EPOCH));
   }
 }

@@ -54,6 +54,14 @@ final class VerifyReceiptCommandTest {
   }
 
   @Test
+  void refusesARowOfOnlyInvisibleCharacters() throws IOException {
+    assertThat(verifyReceipt("p1\n \t\n\"\"\n\uFEFF\np2\n")).isZero();
+    for (String id : List.of("\u0001", "\u200B")) {
+      assertThatThrownBy(() -> verifyReceipt("p1\n" + id + "\np2")).hasMessageContaining("line 2");
+    }
+  }
+
+  @Test
   void acceptsOnlyTheSelectorWithAnyMemberOrder() throws IOException {
     command.selectorFile = writeFile("selector", "{ \"b\": 2, \"a\": 1 }\n");
     assertThat(verifyReceipt(null)).isZero();
