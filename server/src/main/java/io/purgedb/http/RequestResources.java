@@ -1,5 +1,6 @@
 package io.purgedb.http;
 
+import io.purgedb.coordinator.fanout.QueryContext;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
@@ -54,6 +55,7 @@ public final class RequestResources implements Executor {
   private @Nullable Reservation readerState;
   private @Nullable Request request;
   private volatile RunningQueries.@Nullable Query query;
+  private QueryContext queryContext = QueryContext.INTERNAL;
   private boolean isReleased;
 
   /** Takes one of {@code slots}, or throws status 503. */
@@ -87,13 +89,28 @@ public final class RequestResources implements Executor {
 
   /** Registers the request in {@code queries} until it ends or becomes a feed. */
   void startQuery(RunningQueries queries, Route route) {
-    query =
+    RunningQueries.Query started =
         queries.startQuery(
             Objects.requireNonNull(request).getTenant(), route.method().name(), route.pattern());
+    query = started;
+    queryContext =
+        new QueryContext(
+            this::checkNotCancelled,
+            () -> route.isSheddable() && query != null && started.isSheddable());
   }
 
-  /** Throws status 409 if an administrator has cancelled the query. Thread-safe. */
+  public QueryContext getQueryContext() {
+    return queryContext;
+  }
+
+  /**
+   * Throws status 409 if an administrator has cancelled the query, and 503 if its client has closed
+   * the connection. Thread-safe.
+   */
   public void checkNotCancelled() {
+    if (request != null && request.isAborted()) {
+      throw DatabaseException.createUnavailable("The client closed the connection.");
+    }
     RunningQueries.Query running = query;
     if (running != null && running.isCancelled()) {
       throw new DatabaseException(409, "query_cancelled", "An administrator cancelled the query.");

@@ -12,6 +12,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.selector.Selector;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayDeque;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads the documents of one {@link Evaluation} in order, in bounded memory and short tasks. A
  * document whose reads a legal hold blocks is absent, except in {@link #visitHistories} and {@link
- * #visitOffLoop}.
+ * #visitOffLoop}. A visit fails with status 503 once its call is cancelled.
  */
 public final class DocumentLoader {
   /** A document and the local copy that holds it. */
@@ -53,12 +54,19 @@ public final class DocumentLoader {
 
   private final EventLoop loop;
   private final TaskLimiter expensiveScans;
+  private final QueryTicket ticket;
   private final HoldSet holds;
   private final long maxResponseBytes;
   private long visitedBytes;
 
   /** {@code queryFraction} is the evaluation's share of the shards of its query. */
-  DocumentLoader(EventLoop loop, TaskLimiter expensiveScans, HoldSet holds, double queryFraction) {
+  DocumentLoader(
+      EventLoop loop,
+      TaskLimiter expensiveScans,
+      QueryTicket ticket,
+      HoldSet holds,
+      double queryFraction) {
+    this.ticket = ticket;
     this.holds = holds;
     this.loop = loop;
     this.expensiveScans = expensiveScans;
@@ -213,6 +221,9 @@ public final class DocumentLoader {
     }
 
     private CompletableFuture<Void> loadGroup() {
+      if (ticket.isCancelled().getAsBoolean()) {
+        return CompletableFuture.failedFuture(QueryTicket.createCancellationError());
+      }
       long fittingCount = (long) MAX_GROUP_BYTES * loadedCount / (loadedBytes + 1);
       int groupSize =
           loadedCount == 0 ? FIRST_GROUP_SIZE : Math.clamp(fittingCount, 1, MAX_GROUP_SIZE);

@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,6 +21,7 @@ public final class Evaluation {
   private final int localNodeId;
   private final List<ShardStore> copies;
   private final DocumentLoader loader;
+  private final QueryTicket ticket;
   private final EventLoop loop;
   private final BitSet answeredShards;
 
@@ -28,7 +30,9 @@ public final class Evaluation {
       int localNodeId,
       List<ShardStore> copies,
       DocumentLoader loader,
+      QueryTicket ticket,
       EventLoop loop) {
+    this.ticket = ticket;
     this.loop = loop;
     this.loader = loader;
     this.database = database;
@@ -48,6 +52,10 @@ public final class Evaluation {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  QueryTicket getTicket() {
+    return ticket;
   }
 
   DocumentLoader getLoader() {

@@ -36,7 +36,11 @@ public final class SearchProtocol {
       boolean isLocal,
       float shardShare,
       boolean loadsProbableHits,
-      int minLoadCount) {}
+      int minLoadCount) {
+    boolean isLaterRound() {
+      return shardShare == 0;
+    }
+  }
 
   /** A match, with its id and winning revision if it has been loaded. */
   public record Row(SearchResult.Hit hit, byte @Nullable [] id, @Nullable Revision revision) {
@@ -71,6 +75,7 @@ public final class SearchProtocol {
               36,
               new Codec<>(SearchProtocol::writeParameters, SearchProtocol::readParameters),
               Codec.createForList(SearchProtocol::writePage, SearchProtocol::readPage))
+          .withContinuations(Parameters::isLaterRound)
           .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(3));
 
   private SearchProtocol() {}

@@ -10,6 +10,7 @@ import io.purgedb.transport.WorkerRouting;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * A remote procedure that evaluates parameters {@code Q} on several shards of one database. Any
@@ -108,6 +109,7 @@ public record ShardMethod<Q, R>(
     return new ShardMethod<>(
         new Method<>(id, requestCodec, responseCodec)
             .asSheddable()
+            .asCancellable()
             .withRouting(WorkerRouting.toAnyWorker()),
         DEFAULT_HEDGE_DELAY_NANOS,
         CopyAffinity.NONE);
@@ -115,6 +117,18 @@ public record ShardMethod<Q, R>(
 
   ShardMethod<Q, R> withHedgeDelayNanos(long delayNanos) {
     return new ShardMethod<>(method, delayNanos, affinity);
+  }
+
+  /** The calls that satisfy {@code isContinuation} are not shed, and precede new queries. */
+  ShardMethod<Q, R> withContinuations(Predicate<Q> isContinuation) {
+    return new ShardMethod<>(
+        method.asSheddableIf(request -> !isContinuation.test(request.parameters())),
+        hedgeDelayNanos,
+        affinity);
+  }
+
+  boolean isContinuation(Request<Q> request) {
+    return !method.isSheddable().test(request);
   }
 
   public ShardMethod<Q, R> withAffinity(CopyAffinity newAffinity) {

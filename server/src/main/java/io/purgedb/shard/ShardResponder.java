@@ -11,6 +11,7 @@ import io.purgedb.replication.sync.ChangeConfirmation;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
 import io.purgedb.shard.ShardQuery.Answer;
@@ -107,6 +108,9 @@ public final class ShardResponder {
         shardsByWorker.get(shard.getWorkerIndex(owners.size())).add(shard);
       }
     }
+    // Rpc completes the response early if the caller cancels the call.
+    CompletableFuture<Response<R>> response = new CompletableFuture<>();
+    QueryTicket ticket = new QueryTicket(method.isContinuation(request), response::isDone);
     List<CompletableFuture<WorkerResult<R>>> results = new ArrayList<>(owners.size());
     for (int workerIndex = 0; workerIndex < owners.size(); workerIndex++) {
       ShardResponder owner = owners.get(workerIndex);
@@ -115,13 +119,22 @@ public final class ShardResponder {
         results.add(
             CompletableFuture.completedFuture(shards)
                 .thenComposeAsync(
-                    _ -> owner.serveShards(method, request, database, shards),
+                    _ -> owner.serveShards(method, request, ticket, database, shards),
                     owner.loop::executeHandoff));
       }
     }
-    return Futures.collectAll(results)
-        .whenCompleteAsync((_, _) -> {}, loop::executeHandoff)
-        .thenApply(ShardResponder::createResponse);
+    Futures.collectAll(results)
+        .thenApply(ShardResponder::createResponse)
+        .whenCompleteAsync(
+            (value, failure) -> {
+              if (failure == null) {
+                response.complete(value);
+              } else {
+                response.completeExceptionally(failure);
+              }
+            },
+            loop::executeHandoff);
+    return response;
   }
 
   private static <R> Response<R> createResponse(List<WorkerResult<R>> results) {
@@ -140,7 +153,11 @@ public final class ShardResponder {
   }
 
   private <Q, R> CompletableFuture<WorkerResult<R>> serveShards(
-      ShardMethod<Q, R> method, Request<Q> request, DatabaseInfo database, List<ShardId> shards) {
+      ShardMethod<Q, R> method,
+      Request<Q> request,
+      QueryTicket ticket,
+      DatabaseInfo database,
+      List<ShardId> shards) {
     @SuppressWarnings("unchecked") // A method id has one pair of types.
     Registration<Q, R> registration =
         (Registration<Q, R>)
@@ -152,7 +169,8 @@ public final class ShardResponder {
     return (passed.isDone() ? passed.whenCompleteAsync((_, _) -> {}, loop) : passed)
         .thenCompose(
             currentShards ->
-                evaluateShards(database, currentShards, registration.evaluator, request, check))
+                evaluateShards(
+                    database, currentShards, registration.evaluator, request, ticket, check))
         .thenApply(result -> check.hasFilteredChange() ? new WorkerResult<R>(null, 0) : result);
   }
 
@@ -161,7 +179,9 @@ public final class ShardResponder {
       List<ShardId> shards,
       ShardEvaluator<Q, R> evaluator,
       Request<Q> request,
+      QueryTicket ticket,
       PendingLeafCheck check) {
+    ticket.checkNotCancelled();
     List<ShardStore> copies = new ArrayList<>(shards.size());
     Predicate<DocumentKey> isRead = key -> evaluator.readsKey(request.parameters(), key);
     for (ShardId shard : shards) {
@@ -177,9 +197,11 @@ public final class ShardResponder {
         new DocumentLoader(
             loop,
             expensiveScans,
+            ticket,
             database.getHolds(),
             (double) copies.size() / request.queryShardCount());
-    Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies, loader, loop);
+    Evaluation evaluation =
+        new Evaluation(database, rpc.getLocalNodeId(), copies, loader, ticket, loop);
     long[] integrityIds = getIntegrityIds(copies);
     return evaluator
         .evaluate(evaluation, request.parameters())

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  * index. A request adds the method id, the work class, the timeout in milliseconds, the caller's
  * worker count and its body, a response its body, and a failure its status, error and reason. Two
  * notices without a body, a probe and its echo control the {@link CallTimeout} of a call with a
- * large message.
+ * large message. From feature level 6 on, a caller may send a cancellation without a body, and
+ * receive a backlog notice, whose body is a method id.
  */
 final class MessageSender {
   static final int REQUEST = 0;
@@ -26,6 +27,8 @@ final class MessageSender {
   static final int LARGE_RESPONSE_SENT = 7;
   static final int TRANSFER_PROBE = 8;
   static final int TRANSFER_ECHO = 9;
+  static final int CANCELLATION = 10;
+  static final int BACKLOG_NOTICE = 11;
 
   static final Codec<DatabaseException> FAILURE_CODEC =
       new Codec<>(
@@ -36,6 +39,9 @@ final class MessageSender {
           buffer ->
               new DatabaseException(
                   buffer.readShort(), Encoding.readString(buffer), Encoding.readString(buffer)));
+
+  static final Codec<Integer> METHOD_ID_CODEC =
+      new Codec<>(ByteBuf::writeByte, buffer -> (int) buffer.readUnsignedByte());
 
   private static final Object NO_BODY = new Object();
   private static final Codec<Object> NO_BODY_CODEC = Codec.createForConstant(NO_BODY);
@@ -78,6 +84,23 @@ final class MessageSender {
   void sendEmptyMessage(int nodeId, int kind, long callId) {
     sendMessage(
         nodeId, kind, callId, MessageCounters.PING_ID, WorkClass.CONTROL, NO_BODY_CODEC, NO_BODY);
+  }
+
+  /** {@code workClass} is that of the request, which the cancellation must not overtake. */
+  void sendCancellation(int nodeId, long callId, WorkClass workClass) {
+    sendMessage(
+        nodeId, CANCELLATION, callId, MessageCounters.PING_ID, workClass, NO_BODY_CODEC, NO_BODY);
+  }
+
+  void sendBacklogNotice(int nodeId, long callId, int backloggedMethodId) {
+    sendMessage(
+        nodeId,
+        BACKLOG_NOTICE,
+        callId,
+        MessageCounters.PING_ID,
+        WorkClass.CONTROL,
+        METHOD_ID_CODEC,
+        backloggedMethodId);
   }
 
   /** Its work class queues it behind the large messages to {@code nodeId}. */

@@ -1,8 +1,12 @@
 package io.purgedb.transport;
 
 import io.purgedb.runtime.scheduler.WorkClass;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 
 /** What one worker's {@link Rpc} knows about another node. */
 final class PeerState {
@@ -18,6 +22,12 @@ final class PeerState {
 
   /** By calling worker, work class and size, because these select different connections. */
   private final Int2ObjectMap<long[]> latestCallIdsBySender = new Int2ObjectOpenHashMap<>();
+
+  /** By call id, the actions that cancel its unfinished calls of cancellable methods. */
+  final Long2ObjectMap<Runnable> cancelActionsByCallId = new Long2ObjectLinkedOpenHashMap<>(2);
+
+  /** By method id, when its last backlog notice expires. */
+  final Int2LongMap backlogEndNanosByMethodId = new Int2LongOpenHashMap(2);
 
   /** Whether a message was sent since the last one was received. */
   boolean isAwaitingMessage;

@@ -1,5 +1,7 @@
 package io.purgedb.transport;
 
+import static io.purgedb.transport.MessageSender.BACKLOG_NOTICE;
+import static io.purgedb.transport.MessageSender.CANCELLATION;
 import static io.purgedb.transport.MessageSender.FAILURE;
 import static io.purgedb.transport.MessageSender.INTERIM_RESPONSE;
 import static io.purgedb.transport.MessageSender.LARGE_REQUEST_RECEIVED;
@@ -16,16 +18,21 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Callback;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.runtime.scheduler.WorkClass;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -62,10 +69,18 @@ public final class Rpc implements Network.Listener {
   private final Network network;
   private final FailureDetector detector;
   private final int localNodeId;
+  private final PeerState localState;
   private final MessageSender sender;
   private final @Nullable Registration<?, ?>[] registrations = new Registration<?, ?>[256];
   private final Long2ObjectMap<OutgoingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<PeerState> peers = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<BacklogMonitor> monitorsByMethodId = new Int2ObjectOpenHashMap<>();
+
+  /** By method id, when the last backlog notice of any node expires. */
+  private final Int2LongMap backlogEndNanosByMethodId = new Int2LongOpenHashMap();
+
+  private BooleanSupplier sendsCancellations = () -> false;
+  private BooleanSupplier sendsBacklogNotices = () -> false;
   private Set<Integer> fencedNodeIds = Set.of();
   private long nextCallId;
   private boolean isSweepScheduled;
@@ -84,6 +99,7 @@ public final class Rpc implements Network.Listener {
     this.detector =
         new FailureDetector(nodeId -> sender.sendEmptyMessage(nodeId, PING, nextCallId));
     this.localNodeId = network.getLocalNodeId();
+    this.localState = new PeerState(localNodeId);
     // A random start keeps a response to an earlier process from matching a call of this one.
     this.nextCallId =
         ((long) workerIndex << WORKER_INDEX_SHIFT)
@@ -99,6 +115,74 @@ public final class Rpc implements Network.Listener {
   /** Returns whether {@code error} proves that an overloaded node did not run the handler. */
   public static boolean isShed(DatabaseException error) {
     return error.getError().equals(SHED_ERROR);
+  }
+
+  /**
+   * Fails {@code response}, the future of a call of a cancellable method, unless it is complete.
+   * The future of its handler then fails too, or the handler does not start.
+   */
+  public static void cancelCall(CompletableFuture<?> response) {
+    if (!response.isDone()) {
+      response.completeExceptionally(QueryTicket.createCancellationError());
+    }
+  }
+
+  /** Sets when the messages of cancellable methods are sent, which need feature level 6. */
+  public void enableCallControl(
+      BooleanSupplier sendsCancellations, BooleanSupplier sendsBacklogNotices) {
+    this.sendsCancellations = sendsCancellations;
+    this.sendsBacklogNotices = sendsBacklogNotices;
+  }
+
+  /** Returns whether {@link #getBackloggedNodes} has any node. */
+  public boolean hasBackloggedNode(Method<?, ?> method) {
+    return isBeforeEnd(backlogEndNanosByMethodId, method.id());
+  }
+
+  /** Returns the nodes, the local one included, on which the calls of {@code method} queue. */
+  public BitSet getBackloggedNodes(Method<?, ?> method) {
+    BitSet nodeIds = new BitSet();
+    if (hasBackloggedNode(method)) {
+      for (PeerState peer : peers.values()) {
+        nodeIds.set(peer.nodeId, isBeforeEnd(peer.backlogEndNanosByMethodId, method.id()));
+      }
+      nodeIds.set(localNodeId, isBeforeEnd(localState.backlogEndNanosByMethodId, method.id()));
+    }
+    return nodeIds;
+  }
+
+  private boolean isBeforeEnd(Int2LongMap endNanosByMethodId, int methodId) {
+    return endNanosByMethodId.containsKey(methodId)
+        && loop.getNanos() - endNanosByMethodId.get(methodId) < 0;
+  }
+
+  private void recordBacklogNotice(PeerState peer, int methodId) {
+    long endNanos = loop.getNanos() + BacklogMonitor.NOTICE_VALIDITY_NANOS;
+    peer.backlogEndNanosByMethodId.put(methodId, endNanos);
+    backlogEndNanosByMethodId.put(methodId, endNanos);
+  }
+
+  /** Returns null for a request that does not queue with new requests, or if notices are off. */
+  private <Q> @Nullable BacklogMonitor findMonitor(Method<Q, ?> method, Q request) {
+    if (!method.isCancellable()
+        || !method.isSheddable().test(request)
+        || !sendsBacklogNotices.getAsBoolean()) {
+      return null;
+    }
+    return monitorsByMethodId.computeIfAbsent(method.id(), this::createMonitor);
+  }
+
+  private BacklogMonitor createMonitor(int methodId) {
+    return new BacklogMonitor(
+        loop,
+        workerCount,
+        (nodeId, callId) -> {
+          if (nodeId == localNodeId) {
+            recordBacklogNotice(localState, methodId);
+          } else {
+            sender.sendBacklogNotice(nodeId, callId, methodId);
+          }
+        });
   }
 
   public MessageCounters getCounters() {
@@ -137,11 +221,34 @@ public final class Rpc implements Network.Listener {
   public <Q, R> CompletableFuture<R> call(
       int nodeId, Method<Q, R> method, Q request, long timeoutNanos, Consumer<R> onInterim) {
     if (nodeId == localNodeId) {
-      return invokeHandler(method, nodeId, request, onInterim);
+      return callLocalHandler(method, request, onInterim);
     }
     CompletableFuture<R> response = new CompletableFuture<>();
+    long callId = nextCallId;
     callPeer(nodeId, method, request, timeoutNanos, Callback.createForFuture(response), onInterim);
+    if (method.isCancellable()) {
+      response.whenComplete((_, _) -> abandonCall(callId));
+    }
     return response;
+  }
+
+  private <Q, R> CompletableFuture<R> callLocalHandler(
+      Method<Q, R> method, Q request, Consumer<R> onInterim) {
+    CompletableFuture<R> response = invokeHandler(method, localNodeId, request, onInterim);
+    BacklogMonitor monitor = findMonitor(method, request);
+    if (monitor != null) {
+      long arrivalNanos = loop.getNanos();
+      monitor.startCall(localNodeId, nextCallId, arrivalNanos);
+      response.whenComplete((_, failure) -> monitor.finishCall(arrivalNanos, failure == null));
+    }
+    return response;
+  }
+
+  private void abandonCall(long callId) {
+    OutgoingCall<?> call = pendingCalls.remove(callId);
+    if (call != null && sendsCancellations.getAsBoolean()) {
+      sender.sendCancellation(call.nodeId, callId, call.workClass);
+    }
   }
 
   /** As {@link #call}, without a future. {@code callback} may run before this method returns. */
@@ -246,7 +353,8 @@ public final class Rpc implements Network.Listener {
     boolean isLarge = message.readableBytes() >= Network.LARGE_MESSAGE_BYTES;
     int kind = message.markReaderIndex().readByte();
     long callId = message.readLong();
-    boolean isFromCaller = kind == REQUEST || kind == PING || kind == TRANSFER_PROBE;
+    boolean isFromCaller =
+        kind == REQUEST || kind == PING || kind == TRANSFER_PROBE || kind == CANCELLATION;
     if (!isFromCaller && getCallerIndex(callId) != workerIndex) {
       relay.relayResponse(getCallerIndex(callId), sourceNodeId, message.resetReaderIndex());
       return;
@@ -264,6 +372,9 @@ public final class Rpc implements Network.Listener {
       }
       case PING -> sender.sendEmptyMessage(sourceNodeId, PONG, callId);
       case PONG -> {}
+      case CANCELLATION -> peer.cancelActionsByCallId.getOrDefault(callId, () -> {}).run();
+      case BACKLOG_NOTICE ->
+          recordBacklogNotice(peer, MessageSender.METHOD_ID_CODEC.reader().apply(message));
       case TRANSFER_PROBE ->
           sender.sendProbeMessage(sourceNodeId, TRANSFER_ECHO, callId, message.readBoolean());
       default -> receiveResponse(kind, callId, message);
@@ -276,6 +387,7 @@ public final class Rpc implements Network.Listener {
     FailureDetector.recordDisconnect(peer, loop.getNanos());
     scheduleSweep();
     failCalls(call -> call.nodeId == nodeId);
+    List.copyOf(peer.cancelActionsByCallId.values()).forEach(Runnable::run);
   }
 
   private void receiveResponse(int kind, long callId, ByteBuf message) {
@@ -321,6 +433,9 @@ public final class Rpc implements Network.Listener {
                 method, relay.createHandler(method, getCallerIndex(callId), callerWorkerCount));
     Q request = method.requestCodec().reader().apply(message);
     IncomingCall<Q, R> call = new IncomingCall<>(peer, callId, workClass, registration);
+    if (method.isCancellable()) {
+      call.enableCancellation(findMonitor(method, request));
+    }
     if (workClass.runsOnArrival()) {
       loop.runAs(workClass, () -> call.runHandler(request));
       return;
@@ -425,6 +540,10 @@ public final class Rpc implements Network.Listener {
     private final long callId;
     private final WorkClass workClass;
     private final Registration<Q, R> registration;
+    private @Nullable CompletableFuture<R> handlerResult;
+    private @Nullable BacklogMonitor monitor;
+    private long arrivalNanos;
+    private boolean isFinished;
 
     IncomingCall(
         PeerState peer, long callId, WorkClass workClass, Registration<Q, R> registration) {
@@ -434,15 +553,45 @@ public final class Rpc implements Network.Listener {
       this.registration = registration;
     }
 
-    void runHandler(Q request) {
-      if (!peer.isFenced) {
-        Futures.attachCallback(
-            loop, invoke(registration, peer.nodeId, request, this::sendInterimResponse), this);
+    void enableCancellation(@Nullable BacklogMonitor backlogMonitor) {
+      peer.cancelActionsByCallId.put(callId, this::cancelRequest);
+      monitor = backlogMonitor;
+      if (backlogMonitor != null) {
+        arrivalNanos = loop.getNanos();
+        backlogMonitor.startCall(peer.nodeId, callId, arrivalNanos);
       }
+    }
+
+    void runHandler(Q request) {
+      if (peer.isFenced) {
+        finishRequest(false);
+      } else if (!isFinished) {
+        handlerResult = invoke(registration, peer.nodeId, request, this::sendInterimResponse);
+        Futures.attachCallback(loop, handlerResult, this);
+      }
+    }
+
+    private void cancelRequest() {
+      if (handlerResult == null) {
+        onFailure(QueryTicket.createCancellationError());
+      } else {
+        cancelCall(handlerResult);
+      }
+    }
+
+    private void finishRequest(boolean isAnswered) {
+      if (!isFinished && registration.method().isCancellable()) {
+        peer.cancelActionsByCallId.remove(callId);
+        if (monitor != null) {
+          monitor.finishCall(arrivalNanos, isAnswered);
+        }
+      }
+      isFinished = true;
     }
 
     @Override
     public void onSuccess(R response) {
+      finishRequest(true);
       if (!sendMessage(RESPONSE, registration.method().responseCodec(), response)) {
         onFailure(
             DatabaseException.createUnavailable(
@@ -456,10 +605,17 @@ public final class Rpc implements Network.Listener {
 
     @Override
     public void onFailure(DatabaseException error) {
+      finishRequest(false);
       sendMessage(FAILURE, MessageSender.FAILURE_CODEC, error);
     }
 
     void shedRequest() {
+      if (isFinished) {
+        return;
+      }
+      if (monitor != null) {
+        monitor.sendNotices();
+      }
       onFailure(new DatabaseException(503, SHED_ERROR, "Node " + localNodeId + " is overloaded."));
     }
 

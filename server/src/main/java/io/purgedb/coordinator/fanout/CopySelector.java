@@ -53,7 +53,7 @@ final class CopySelector {
       }
     }
     while (!candidates.isEmpty()) {
-      int nodeId = findLargestCandidate(candidates);
+      int nodeId = selectEquivalentCandidate(candidates, findLargestCandidate(candidates));
       BitSet covered = candidates.remove(nodeId);
       assignment.computeIfAbsent(nodeId, _ -> new BitSet()).or(covered);
       candidates.values().forEach(remaining -> remaining.andNot(covered));
@@ -114,6 +114,22 @@ final class CopySelector {
       }
     }
     return bestNodeId;
+  }
+
+  /**
+   * Selects among the nodes with the same shards as {@code nodeId} by the local node id. The
+   * distance would select the same node of a replica set for all coordinators outside it.
+   */
+  private int selectEquivalentCandidate(Int2ObjectMap<BitSet> candidates, int nodeId) {
+    BitSet shards = candidates.get(nodeId);
+    int[] nodeIds =
+        candidates
+            .keySet()
+            .intStream()
+            .filter(id -> candidates.get(id).equals(shards))
+            .sorted()
+            .toArray();
+    return nodeIds[localNodeId % nodeIds.length];
   }
 
   private static void addShard(Int2ObjectMap<BitSet> shardsByNode, int nodeId, int shard) {

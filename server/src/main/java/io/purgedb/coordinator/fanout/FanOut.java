@@ -19,16 +19,30 @@ import java.util.function.BiFunction;
 public final class FanOut {
   private final List<QueryWorker> workers;
 
-  private final AtomicInteger queryCount = new AtomicInteger();
+  private final AtomicInteger queryCount;
+  private final QueryContext context;
 
   public FanOut(List<QueryWorker> workers) {
-    this.workers = workers;
+    this(workers, new AtomicInteger(), QueryContext.INTERNAL);
     QueryWorker.connectWorkers(workers);
+  }
+
+  private FanOut(List<QueryWorker> workers, AtomicInteger queryCount, QueryContext context) {
+    this.workers = workers;
+    this.queryCount = queryCount;
+    this.context = context;
+  }
+
+  /** Returns the instance for the queries of one request. */
+  public FanOut withContext(QueryContext requestContext) {
+    return new FanOut(workers, queryCount, requestContext);
   }
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
   public <Q, R> CompletableFuture<List<Answer<R>>> run(ShardQuery<Q, R> query) {
-    return workers.get(Math.floorMod(queryCount.getAndIncrement(), workers.size())).route(query);
+    return workers
+        .get(Math.floorMod(queryCount.getAndIncrement(), workers.size()))
+        .route(query, context);
   }
 
   /** Runs a long {@code task} off the event loops. */

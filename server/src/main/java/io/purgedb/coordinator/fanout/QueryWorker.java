@@ -5,6 +5,7 @@ import io.purgedb.cluster.IndexArbiter;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.index.IndexManager;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
@@ -41,6 +42,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -50,6 +52,9 @@ import java.util.function.Supplier;
  * it on the worker's loop or before that starts; its methods are thread-safe.
  */
 public final class QueryWorker {
+  /** The concurrency limits of this many coordinators bound the queue of a copy. */
+  private static final int MAX_NODE_COUNT_WITHOUT_NOTICES = 3;
+
   private final EventLoop loop;
   private final int localNodeId;
   private final ShardRouter router;
@@ -76,6 +81,12 @@ public final class QueryWorker {
             rpc,
             nodeId -> isInLocalZone(metadata, nodeId),
             database -> refreshDatabase(metadata, database));
+    BooleanSupplier hasLevel6 = () -> metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
+    rpc.enableCallControl(
+        hasLevel6,
+        () ->
+            metadata.getCurrent().nodes().size() > MAX_NODE_COUNT_WITHOUT_NOTICES
+                && hasLevel6.getAsBoolean());
     this.compactions = new CompactionService(loop, rpc, store, barrier, indexes);
     this.scripts = indexes.getScripts();
     this.indexArbiter = new IndexArbiter(loop, rpc, metadata);
@@ -151,9 +162,9 @@ public final class QueryWorker {
     return localNodeId;
   }
 
-  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query) {
+  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, QueryContext context) {
     return CompletableFuture.completedFuture(query)
-        .thenComposeAsync(router::route, loop::executeHandoff);
+        .thenComposeAsync(_ -> router.route(query, context), loop::executeHandoff);
   }
 
   /** See {@link ChangeNotifier#awaitChange}. */

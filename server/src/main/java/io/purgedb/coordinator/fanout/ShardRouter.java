@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Obtains exactly one answer for each shard of a query, with one message for each node. Shards that
  * a node declines, fails or is slow on go to their other copies.
+ *
+ * <p>One refusal would waste the work of all other nodes. So a request that needs a backlogged copy
+ * is refused before its first message, and the calls of a query that has ended are cancelled.
  */
 public final class ShardRouter {
   /** How often a pending call checks whether it is late, or its node has become unresponsive. */
@@ -49,6 +53,14 @@ public final class ShardRouter {
 
   /** A query may have to wait for the first build of an index. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** The router's timeout expires first, because only that cancels the call. */
+  private static final long RPC_TIMEOUT_NANOS = CALL_TIMEOUT_NANOS + TimeUnit.SECONDS.toNanos(2);
+
+  private static final String OVERLOAD_REASON = "The copies of at least one shard are overloaded.";
+  private static final String TIMEOUT_REASON =
+      "At least one shard did not answer within %d s: the query is too expensive, or its index is building."
+          .formatted(TimeUnit.NANOSECONDS.toSeconds(CALL_TIMEOUT_NANOS));
 
   /** A call to a node that stays unresponsive this long has failed. */
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -84,28 +96,124 @@ public final class ShardRouter {
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
   public <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query) {
-    AtomicBoolean isShed = new AtomicBoolean();
-    return BACKOFF.callWithRetries(
-        loop,
-        RETRY_TIMEOUT,
-        failure -> DatabaseException.hasStatus(failure, 503) && !isShed.get(),
-        () -> new Attempt<>(query, isShed).callNodes(query.shards(), new BitSet()));
+    return route(query, QueryContext.INTERNAL);
+  }
+
+  /** As the other overload. It also fails once {@code context} is cancelled, with that error. */
+  public <Q, R> CompletableFuture<List<Answer<R>>> route(
+      ShardQuery<Q, R> query, QueryContext context) {
+    return new Execution<>(query, context).startCalls();
+  }
+
+  /** Returns whether a query failed for a lack of capacity, which a costlier one would worsen. */
+  public static boolean isOverloadError(Throwable failure) {
+    return DatabaseException.unwrap(failure) instanceof DatabaseException error
+        && error.getReason().equals(OVERLOAD_REASON);
   }
 
   private static long computeLateDelay(long referenceLatencyNanos) {
     return LATE_FACTOR * referenceLatencyNanos + LATE_MARGIN_NANOS;
   }
 
+  /** The state of one query across its attempts. */
+  private final class Execution<Q, R> {
+    final ShardQuery<Q, R> query;
+    final QueryContext context;
+    final CompletableFuture<List<Answer<R>>> result = new CompletableFuture<>();
+    boolean isShed;
+    boolean isTimedOut;
+
+    Execution(ShardQuery<Q, R> query, QueryContext context) {
+      this.query = query;
+      this.context = context;
+    }
+
+    CompletableFuture<List<Answer<R>>> startCalls() {
+      if (checkCompletion()) {
+        return result;
+      }
+      BitSet admittedAvoidedNodes = context.avoidedNodes;
+      BitSet avoidedNodes =
+          admittedAvoidedNodes != null
+              ? admittedAvoidedNodes
+              : rpc.getBackloggedNodes(query.method().method());
+      Attempt<Q, R> attempt = new Attempt<>(this, query.shards(), avoidedNodes);
+      Int2ObjectMap<BitSet> assignment = attempt.assignAllShards();
+      if (admittedAvoidedNodes == null) {
+        if (attempt.needsAvoidedNode(assignment)) {
+          if (context.isSheddable.getAsBoolean()) {
+            return CompletableFuture.failedFuture(
+                DatabaseException.createUnavailable(OVERLOAD_REASON));
+          }
+          attempt = new Attempt<>(this, query.shards(), new BitSet());
+          assignment = attempt.assignAllShards();
+        }
+        context.avoidedNodes = attempt.avoidedNodes;
+      }
+      List<CompletableFuture<List<Answer<R>>>> parts = new ArrayList<>(assignment.size());
+      for (Int2ObjectMap.Entry<BitSet> entry : assignment.int2ObjectEntrySet()) {
+        if (!result.isDone()) {
+          parts.add(callWithRetries(attempt, entry.getIntKey(), entry.getValue()));
+          parts.getLast().exceptionally(this::failQuery);
+        }
+      }
+      Futures.concatenateAll(parts).thenAccept(result::complete);
+      return result;
+    }
+
+    /** A retry repeats only {@code shards}, so the other nodes do their work once. */
+    private CompletableFuture<List<Answer<R>>> callWithRetries(
+        Attempt<Q, R> firstAttempt, int nodeId, BitSet shards) {
+      AtomicBoolean isRetry = new AtomicBoolean();
+      return BACKOFF.callWithRetries(
+          loop,
+          RETRY_TIMEOUT,
+          failure -> DatabaseException.hasStatus(failure, 503) && !isShed && !result.isDone(),
+          () ->
+              isRetry.getAndSet(true)
+                  ? new Attempt<>(this, shards, firstAttempt.avoidedNodes)
+                      .callNodes(shards, new BitSet(), result)
+                  : new Call<>(firstAttempt, nodeId, shards, new BitSet()).start(result));
+    }
+
+    private List<Answer<R>> failQuery(Throwable failure) {
+      result.completeExceptionally(failure);
+      return List.of();
+    }
+
+    /** Fails the query if its request is cancelled, and returns whether the query has ended. */
+    boolean checkCompletion() {
+      try {
+        context.checkNotCancelled.run();
+      } catch (DatabaseException cancellation) {
+        failQuery(cancellation);
+      }
+      return result.isDone();
+    }
+
+    DatabaseException createUnavailableError() {
+      return DatabaseException.createUnavailable(
+          isShed
+              ? OVERLOAD_REASON
+              : isTimedOut
+                  ? TIMEOUT_REASON
+                  : "At least one shard has no copy that can answer: it lacks a quorum, its index is building, or an erasure order is undecided.");
+    }
+  }
+
   /**
-   * One attempt to answer a query. Its calls do similar work, so their latencies are comparable.
+   * One attempt to answer shards of a query. Its calls do similar work, so their latencies are
+   * comparable.
    */
   private final class Attempt<Q, R> {
+    final Execution<Q, R> execution;
     final ShardQuery<Q, R> query;
-
     final CopyAffinity affinity;
     final WorkClass workClass = loop.getWorkClass();
     final int shardCount;
-    final AtomicBoolean isShed;
+
+    /** Other copies are preferred to these nodes, unless the query has preferred copies. */
+    final BitSet avoidedNodes;
 
     /** The age from which a call is late. It is known once half of the shards have an answer. */
     long lateDelayNanos = Long.MAX_VALUE;
@@ -119,20 +227,27 @@ public final class ShardRouter {
     private final CopySelector selector;
     private int answeredShardCount;
 
-    Attempt(ShardQuery<Q, R> query, AtomicBoolean isShed) {
-      this.query = query;
-      this.isShed = isShed;
+    Attempt(Execution<Q, R> execution, BitSet shards, BitSet avoidedNodes) {
+      this.execution = execution;
+      this.query = execution.query;
+      this.avoidedNodes = avoidedNodes;
       DatabaseInfo current = refreshDatabase.apply(query.database());
       placement = current.placement();
       holdVersion =
           Math.max(query.database().getHolds().getVersion(), current.getHolds().getVersion());
       affinity = query.method().affinity();
-      shardCount = query.shards().cardinality();
+      shardCount = shards.cardinality();
+      boolean avoidsNodes =
+          !avoidedNodes.isEmpty()
+              && shards.stream()
+                  .allMatch(
+                      shard -> query.getPreferredCopy().applyAsInt(shard) == ShardQuery.ANY_COPY);
       selector =
           new CopySelector(
               rpc.getLocalNodeId(),
               nodeId ->
                   rpc.isResponsive(nodeId)
+                      && !(avoidsNodes && avoidedNodes.get(nodeId))
                       && (affinity == CopyAffinity.STRONG
                           || !rpc.hasJustReturned(nodeId, startNanos))
                       && !(isSlow(nodeId) && health.isAvoided(nodeId, startNanos)),
@@ -143,16 +258,35 @@ public final class ShardRouter {
       return affinity != CopyAffinity.STRONG && health.isSlow(nodeId);
     }
 
-    CompletableFuture<List<Answer<R>>> callNodes(BitSet shards, BitSet excludedNodes) {
+    Int2ObjectMap<BitSet> assignAllShards() {
+      return Objects.requireNonNull(
+          selector.assignShards(placement, query.shards(), query.getPreferredCopy(), new BitSet()));
+    }
+
+    /** The shards of a silent node would go to their other copies. */
+    boolean needsAvoidedNode(Int2ObjectMap<BitSet> assignment) {
+      return !avoidedNodes.isEmpty()
+          && assignment.int2ObjectEntrySet().stream()
+              .anyMatch(
+                  entry ->
+                      rpc.isResponsive(entry.getIntKey())
+                          ? avoidedNodes.get(entry.getIntKey())
+                          : placement.get(entry.getValue().nextSetBit(0)).stream()
+                              .anyMatch(avoidedNodes::get));
+    }
+
+    /** The calls are cancelled once {@code parent} completes. */
+    CompletableFuture<List<Answer<R>>> callNodes(
+        BitSet shards, BitSet excludedNodes, CompletableFuture<?> parent) {
       Int2ObjectMap<BitSet> assignment =
           selector.assignShards(placement, shards, query.getPreferredCopy(), excludedNodes);
-      if (assignment == null) {
-        return CompletableFuture.failedFuture(createUnavailableError());
+      if (assignment == null || parent.isDone()) {
+        return CompletableFuture.failedFuture(execution.createUnavailableError());
       }
       List<CompletableFuture<List<Answer<R>>>> futures = new ArrayList<>(assignment.size());
       assignment.forEach(
           (nodeId, nodeShards) ->
-              futures.add(new Call<>(this, nodeId, nodeShards, excludedNodes).start()));
+              futures.add(new Call<>(this, nodeId, nodeShards, excludedNodes).start(parent)));
       return Futures.concatenateAll(futures);
     }
 
@@ -162,13 +296,6 @@ public final class ShardRouter {
         lateDelayNanos = computeLateDelay(loop.getNanos() - startNanos);
       }
     }
-
-    DatabaseException createUnavailableError() {
-      return DatabaseException.createUnavailable(
-          isShed.get()
-              ? "The copies of at least one shard are overloaded."
-              : "At least one shard has no copy that can answer: it lacks a quorum, its index is building, or an erasure order is undecided.");
-    }
   }
 
   /**
@@ -177,12 +304,14 @@ public final class ShardRouter {
    */
   private final class Call<Q, R> implements PeerHealth.Watcher {
     private final Attempt<Q, R> attempt;
+    private final Execution<Q, R> execution;
     private final ShardQuery<Q, R> query;
     private final int nodeId;
     private final BitSet shards;
     private final BitSet excludedNodes;
     private final long startNanos = loop.getNanos();
     private final CompletableFuture<List<Answer<R>>> result = new CompletableFuture<>();
+    private @Nullable CompletableFuture<Response<R>> rpcResponse;
     private long lastResponsiveNanos = startNanos;
     private boolean hasResponse;
     private boolean hasFallback;
@@ -191,31 +320,50 @@ public final class ShardRouter {
 
     Call(Attempt<Q, R> attempt, int nodeId, BitSet shards, BitSet excludedNodes) {
       this.attempt = attempt;
+      this.execution = attempt.execution;
       this.query = attempt.query;
       this.nodeId = nodeId;
       this.shards = shards;
       this.excludedNodes = excludedNodes;
     }
 
-    CompletableFuture<List<Answer<R>>> start() {
+    CompletableFuture<List<Answer<R>>> start(CompletableFuture<?> parent) {
       Request<Q> request =
           new Request<>(
               query.database().name(),
               query.database().id(),
               attempt.holdVersion,
               shards,
-              attempt.shardCount,
+              query.shards().cardinality(),
               query.createParameters().apply(shards));
+      boolean isProbe = attempt.isSlow(nodeId) && !health.isAvoided(nodeId, startNanos);
       health.recordRequest(nodeId, startNanos);
-      rpc.call(nodeId, query.method().method(), request, CALL_TIMEOUT_NANOS)
-          .whenComplete(this::receiveResponse);
+      rpcResponse = rpc.call(nodeId, query.method().method(), request, RPC_TIMEOUT_NANOS);
+      rpcResponse.whenComplete(this::receiveResponse);
+      parent.whenComplete((_, _) -> cancelCall());
       if (!isFinished()) {
         loop.runAs(WorkClass.QUERY, () -> health.watch(this, startNanos));
-        if (attempt.isSlow(nodeId)) {
+        // The period of probes bounds their hedges.
+        if (isProbe && !isClusterBacklogged()) {
           startHedge();
         }
       }
       return result;
+    }
+
+    private void cancelCall() {
+      if (!result.isDone()) {
+        result.completeExceptionally(execution.createUnavailableError());
+        cancelRequest();
+      }
+    }
+
+    private void cancelRequest() {
+      Rpc.cancelCall(Objects.requireNonNull(rpcResponse));
+    }
+
+    private boolean isClusterBacklogged() {
+      return rpc.hasBackloggedNode(query.method().method());
     }
 
     private void receiveResponse(@Nullable Response<R> response, @Nullable Throwable failure) {
@@ -241,7 +389,7 @@ public final class ShardRouter {
       if (failure != null
           && DatabaseException.unwrap(failure) instanceof DatabaseException error
           && Rpc.isShed(error)) {
-        attempt.isShed.set(true);
+        execution.isShed = true;
       }
       List<Answer<R>> answers = response == null ? List.of() : response.answers();
       BitSet deferredShards = response == null ? new BitSet() : response.deferredShards();
@@ -253,14 +401,14 @@ public final class ShardRouter {
       if (declinedShards.isEmpty()) {
         result.complete(answers);
       } else if (hasFallback && answers.isEmpty()) {
-        finishBranch(CompletableFuture.failedFuture(attempt.createUnavailableError()));
+        finishBranch(CompletableFuture.failedFuture(execution.createUnavailableError()));
       } else {
         declinedShards.andNot(deferredShards);
         finishBranch(
             Futures.concatenateAll(
                 List.of(
                     CompletableFuture.completedFuture(answers),
-                    attempt.callNodes(deferredShards, excludedNodes),
+                    attempt.callNodes(deferredShards, excludedNodes, result),
                     callOtherNodes(declinedShards))));
       }
     }
@@ -276,12 +424,20 @@ public final class ShardRouter {
       health.watch(this, nowNanos);
       boolean isResponsive = rpc.isResponsive(nodeId);
       lastResponsiveNanos = isResponsive ? nowNanos : lastResponsiveNanos;
+      loop.runAs(attempt.workClass, () -> checkProgress(nowNanos));
+    }
+
+    private void checkProgress(long nowNanos) {
+      if (execution.checkCompletion()) {
+        return;
+      }
       if (!hasFallback && shouldHedge(nowNanos)) {
-        loop.runAs(attempt.workClass, this::startHedge);
-      } else if (nowNanos - lastResponsiveNanos >= SILENCE_TIMEOUT_NANOS
-          || nowNanos - startNanos >= CALL_TIMEOUT_NANOS) {
-        loop.runAs(
-            attempt.workClass, () -> receiveResponse(null, attempt.createUnavailableError()));
+        startHedge();
+      } else if (nowNanos - startNanos >= CALL_TIMEOUT_NANOS) {
+        execution.isTimedOut = true;
+        cancelRequest();
+      } else if (nowNanos - lastResponsiveNanos >= SILENCE_TIMEOUT_NANOS) {
+        cancelRequest();
       }
     }
 
@@ -292,11 +448,19 @@ public final class ShardRouter {
               && ageNanos >= attempt.lateDelayNanos
               && (query.getPreferredCopy().applyAsInt(shards.nextSetBit(0)) == ShardQuery.ANY_COPY
                   || nowNanos - graceEndNanos.getOrDefault(nodeId, nowNanos) >= 0);
-      return attempt.isSlow(nodeId)
-          || health.shouldHedge(nodeId, ageNanos, isLate, query.method().hedgeDelayNanos());
+      long stallDelayNanos = query.method().hedgeDelayNanos();
+      // In an overload, nodes are late or briefly silent only because they are busy.
+      if (isClusterBacklogged() && rpc.isReachable(nodeId)) {
+        return (ageNanos >= stallDelayNanos || !rpc.isResponsive(nodeId))
+            && health.tryAcquireHedge();
+      }
+      return health.shouldHedge(
+          nodeId, ageNanos, isLate || attempt.isSlow(nodeId), stallDelayNanos);
     }
 
-    /** The node loses if its call is still pending when the hedge's latency makes it late. */
+    /**
+     * The call loses, and is cancelled, if it is pending when the hedge's latency makes it late.
+     */
     private void startHedge() {
       hasFallback = true;
       pendingBranchCount++;
@@ -317,12 +481,13 @@ public final class ShardRouter {
         isLatencyRecorded = true;
         health.recordResponse(nodeId, loop.getNanos() - startNanos, loop.getNanos());
       }
+      cancelRequest();
     }
 
     private CompletableFuture<List<Answer<R>>> callOtherNodes(BitSet remainingShards) {
       BitSet triedNodes = (BitSet) excludedNodes.clone();
       triedNodes.set(nodeId);
-      return attempt.callNodes(remainingShards, triedNodes);
+      return attempt.callNodes(remainingShards, triedNodes, result);
     }
 
     private void finishBranch(CompletableFuture<List<Answer<R>>> branch) {

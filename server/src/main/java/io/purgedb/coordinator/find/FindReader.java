@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.changes.ChangeWatcher;
 import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.fanout.ShardRouter;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
@@ -238,6 +239,7 @@ public final class FindReader {
     if (hasReadPage
         || plan.index() == null
         || !DatabaseException.hasStatus(failure, 503)
+        || ShardRouter.isOverloadError(failure)
         || !planner.canFallBack()) {
       return CompletableFuture.failedFuture(failure);
     }

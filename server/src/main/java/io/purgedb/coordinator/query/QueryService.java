@@ -10,6 +10,7 @@ import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.fanout.BulkThrottle;
 import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.fanout.QueryContext;
 import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
@@ -82,6 +83,20 @@ public final class QueryService {
     IndexAuditor auditor =
         new IndexAuditor(worker.getLoop(), worker.getLocalNodeId(), fanOut, metadata, synchronizer);
     worker.getLoop().execute(auditor::scheduleAudit);
+  }
+
+  private QueryService(QueryService node, QueryContext context) {
+    fanOut = node.fanOut.withContext(context);
+    metadata = node.metadata;
+    watcher = node.watcher;
+    synchronizer = node.synchronizer;
+    bulkThrottle = node.bulkThrottle;
+    scripts = node.scripts;
+  }
+
+  /** Returns the service for one request, whose queries end with it. */
+  public QueryService withContext(QueryContext context) {
+    return new QueryService(this, context);
   }
 
   public MetadataService getMetadata() {

@@ -89,6 +89,7 @@ final class ChangesHandler implements Handler {
         .getResources()
         .setFeedStateBytes(estimateStateBytes(request.getDatabase(), options.filter(), parameters));
     return queries
+        .withContext(request.getResources().getQueryContext())
         .openChanges(request.getDatabase(), options)
         .thenCompose(
             feed ->

@@ -93,6 +93,7 @@ final class FindRoutes {
             request.getEditCaller().isAdmin() || partition == null,
             request.getDatabase().getHolds().mayBlockReadsIn(partition));
     return queries
+        .withContext(request.getResources().getQueryContext())
         .openFind(request.getDatabase(), parseRequest(request, options))
         .thenCompose(
             reader ->
@@ -117,7 +118,7 @@ final class FindRoutes {
         .readBatch()
         .thenCompose(
             documents ->
-                reader.retainsDocuments() && !request.isAborted()
+                reader.retainsDocuments()
                     ? readDocuments(request, reader)
                     : CompletableFuture.completedFuture(documents));
   }
@@ -126,6 +127,7 @@ final class FindRoutes {
     MangoOptions options = MangoOptions.readBody(request, AGGREGATE_OPTION_NAMES);
     Aggregation aggregation = new Aggregation(options.object());
     return queries
+        .withContext(request.getResources().getQueryContext())
         .openFind(request.getDatabase(), parseRequest(request, options))
         .thenCompose(
             reader ->

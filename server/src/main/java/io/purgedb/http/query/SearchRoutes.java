@@ -85,9 +85,11 @@ final class SearchRoutes {
     Highlighter.Options highlighting = SearchParameters.findHighlighting(parameters);
     List<String> segments = request.getSegments();
     String designId = Document.DESIGN_PREFIX + segments.get(segments.size() - 3);
+    QueryService requestQueries = queries.withContext(request.getResources().getQueryContext());
     PageSearch search =
         bookmark ->
-            queries.search(request.getDatabase(), designId, segments.getLast(), options, bookmark);
+            requestQueries.search(
+                request.getDatabase(), designId, segments.getLast(), options, bookmark);
     CompletableFuture<SearchHits> page =
         search.searchAfter(Bookmark.parse(parameters.findString("bookmark")));
     return !renderer.isIncluded() && highlighting == null
@@ -98,7 +100,7 @@ final class SearchRoutes {
                     new DocumentHitRenderer(
                         search,
                         result,
-                        queries.openFetcher(request.getDatabase(), true),
+                        requestQueries.openFetcher(request.getDatabase(), true),
                         renderer,
                         highlighting)));
   }

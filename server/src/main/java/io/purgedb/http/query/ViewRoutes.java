@@ -66,6 +66,7 @@ final class ViewRoutes {
             .thenCompose(
                 token ->
                     queries
+                        .withContext(request.getResources().getQueryContext())
                         .openView(
                             database,
                             designId,

@@ -108,6 +108,21 @@ public final class RunningQueries {
       return isCancelled;
     }
 
+    /**
+     * Returns whether an overload of the copies may refuse this query. It may be that of another
+     * database or tenant, so the only query of a database and those within a fair share pass.
+     */
+    public boolean isSheddable() {
+      synchronized (RunningQueries.this) {
+        return 2L * state.queryCount * statesByTenant.size() > queriesById.size()
+            && queriesById.values().stream()
+                .anyMatch(
+                    other ->
+                        other.id != id
+                            && other.tenant.databaseName().equals(tenant.databaseName()));
+      }
+    }
+
     /** Passes a held permit on, and completes on any thread once the query has one again. */
     public CompletableFuture<Void> awaitScanPermit() {
       releaseScanPermit();
