@@ -49,10 +49,32 @@ The eraser no longer clears an unreadable block, which destroyed the neighbors o
 |---|---|
 | Fetch the record before forgetting it | An unreadable header hides which keys are affected, and the eraser and registry files would each need their own path |
 | Fail the read, ask, and repeat the task | The eraser's tasks are not repeatable |
-| The same guard during a start | Recovery zeroes the tail and erases header files before the network runs. Two nodes with real bad sectors would also wait for each other, without a way to `accept-loss` |
-
-**Still open.** A start discards what it cannot read without asking (`BadBlockTest.expectedFailureStartKeepsARecordWhoseReadFailsTransiently`).
 
 **Cost.** The worker commits nothing for one round trip, or for up to 30 s. Two nodes that meet bad sectors within that round trip both stop.
 
 **Tests.** `TransientReadErrorTest` and `BadBlockTest.eraserDiscardsNoNeighborBeforeThePeersPermitIt`.
+
+## A transient error during a start
+
+A start discarded what it could not read without asking, so the same error on all three nodes lost the record. After a power loss, an unreadable last batch even counted as a torn one, and no loss was reported.
+A block that the start had masked was also exempt from the guard for the rest of the process.
+
+**Fix.** Recovery first changes only memory, and returns its erasures as one step: the tail, unusable header files, detached segments and unlisted registry files. If it lost records while a block was unreadable,
+that step and all commits wait until the peers of every copy confirm intact copies. Meanwhile the store refuses the requests for its incarnation with an error that counts as a loss, so two such nodes report a loss, and `accept-loss` releases them.
+The store reads the blocks again every 10 s, and stops the node if one is readable, because only a replay can recover its records.
+
+| Rejected on paper | Reason |
+|---|---|
+| Commit the loss, and delay only the rewrite | New commits overwrite the tail, and a record that returns after a partial recovery can collide with a reused ordinal |
+| Retry for a fixed time | It only lengthens the error that loses data |
+
+**Cost.** All copies of such a worker wait for the last of their peers, and `declare-lost` or an `accept-loss` of only some of its shards times out until then. Without a marker, any unreadable block counts as a loss.
+
+**Tests.** `TransientReadErrorTest.errorDuringTheStartOfAllNodesDiscardsNothing` failed on all 8 seeds; the two tests after it, and `BadBlockTest.startKeepsARecordWhoseReadFailsTransiently`.
+
+## The guard outlasted its block
+
+A review by a model found a regression. After one unreadable block, every later checksum failure of that process needed both peers, and stopped the node without them. Release 0.5.0 kept running.
+The guard now applies only while a file with a masked block exists (`BadBlockTest.checksumFailureAfterARepairedBadBlockNeedsNoPeer`).
+
+**Still open.** An unreadable sector stops a running node that has no peers, or a peer down. No copy could then confirm that the record exists elsewhere; see "Rejected on paper" above.

@@ -154,7 +154,7 @@ public final class Replication implements ChangeCursors {
 
     admissionServices = new EditAdmission.Services(context, writer, locks, stamps);
     new QuorumReplica(context, copies, writer, locks, stamps, editGate).registerMethods(rpc);
-    new SyncSource(loop, copies, writer, syncDelay, antiEntropy).registerMethods(rpc);
+    new SyncSource(loop, store, copies, writer, syncDelay, antiEntropy).registerMethods(rpc);
     new PrepareReplica(copies, writer, barrier).registerMethods(rpc);
     new ConfirmationReplica(context, copies, writer).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
@@ -168,7 +168,7 @@ public final class Replication implements ChangeCursors {
             loop.scheduleRepeatedly(ChunkMaintenance.PERIOD_NANOS, chunkMaintenance::checkCopies));
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
-    store.setDiscardGuard(new DiscardGuard(context, copies)::awaitIntactPeers);
+    store.setDiscardPolicy(new DiscardGuard(context, copies));
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
     loop.scheduleRepeatedly(periodNanos, this::updateFences);
   }

@@ -5,7 +5,6 @@ import io.purgedb.runtime.io.Marker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,11 +81,11 @@ public interface Store {
   /** Sets the callback that runs as soon as a copy's {@link ShardStore#getIntegrityId} changes. */
   void setDamageListener(Consumer<ShardStore> listener);
 
-  /**
-   * Sets the callback that permits a copy to discard records after a failed read. It runs after the
-   * damage listener. The store commits nothing until its result completes, and stops if that fails.
-   */
-  void setDiscardGuard(Function<ShardStore, CompletableFuture<Void>> guard);
+  /** Precedes the next task of the loop. Without it, the store never waits. */
+  void setDiscardPolicy(DiscardPolicy policy);
+
+  /** Returns whether {@link DiscardPolicy#awaitStartPermit} delays the first commit. */
+  boolean isAwaitingStartPermit();
 
   /** Returns whether the disk has room for new revisions. Purges and compaction use a reserve. */
   boolean hasSpaceForWrites();

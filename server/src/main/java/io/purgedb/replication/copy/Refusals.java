@@ -10,6 +10,7 @@ public final class Refusals {
   private static final String OUTCOME_UNKNOWN = "outcome_unknown";
   private static final String OVERLOADED = "overloaded";
   private static final String BLOCKED = "blocked";
+  private static final String UNREADABLE = "unreadable";
   private static final int DISK_FULL_STATUS = 507;
 
   private Refusals() {}
@@ -39,6 +40,16 @@ public final class Refusals {
   /** Returns whether {@code error} concerns only one document, and not the copy that sent it. */
   public static boolean isBlocked(DatabaseException error) {
     return error.getError().equals(BLOCKED);
+  }
+
+  /** Returns the error of a copy that has lost state, and may not yet commit that fact. */
+  public static DatabaseException createUnreadable() {
+    return new DatabaseException(503, UNREADABLE, "The copy cannot read some of its records.");
+  }
+
+  public static boolean isUnreadable(Throwable failure) {
+    return DatabaseException.unwrap(failure) instanceof DatabaseException error
+        && error.getError().equals(UNREADABLE);
   }
 
   static DatabaseException createDiskFull(int nodeId) {

@@ -7,6 +7,7 @@ import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.RollbackWitnesses;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
@@ -203,7 +204,12 @@ public final class CopyRecovery {
     }
     boolean hasLostPeer =
         copy.links.stream().anyMatch(link -> !link.isSyncRequired())
-            || responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasLostState);
+            || responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasLostState)
+            || calls.stream()
+                .anyMatch(
+                    call ->
+                        call.state() == Future.State.FAILED
+                            && Refusals.isUnreadable(call.exceptionNow()));
     boolean arePeersActive =
         responses.stream().allMatch(SyncProtocol.IncarnationResponse::isActive);
     // A peer may find its own loss before it takes an incarnation, but not before a handover ends.

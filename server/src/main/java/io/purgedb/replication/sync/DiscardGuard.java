@@ -7,6 +7,7 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.quorum.QuorumProtocol;
 import io.purgedb.runtime.Futures;
+import io.purgedb.storage.DiscardPolicy;
 import io.purgedb.storage.ShardStore;
 import java.io.IOException;
 import java.util.HashMap;
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  * transient. A copy records its loss in memory, and then asks both peers whether they have one. Of
  * two copies that do so at once, at least one sees the other's loss.
  */
-public final class DiscardGuard {
+public final class DiscardGuard implements DiscardPolicy {
   private static final long TIMEOUT_SECONDS = 30;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -34,6 +35,7 @@ public final class DiscardGuard {
   }
 
   /** Completes once no peer of {@code damaged} has lost state, or fails after the timeout. */
+  @Override
   public CompletableFuture<Void> awaitIntactPeers(ShardStore damaged) {
     ShardCopy copy = copies.findCopy(damaged.getShard());
     if (copy == null) {
@@ -44,9 +46,44 @@ public final class DiscardGuard {
     return permitsByCopy.computeIfAbsent(copy, _ -> pollPeers(copy, deadlineNanos));
   }
 
+  /** Has no timeout, because the copies could not recover without intact peers either. */
+  @Override
+  public CompletableFuture<Boolean> awaitStartPermit() {
+    if (copies.getAppliedVersion() == 0) {
+      return context.loop().delay(RETRY_DELAY_NANOS).thenCompose(_ -> awaitStartPermit());
+    }
+    // The others are new.
+    List<ShardCopy> replayed =
+        copies.getCopies().stream().filter(ShardCopy::needsIncarnation).toList();
+    replayed.stream().filter(this::isHolder).forEach(ShardCopy::recordLoss);
+    return Futures.collectAll(replayed.stream().map(this::pollPeersAtStart).toList())
+        .thenApply(results -> results.contains(true));
+  }
+
+  /** Returns whether an operator has accepted the loss of {@code copy}. */
+  private CompletableFuture<Boolean> pollPeersAtStart(ShardCopy copy) {
+    if (!isHolder(copy) || !copy.requiresIntactPeers()) {
+      return CompletableFuture.completedFuture(isHolder(copy));
+    }
+    return checkPeers(copy)
+        .thenCompose(
+            arePeersIntact ->
+                arePeersIntact
+                    ? CompletableFuture.completedFuture(false)
+                    : context
+                        .loop()
+                        .delay(RETRY_DELAY_NANOS)
+                        .thenCompose(_ -> pollPeersAtStart(copy)));
+  }
+
+  /** Otherwise three other copies hold the shard. */
+  private boolean isHolder(ShardCopy copy) {
+    return copy.role.getKind() == CopyRole.Kind.HOLDER
+        && copy.equals(copies.findCopy(copy.getShard()));
+  }
+
   private CompletableFuture<Void> pollPeers(ShardCopy copy, long deadlineNanos) {
-    // Three other copies hold the shard.
-    if (copy.role.getKind() != CopyRole.Kind.HOLDER || copies.findCopy(copy.getShard()) == null) {
+    if (!isHolder(copy)) {
       return CompletableFuture.completedFuture(null);
     }
     if (context.loop().getNanos() - deadlineNanos >= 0) {
@@ -55,12 +92,7 @@ public final class DiscardGuard {
               "cannot read records of shard %s, and keeps them because its peers did not confirm intact copies within %d s; check the disk"
                   .formatted(copy.getShard(), TIMEOUT_SECONDS)));
     }
-    return Futures.collectAll(requestPeerStates(copy))
-        .handleAsync(
-            (responses, failure) ->
-                failure == null
-                    && responses.stream().noneMatch(SyncProtocol.IncarnationResponse::hasLostState),
-            context.loop())
+    return checkPeers(copy)
         .thenCompose(
             arePeersIntact ->
                 arePeersIntact
@@ -69,6 +101,16 @@ public final class DiscardGuard {
                         .loop()
                         .delay(RETRY_DELAY_NANOS)
                         .thenCompose(_ -> pollPeers(copy, deadlineNanos)));
+  }
+
+  /** Returns whether all peers answer, and none has lost state. */
+  private CompletableFuture<Boolean> checkPeers(ShardCopy copy) {
+    return Futures.collectAll(requestPeerStates(copy))
+        .handleAsync(
+            (responses, failure) ->
+                failure == null
+                    && responses.stream().noneMatch(SyncProtocol.IncarnationResponse::hasLostState),
+            context.loop());
   }
 
   private List<CompletableFuture<SyncProtocol.IncarnationResponse>> requestPeerStates(

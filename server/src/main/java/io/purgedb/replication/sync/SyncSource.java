@@ -13,6 +13,7 @@ import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.copy.SyncProtocol.FetchRequest;
@@ -30,6 +31,7 @@ import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ public final class SyncSource {
   private static final long[] NO_CHANGES = {};
 
   private final EventLoop loop;
+  private final Store store;
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final SyncDelayMonitor syncDelay;
@@ -63,12 +66,14 @@ public final class SyncSource {
 
   public SyncSource(
       EventLoop loop,
+      Store store,
       LocalCopies copies,
       CopyWriter writer,
       SyncDelayMonitor syncDelay,
       AntiEntropy antiEntropy) {
     this.antiEntropy = antiEntropy;
     this.loop = loop;
+    this.store = store;
     this.copies = copies;
     this.writer = writer;
     this.syncDelay = syncDelay;
@@ -99,6 +104,9 @@ public final class SyncSource {
             : null;
     if (link == null) {
       throw copies.createRefusal(request.shard());
+    }
+    if (store.isAwaitingStartPermit()) {
+      throw Refusals.createUnreadable();
     }
     // The end of this copy's recovery counts only once it is durable.
     boolean hadLostState = link.copy.lossGuard.hasLostState();

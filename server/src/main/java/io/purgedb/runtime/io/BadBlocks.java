@@ -7,8 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +22,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class BadBlocks {
   private record Block(Path path, long offset) {}
+
+  private enum State {
+    /** Its records may be discarded only after a check of the peers. */
+    MASKED,
+    /** As {@code MASKED}, but it stays masked whatever the owner's permission is. */
+    PERMITTED,
+    /** As {@code PERMITTED}, but an operator has accepted the loss of its records. */
+    ACCEPTED,
+    /** It was overwritten, or its file is gone. */
+    REMOVED
+  }
 
   /** One write to a file. */
   interface Write {
@@ -35,7 +47,7 @@ public final class BadBlocks {
   /** Not zero, or recovery would not overwrite the block when it clears the end of a log. */
   private static final byte INVALID_BYTE = 0x5A;
 
-  private final Set<Block> blocks = new HashSet<>();
+  private final Map<Block, State> statesByBlock = new LinkedHashMap<>();
   private final BooleanSupplier permitsMasking;
   private final Object syncLock = new Object();
   private @Nullable IOException syncFailure;
@@ -53,7 +65,57 @@ public final class BadBlocks {
 
   /** Returns the number of blocks that were ever masked. */
   public synchronized int getBlockCount() {
-    return blocks.size();
+    return statesByBlock.size();
+  }
+
+  /** Returns whether a checksum failure may be the effect of a failed read. */
+  public synchronized boolean mayHideRecords() {
+    return statesByBlock.containsValue(State.MASKED)
+        || statesByBlock.containsValue(State.PERMITTED);
+  }
+
+  /** Keeps the present blocks masked until they are removed. */
+  public synchronized void permitBlocks(boolean isLossAccepted) {
+    State next = isLossAccepted ? State.ACCEPTED : State.PERMITTED;
+    statesByBlock.replaceAll((_, state) -> state == State.MASKED ? next : state);
+  }
+
+  /** Returns whether a masked block has become readable in {@code device}. Blocks. */
+  public boolean hasReadableBlock(FileSystem device) throws IOException {
+    for (Block block : listBlocks(State.MASKED)) {
+      try (FileHandle file = device.open(block.path)) {
+        int length = (int) Math.min(BLOCK_BYTES, file.getSize() - block.offset);
+        if (file.tryReadUncached(new byte[length], block.offset)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private synchronized List<Block> listBlocks(State state) {
+    return statesByBlock.keySet().stream()
+        .filter(block -> statesByBlock.get(block) == state)
+        .toList();
+  }
+
+  /** Follows the deletion or renaming of {@code path}. */
+  synchronized void removeFile(Path path) {
+    statesByBlock.replaceAll((block, state) -> block.path.equals(path) ? State.REMOVED : state);
+  }
+
+  private synchronized void removeBlock(Block block) {
+    statesByBlock.replace(block, State.REMOVED);
+  }
+
+  private synchronized boolean hasPermittedBlock(Path path) {
+    return statesByBlock.keySet().stream()
+        .anyMatch(block -> block.path.equals(path) && isPermitted(block));
+  }
+
+  private synchronized boolean isPermitted(Block block) {
+    State state = statesByBlock.get(block);
+    return state == State.PERMITTED || state == State.ACCEPTED;
   }
 
   /** See {@link FileHandle#read}. */
@@ -61,7 +123,7 @@ public final class BadBlocks {
     try {
       file.read(target, offset);
     } catch (IOException failure) {
-      checkMaskable(file, failure);
+      checkMaskable(file, path, failure);
       for (long position = offset; target.hasRemaining(); ) {
         byte[] bytes =
             new byte[(int) Math.min(target.remaining(), BLOCK_BYTES - position % BLOCK_BYTES)];
@@ -82,7 +144,7 @@ public final class BadBlocks {
     try {
       write.run(source, offset);
     } catch (IOException failure) {
-      checkMaskable(file, failure);
+      checkMaskable(file, path, failure);
       boolean wasFirstCleared = clearIfUnreadable(file, path, offset);
       if (!clearIfUnreadable(file, path, lastOffset) && !wasFirstCleared) {
         throw failure;
@@ -99,7 +161,7 @@ public final class BadBlocks {
       file.write(source, offset);
       return true;
     } catch (IOException failure) {
-      checkMaskable(file, failure);
+      checkMaskable(file, path, failure);
       if (isBlockReadable(file, path, offset) && isBlockReadable(file, path, lastOffset)) {
         throw failure;
       }
@@ -107,8 +169,8 @@ public final class BadBlocks {
     }
   }
 
-  private void checkMaskable(FileHandle file, IOException failure) throws IOException {
-    if (!isMaskingEnabled
+  private void checkMaskable(FileHandle file, Path path, IOException failure) throws IOException {
+    if (!(isMaskingEnabled || hasPermittedBlock(path))
         || failure instanceof EOFException
         || failure instanceof DiskFullException) {
       throw failure;
@@ -140,7 +202,9 @@ public final class BadBlocks {
     if (isBlockReadable(file, path, offset)) {
       return false;
     }
-    file.clearBlock(offset - offset % BLOCK_BYTES);
+    Block block = new Block(path, offset - offset % BLOCK_BYTES);
+    file.clearBlock(block.offset);
+    removeBlock(block);
     return true;
   }
 
@@ -157,15 +221,22 @@ public final class BadBlocks {
     if (!tryAddBlock(new Block(path, offset - offset % BLOCK_BYTES))) {
       throw new IOException(
           "cannot read offset %d of %s, after %d other unreadable blocks"
-              .formatted(offset, path, MAX_BLOCK_COUNT));
+              .formatted(offset, path, getBlockCount()));
     }
     return false;
   }
 
   private synchronized boolean tryAddBlock(Block block) {
-    if (blocks.size() < MAX_BLOCK_COUNT && blocks.add(block)) {
+    if (isPermitted(block)) {
+      return true;
+    }
+    if (!isMaskingEnabled
+        || (!statesByBlock.containsKey(block) && statesByBlock.size() == MAX_BLOCK_COUNT)) {
+      return false;
+    }
+    if (statesByBlock.put(block, State.MASKED) == null) {
       LOGGER.error("Cannot read offset {} of {}; check the disk", block.offset, block.path);
     }
-    return blocks.contains(block);
+    return true;
   }
 }

@@ -47,6 +47,8 @@ public final class ReopeningFileSystem implements FileSystem {
 
   @Override
   public void rename(Path source, Path target) throws IOException {
+    badBlocks.removeFile(source);
+    badBlocks.removeFile(target);
     ReopeningFileHandle file;
     synchronized (this) {
       file = filesByPath.get(source);
@@ -116,6 +118,7 @@ public final class ReopeningFileSystem implements FileSystem {
   @Override
   public void delete(Path path) throws IOException {
     delegate.delete(path);
+    badBlocks.removeFile(path);
   }
 
   @Override

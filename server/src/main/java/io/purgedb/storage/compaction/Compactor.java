@@ -45,6 +45,8 @@ public final class Compactor {
   public interface Owner {
     boolean isClosing();
 
+    boolean isAwaitingStartPermit();
+
     /** Forgets whatever the copies still need from the range of the damaged {@code record}. */
     void forgetRange(LogRecord record);
 
@@ -166,7 +168,7 @@ public final class Compactor {
    * bytes.
    */
   public void startRound() {
-    if (store.isClosing()) {
+    if (store.isClosing() || store.isAwaitingStartPermit()) {
       return;
     }
     ShardActivity.Totals totals = state.activity.computeTotals();

@@ -70,14 +70,13 @@ public final class Log {
   private boolean isIdleSealScheduled;
   private boolean isFailed;
 
-  /** Continues a replayed log at {@code endPosition}, after syncing it. Blocks. */
+  /** Continues a replayed log at {@code endPosition}; see {@link LogSegmentFiles#planRecovery}. */
   public Log(
       EventLoop loop,
       LogSegmentFiles files,
       SyncMarker marker,
       StoreConfig config,
-      long endPosition)
-      throws IOException {
+      long endPosition) {
     this.loop = loop;
     this.files = files;
     this.marker = marker;
@@ -87,12 +86,6 @@ public final class Log {
     commitWriter = new CommitWriter(loop, files);
     compactionReserve = new CompactionReserve(this, files, LogSegmentFiles.getBlockBytes(config));
     space = new LogSpace(loop, this, files);
-    try {
-      files.finishRecovery(endPosition);
-    } catch (IOException failure) {
-      marker.invalidate();
-      throw failure;
-    }
     openBatch.position = endPosition;
     syncedPosition = endPosition;
     isCommitPending = true;
@@ -110,6 +103,7 @@ public final class Log {
    */
   public void start(Runnable listener) {
     commitListener = listener;
+    files.markRecoveryFinished();
     isCommitPending = false;
     adjustAllocation();
     scheduleCommit();
@@ -378,8 +372,13 @@ public final class Log {
 
   /** Seals the records appended so far and closes the files. Later waiters fail. */
   public CompletableFuture<Void> close() {
-    return awaitSeal(getEndPosition())
-        .thenCompose(_ -> files.close())
+    return awaitSeal(getEndPosition()).thenCompose(_ -> closeWithoutCommit());
+  }
+
+  /** Closes the files, and fails the waiters of the uncommitted records. */
+  public CompletableFuture<Void> closeWithoutCommit() {
+    return files
+        .close()
         .thenRun(
             () -> {
               space.completeWaiters();

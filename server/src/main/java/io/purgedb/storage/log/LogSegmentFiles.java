@@ -3,11 +3,13 @@ package io.purgedb.storage.log;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +68,8 @@ public final class LogSegmentFiles {
   private final SegmentDirectory segmentDirectory;
   private final SegmentList segments;
   private final SegmentWiper wiper;
+  private final List<Path> obsoletePaths = new ArrayList<>();
+  private boolean isRecoveryFinished;
   private @Nullable LogSegmentBuilder builder;
   private long allocatedPosition;
   private long maxRecordBytes;
@@ -89,7 +93,7 @@ public final class LogSegmentFiles {
     Path manifestPath = directory.resolve(Manifest.FILE_NAME);
     manifest = new Manifest(manifestPath, fileSystem.open(manifestPath));
     FileHeader header = manifest.read();
-    List<LogSegment> openSegments = segmentDirectory.openSegments();
+    List<LogSegment> openSegments = segmentDirectory.openSegments(obsoletePaths);
     for (int index = 0; header == null && index < openSegments.size(); index++) {
       LogSegment segment = openSegments.get(index);
       FileHeader segmentHeader = FileHeader.read(segment.file(), segment.getPath(directory), 0);
@@ -253,32 +257,49 @@ public final class LogSegmentFiles {
     return wiper;
   }
 
-  /** Zeroes what lies outside the recovered log, and makes all files durable. Blocks. */
-  void finishRecovery(long endPosition) throws IOException {
-    fileSystem.syncDirectory(directory);
-    // The manifest proves the replayed end, which no later batch does yet. One more byte preserves
-    // the evidence of a missing segment until the next commit has recorded the loss.
-    long durablePosition = hasMissingSegment ? endPosition + 1 : endPosition;
-    manifest.write(
-        new FileHeader(
-            getSalt(), getStartPosition(), Math.max(durablePosition, getDurablePositionAtOpen())));
+  /**
+   * Makes the log continue at {@code endPosition}, and changes no file.
+   *
+   * @return the blocking step that erases what lies outside the log and makes all files durable. It
+   *     precedes {@link Log#start}, and returns {@link SegmentView.Writer#getSkippedPosition}
+   */
+  public Task<Long> planRecovery(long endPosition) {
     SegmentView view = getView();
-    SegmentView.Writer writer = view.createWriter();
-    writer.clearNonZero(0, getStartPosition());
-    writer.clearNonZero(endPosition, view.getEndPosition());
-    for (LogSegment segment : view.segments) {
-      if (!segment.isStripped()) {
-        segment.file().sync();
+    List<LogSegment> detached = removeDetachedSegments(endPosition);
+    long startPosition = getStartPosition();
+    long allocatedEndPosition = allocatedPosition;
+    segments.retiredFence.beginWipe(startPosition);
+    segments.retireBefore(startPosition);
+    return _ -> {
+      fileSystem.syncDirectory(directory);
+      for (Path path : obsoletePaths) {
+        FileEraser.eraseFile(fileSystem, path);
       }
-    }
-    deleteDetachedSegments(endPosition);
-    manifest.writeAllocatedPosition(view.salt, allocatedPosition);
-    segments.retiredFence.beginWipe(getStartPosition());
-    segments.retireBefore(getStartPosition());
+      // The manifest proves the replayed end, which no later batch does yet. One more byte
+      // preserves
+      // the evidence of a missing segment until the next commit has recorded the loss.
+      long durablePosition = hasMissingSegment ? endPosition + 1 : endPosition;
+      manifest.write(
+          new FileHeader(
+              getSalt(), startPosition, Math.max(durablePosition, getDurablePositionAtOpen())));
+      long skippedPosition = view.clearOutside(startPosition, endPosition);
+      for (LogSegment segment : detached) {
+        segmentDirectory.deleteSegments(List.of(segment));
+        fileSystem.syncDirectory(directory);
+      }
+      manifest.writeAllocatedPosition(view.salt, allocatedEndPosition);
+      return skippedPosition;
+    };
   }
 
-  /** Deletes the unused segments that a lost or truncated file separates from the log's end. */
-  private void deleteDetachedSegments(long endPosition) throws IOException {
+  /** Permits allocation, after the step of {@link #planRecovery}. */
+  void markRecoveryFinished() {
+    isRecoveryFinished = true;
+  }
+
+  /** Removes the unused segments that a lost or truncated file separates from the log's end. */
+  private List<LogSegment> removeDetachedSegments(long endPosition) {
+    List<LogSegment> detached = new ArrayList<>();
     allocatedPosition = endPosition;
     for (LogSegment segment : getView().segments) {
       // No commit can continue a log whose remains end in a header file.
@@ -290,10 +311,10 @@ public final class LogSegmentFiles {
         allocatedPosition = Math.max(allocatedPosition, segment.getEndPosition());
       } else {
         segments.removeDetachedSegment(segment);
-        segmentDirectory.deleteSegments(List.of(segment));
-        fileSystem.syncDirectory(directory);
+        detached.add(segment);
       }
     }
+    return detached;
   }
 
   /** Returns the position below which the log can be written. */
@@ -409,7 +430,7 @@ public final class LogSegmentFiles {
    * @return null if there is nothing to do now
    */
   @Nullable CompletableFuture<Void> adjustAllocation(long endPosition) {
-    if (isAllocating || isClosed) {
+    if (isAllocating || isClosed || !isRecoveryFinished) {
       return null;
     }
     long capacityBytes = computeCapacity(endPosition);

@@ -19,8 +19,12 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
 
   private static final String TEMPORARY_HEADERS_NAME = "headers.tmp";
 
-  /** Returns the segments in log order, and removes what interrupted operations have left. */
-  List<LogSegment> openSegments() throws IOException {
+  /**
+   * Returns the segments in log order, and removes the temporary files.
+   *
+   * @param obsoletePaths receives the files that are replaced or unusable
+   */
+  List<LogSegment> openSegments(List<Path> obsoletePaths) throws IOException {
     fileSystem.delete(path.resolve(LogSegmentBuilder.TEMPORARY_NAME));
     FileEraser.eraseFile(fileSystem, path.resolve(TEMPORARY_HEADERS_NAME));
     List<LogSegment> segments = new ArrayList<>();
@@ -37,8 +41,7 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
       if (segment != null) {
         segments.add(segment);
       } else {
-        fileSystem.syncDirectory(path);
-        FileEraser.eraseFile(fileSystem, filePath);
+        obsoletePaths.add(filePath);
       }
     }
     return segments;

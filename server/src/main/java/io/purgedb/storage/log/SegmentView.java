@@ -135,6 +135,31 @@ public final class SegmentView {
   }
 
   /**
+   * Zeroes all bytes outside the range, and syncs all files. The block of {@code startPosition}
+   * stays if it is unreadable, because it may hold live records.
+   *
+   * @return see {@link Writer#getSkippedPosition}
+   */
+  long clearOutside(long startPosition, long endPosition) throws IOException {
+    int index = findIndex(startPosition);
+    long blockPosition =
+        index < 0
+            ? startPosition
+            : startPosition - segments.get(index).toOffset(startPosition) % FileHandle.BLOCK_BYTES;
+    Writer writer = createWriter();
+    Writer preservingWriter = createPreservingWriter();
+    writer.clearNonZero(0, blockPosition);
+    preservingWriter.clearNonZero(blockPosition, startPosition);
+    writer.clearNonZero(endPosition, getEndPosition());
+    for (LogSegment segment : segments) {
+      if (!segment.isStripped()) {
+        segment.file().sync();
+      }
+    }
+    return preservingWriter.getSkippedPosition();
+  }
+
+  /**
    * Makes the writes of {@code writers}, which belong to this or earlier views, durable. A segment
    * that has left the view was wiped or reused as a whole.
    */

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A job makes its file and the directory durable, and then appends one state record that lists
  * the copy's files. Replaced files are erased once that record is sealed. So after a crash the log
- * lists complete files, and {@link #openFiles} erases all others. After damage to the log, {@link
+ * lists complete files, and the start erases all others. After damage to the log, {@link
  * RegistrySalvage} completes the lists first.
  */
 final class RegistryMaintenance {
@@ -78,8 +78,8 @@ final class RegistryMaintenance {
     this.config = config;
   }
 
-  /** Opens the files that the replayed and synced log lists, and deletes all others. Blocks. */
-  void openFiles() throws IOException {
+  /** Opens the files that the replayed log lists, and returns all others. Blocks. */
+  List<Path> openFiles() throws IOException {
     Set<Path> listedPaths = new HashSet<>();
     for (SegmentShard shard : store.getSegmentShards()) {
       List<RegistryFile> files = new ArrayList<>();
@@ -95,11 +95,9 @@ final class RegistryMaintenance {
       }
       shard.registry.setFiles(files);
     }
-    for (Path path : fileSystem.list(directory)) {
-      if (RegistryFormat.isRegistryFile(path) && !listedPaths.contains(path)) {
-        FileEraser.eraseFile(fileSystem, path);
-      }
-    }
+    return fileSystem.list(directory).stream()
+        .filter(path -> RegistryFormat.isRegistryFile(path) && !listedPaths.contains(path))
+        .toList();
   }
 
   long countPages() {

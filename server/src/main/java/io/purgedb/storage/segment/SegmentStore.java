@@ -5,12 +5,14 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.BadBlocks;
+import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.runtime.io.ReopeningFileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.AppliedMetadata;
+import io.purgedb.storage.DiscardPolicy;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
@@ -40,9 +42,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,7 @@ import org.slf4j.LoggerFactory;
 /** The shard copies of one worker in one directory. */
 public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStore.class);
+  private static final long REREAD_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final String LOSS_ATTRIBUTE = "loss_id";
   private static final String HISTORY_ATTRIBUTE = "continuity_history";
 
@@ -77,9 +80,8 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private final Map<ShardId, SegmentShard> shards = new HashMap<>();
   private @Nullable List<SegmentShard> sortedShards;
   private Consumer<ShardStore> damageListener = _ -> {};
-  private Function<ShardStore, CompletableFuture<Void>> discardGuard =
-      _ -> CompletableFuture.completedFuture(null);
-  private int badBlockCountAtOpen;
+  private @Nullable DiscardPolicy discardPolicy;
+  private boolean isAwaitingStartPermit;
   private @Nullable CompletableFuture<Void> closure;
   private boolean isClosing;
   private @Nullable String overwriteLimitation;
@@ -147,7 +149,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     Marker stampMarker = fileSystem.openMarker(directory.resolve("stamps"));
     SyncMarker marker = new SyncMarker(fileSystem.openMarker(directory));
     StoreRecovery recovery =
-        StoreRecovery.run(fileSystem, directory, files, marker.getSyncedPosition());
+        StoreRecovery.run(fileSystem, directory, files, marker.getSyncedPosition(), badBlocks);
     boolean hasLoss = recovery.hasLoss;
     boolean isCurrent =
         !hasLoss && marker.provesCurrent(recovery.state.continuityId, recovery.endPosition);
@@ -163,12 +165,23 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       // returns.
       marker.invalidateForLog(history, hasLoss);
     }
+    LogSegmentFiles.Task<Long> logCleanup = files.planRecovery(recovery.endPosition);
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
     SegmentStore store =
         new SegmentStore(
             loop, fileSystem, directory, config, log, marker, stampMarker, recovery, badBlocks);
     store.restoreShards();
-    store.registries.openFiles();
+    List<Path> unlistedPaths = store.registries.openFiles();
+    LogSegmentFiles.Task<Long> cleanup =
+        view -> {
+          long skippedPosition = logCleanup.run(view);
+          for (Path path : unlistedPaths) {
+            FileEraser.eraseFile(fileSystem, path);
+          }
+          return skippedPosition;
+        };
+    store.isAwaitingStartPermit = hasLoss && badBlocks.mayHideRecords();
+    long skippedPosition = store.isAwaitingStartPermit ? 0 : store.runCleanup(cleanup);
     if (!isCurrent) {
       store.startContinuity(hasLoss, recovery);
       if (!isNew) {
@@ -193,9 +206,61 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       LOGGER.warn(
           "Overwriting does not erase data in {}: {}", directory, store.overwriteLimitation);
     }
-    store.badBlockCountAtOpen = badBlocks.getBlockCount();
-    loop.execute(store::start);
+    loop.execute(
+        store.isAwaitingStartPermit
+            ? () -> store.startAfterPermit(cleanup, deviceFileSystem)
+            : () -> store.start(skippedPosition));
     return store;
+  }
+
+  private long runCleanup(LogSegmentFiles.Task<Long> cleanup) throws IOException {
+    try {
+      return cleanup.run(log.getFiles().getView());
+    } catch (IOException failure) {
+      marker.invalidate();
+      throw failure;
+    }
+  }
+
+  private void startAfterPermit(LogSegmentFiles.Task<Long> cleanup, FileSystem device) {
+    LOGGER.error(
+        "The store in {} keeps its unreadable records until its peers confirm intact copies, or an operator accepts the loss",
+        directory);
+    CompletableFuture<Boolean> permit =
+        discardPolicy == null
+            ? CompletableFuture.completedFuture(false)
+            : discardPolicy.awaitStartPermit();
+    log.haltOnFailure(
+        awaitPermit(permit, device)
+            .thenAccept(badBlocks::permitBlocks)
+            .thenCompose(_ -> log.getFiles().call(cleanup))
+            .thenAccept(
+                skippedPosition -> {
+                  if (!isClosing) {
+                    start(skippedPosition);
+                  }
+                }));
+  }
+
+  /** Fails if a block becomes readable meanwhile, because only a replay can recover its records. */
+  private CompletableFuture<Boolean> awaitPermit(
+      CompletableFuture<Boolean> permit, FileSystem device) {
+    return CompletableFuture.anyOf(permit, loop.delay(REREAD_PERIOD_NANOS))
+        .thenCompose(
+            _ ->
+                permit.isDone()
+                    ? permit
+                    : log.getFiles()
+                        .run(
+                            _ -> {
+                              if (badBlocks.hasReadableBlock(device)) {
+                                throw new IOException(
+                                    "a block in "
+                                        + directory
+                                        + " is readable again; start the node to recover its records");
+                              }
+                            })
+                        .thenCompose(_ -> awaitPermit(permit, device)));
   }
 
   @Override
@@ -306,8 +371,13 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   }
 
   @Override
-  public void setDiscardGuard(Function<ShardStore, CompletableFuture<Void>> guard) {
-    discardGuard = guard;
+  public void setDiscardPolicy(DiscardPolicy policy) {
+    discardPolicy = policy;
+  }
+
+  @Override
+  public boolean isAwaitingStartPermit() {
+    return isAwaitingStartPermit;
   }
 
   @Override
@@ -407,10 +477,12 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   public CompletableFuture<Void> close() {
     if (closure == null) {
       isClosing = true;
+      CompletableFuture<Void> logClosure =
+          isAwaitingStartPermit
+              ? log.closeWithoutCommit()
+              : snapshotter.saveBeforeClose().thenCompose(_ -> log.close());
       closure =
-          snapshotter
-              .saveBeforeClose()
-              .thenCompose(_ -> log.close())
+          logClosure
               .thenCompose(_ -> registries.closeFiles())
               .thenRun(() -> compactor.failWaiters(LogSegmentFiles.createClosedFailure()));
     }
@@ -495,8 +567,8 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   void reportLoss(SegmentShard shard) {
     renewIntegrityId(shard);
     damageListener.accept(shard);
-    if (badBlocks.getBlockCount() > badBlockCountAtOpen) {
-      log.suspendCommits(discardGuard.apply(shard));
+    if (discardPolicy != null && !isAwaitingStartPermit && badBlocks.mayHideRecords()) {
+      log.suspendCommits(discardPolicy.awaitIntactPeers(shard));
     }
   }
 
@@ -584,7 +656,10 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     return loop.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 
-  private void start() {
+  /** Compaction must pass {@code skippedPosition}, before which the cleanup left a bad block. */
+  private void start(long skippedPosition) {
+    isAwaitingStartPermit = false;
+    reportDamage(skippedPosition);
     log.start(compactor::checkGrowth);
     loop.runAs(WorkClass.MAINTENANCE, this::runMaintenance);
     scrubber.schedulePass();

@@ -3,6 +3,7 @@ package io.purgedb.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.io.AtomicFile;
+import io.purgedb.runtime.io.BadBlocks;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ShardStore;
@@ -57,12 +58,19 @@ final class StoreRecovery {
 
   /** Recovers the state; {@code syncedPosition} is the position that the marker names, or 0. */
   static StoreRecovery run(
-      FileSystem fileSystem, Path directory, LogSegmentFiles files, long syncedPosition)
+      FileSystem fileSystem,
+      Path directory,
+      LogSegmentFiles files,
+      long syncedPosition,
+      BadBlocks badBlocks)
       throws IOException {
     files.dropUnprovenPages(syncedPosition);
     StoreRecovery recovery = readState(fileSystem, directory, files, syncedPosition);
+    // An unreadable last batch looks like a torn one.
+    boolean isEndProven = syncedPosition != 0 && recovery.endPosition >= syncedPosition;
     recovery.hasLoss =
         files.hasMissingSegment()
+            || (!isEndProven && badBlocks.mayHideRecords())
             || !recovery.gaps.isEmpty()
             || recovery.endPosition < files.getDurablePositionAtOpen();
     if (recovery.hasLoss) {

@@ -5,17 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
-import io.purgedb.testing.KnownBugs;
+import io.purgedb.storage.DiscardPolicy;
+import io.purgedb.storage.ShardStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unreadable blocks below a page cache that reads partial blocks and has large folios. */
 class BadBlockTest {
   private static final int SEGMENT_BYTES = 256 << 10;
+
+  private static final class SilentPeers implements DiscardPolicy {
+    @Override
+    public CompletableFuture<Void> awaitIntactPeers(ShardStore damaged) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> awaitStartPermit() {
+      return new CompletableFuture<>();
+    }
+  }
 
   private final StoreFixture fixture = StoreFixture.createWithShard(1, SEGMENT_BYTES);
   private final List<Throwable> haltCauses = new ArrayList<>();
@@ -79,7 +95,7 @@ class BadBlockTest {
     fixture.sync();
     fixture.write("purged", "successor");
     fixture.sync();
-    fixture.store.setDiscardGuard(_ -> new CompletableFuture<>());
+    fixture.store.setDiscardPolicy(new SilentPeers());
     fixture.purge("purged");
     injectReadError("neighbor-body");
     fixture.runMaintenance();
@@ -107,17 +123,64 @@ class BadBlockTest {
     assertThat(fixture.load("neighbor").leaves()).as("the copy knows that it lacks it").isEmpty();
   }
 
-  @Test
-  void expectedFailureStartKeepsARecordWhoseReadFailsTransiently() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startKeepsARecordWhoseReadFailsTransiently(boolean losesMarker) {
     fixture.write("a", "body-a");
     fixture.sync();
     injectReadError("body-a");
+    fixture.kill();
+    if (losesMarker) {
+      fixture.fileSystem.losePower(0);
+    }
 
+    fixture.open();
+    fixture.process.setHaltHandler(haltCauses::add);
+    fixture.store.setDiscardPolicy(new SilentPeers());
+    fixture.runMaintenance();
+    fixture.fileSystem.clearReadErrors();
+    fixture.scheduler.runFor(Duration.ofSeconds(11));
+
+    assertThat(haltCauses).singleElement().asString().contains("readable again");
     fixture.restart();
+    assertThat(fixture.store.hasDamagedLog()).isFalse();
+    assertThat(fixture.load("a").leaves()).hasSize(1);
+  }
+
+  @Test
+  void storeThatAwaitsItsPeersClosesWithoutAWrite() {
+    fixture.write("a", "body-a");
+    fixture.sync();
+    injectReadError("body-a");
+    fixture.restart();
+    fixture.store.setDiscardPolicy(new SilentPeers());
+    long writtenBytes = fixture.fileSystem.getWrittenBytes();
     fixture.runMaintenance();
 
-    KnownBugs.expectFailure(
-        "N123", () -> assertThat(fixture.fileSystem.containsText("body-a")).isTrue());
+    fixture.scheduler.await(fixture.store.close());
+
+    assertThat(fixture.fileSystem.getWrittenBytes()).isEqualTo(writtenBytes);
+  }
+
+  @Test
+  void checksumFailureAfterARepairedBadBlockNeedsNoPeer() {
+    fixture.write("first", "x".repeat(10_000) + "end-of-first");
+    fixture.sync();
+    injectReadError("end-of-first");
+    assertThatThrownBy(() -> fixture.load("first")).isInstanceOf(DatabaseException.class);
+    writeDocuments(40);
+    fixture.scheduler.await(fixture.store.compact());
+    fixture.runMaintenance();
+    fixture.store.setDiscardPolicy(new SilentPeers());
+    fixture.write("second", "body-of-second");
+    fixture.sync();
+    fixture.flipBitAt("body-of-second".getBytes(ISO_8859_1), 0);
+
+    assertThatThrownBy(() -> fixture.load("second")).isInstanceOf(DatabaseException.class);
+    CompletableFuture<Void> sync = fixture.store.awaitSync();
+    fixture.runMaintenance();
+
+    assertThat(sync).isCompleted();
   }
 
   private void writeDocuments(int count) {

@@ -96,6 +96,7 @@ class UnreadableSectorTest {
     fixture.hasIntactPeers = true;
 
     fixture.open();
+    fixture.runMaintenance();
 
     assertThat(fixture.getShard().getContinuityId()).isNotEqualTo(continuityId);
     assertThat(fixture.load("b").leaves()).hasSize(1);

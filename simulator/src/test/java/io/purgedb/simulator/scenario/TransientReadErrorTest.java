@@ -4,7 +4,9 @@ import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import java.nio.file.Path;
@@ -12,21 +14,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 class TransientReadErrorTest {
+  private final List<SimulatedNode> haltedNodes = new ArrayList<>();
+  private Scenario scenario;
+  private List<SimulatedNode> nodes;
+  private KnownRevision revision;
+
   @SeededTest
   void errorOnAllCopiesOfARecordDiscardsNothing(long seed) {
-    Scenario scenario = new Scenario(seed);
-    List<SimulatedNode> nodes = List.of(scenario.first, scenario.second, scenario.third);
-    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
-    scenario.awaitEqualCopies();
-    scenario.runForSeconds(3);
-    String marker = KnownRevision.getMarker(revision.content);
-    List<SimulatedNode> haltedNodes = new ArrayList<>();
+    saveRevision(seed);
     for (SimulatedNode node : nodes) {
       node.getProcess().setHaltHandler(_ -> haltedNodes.add(node));
-      for (Path path : node.disk.findFilesContaining(marker)) {
-        node.disk.injectReadError(
-            path, new String(node.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
-      }
+      injectReadErrors(node);
       getCopy(node).worker().getStore().compact();
     }
     scenario.runForSeconds(2);
@@ -36,5 +34,85 @@ class TransientReadErrorTest {
     assertThat(nodes).filteredOn(node -> hasMarker(node, revision)).hasSizeGreaterThan(1);
     haltedNodes.forEach(scenario::startNode);
     scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void errorDuringTheStartOfAllNodesDiscardsNothing(long seed) {
+    saveRevision(seed);
+    restartWithReadErrors(nodes, seed);
+    scenario.runForSeconds(40);
+    nodes.forEach(node -> node.disk.clearReadErrors());
+    scenario.runForSeconds(45);
+
+    assertThat(nodes).filteredOn(node -> hasMarker(node, revision)).hasSizeGreaterThan(1);
+    haltedNodes.forEach(scenario::startNode);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void nodeThatStartsWithABadSectorRecoversOnceItsPeersAnswer(long seed) {
+    saveRevision(seed);
+    scenario.second.crashProcess();
+    restartWithReadErrors(List.of(scenario.first), seed);
+    scenario.runForSeconds(40);
+
+    scenario.startNode(scenario.second);
+
+    scenario.assertConvergesTo(revision);
+    scenario.runForSeconds(40);
+    assertThat(haltedNodes).isEmpty();
+  }
+
+  @SeededTest
+  void twoNodesThatStartWithBadSectorsRecoverAfterAcceptLoss(long seed) {
+    saveRevision(seed);
+    restartWithReadErrors(List.of(scenario.first, scenario.second), /* seed= */ 0);
+    scenario.runForSeconds(40);
+
+    AcceptedLoss result =
+        scenario.simulation.scheduler.await(
+            scenario.third.callAdmin(admin -> admin.acceptLoss("records", false)));
+
+    assertThat(result.copyCount()).isEqualTo(2);
+    scenario.runForSeconds(40);
+    assertThat(haltedNodes).isEmpty();
+    scenario.assertConvergesTo(revision);
+  }
+
+  private void saveRevision(long seed) {
+    haltedNodes.clear();
+    scenario = new Scenario(seed);
+    nodes = List.of(scenario.first, scenario.second, scenario.third);
+    revision = scenario.saveUpdate(scenario.first, null);
+    scenario.awaitEqualCopies();
+    scenario.runForSeconds(3);
+  }
+
+  /** An even {@code seed} also loses the markers. */
+  private void restartWithReadErrors(List<SimulatedNode> restartedNodes, long seed) {
+    restartedNodes.forEach(seed % 2 == 0 ? SimulatedNode::cutPower : SimulatedNode::crashProcess);
+    for (SimulatedNode node : restartedNodes) {
+      deleteSnapshots(node);
+      injectReadErrors(node);
+      node.start();
+      node.getProcess().setHaltHandler(_ -> haltedNodes.add(node));
+    }
+  }
+
+  /** Makes the start replay every record. */
+  private static void deleteSnapshots(SimulatedNode node) {
+    for (Path path : node.disk.listAllFiles()) {
+      if (path.endsWith("snapshot")) {
+        assertThatCode(() -> node.disk.delete(path)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private void injectReadErrors(SimulatedNode node) {
+    String marker = KnownRevision.getMarker(revision.content);
+    for (Path path : node.disk.findFilesContaining(marker)) {
+      node.disk.injectReadError(
+          path, new String(node.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
+    }
   }
 }
