@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link ReopeningFileSystem}. No system call holds its monitor. */
@@ -44,6 +45,7 @@ final class ReopeningFileHandle implements FileHandle {
   /** Keeps a rename and an open apart. */
   private final Object pathLock = new Object();
 
+  private final SyncOutcomes syncOutcomes = new SyncOutcomes();
   private volatile Path path;
   private volatile boolean isClosed;
   private @Nullable FileHandle descriptor;
@@ -146,8 +148,7 @@ final class ReopeningFileHandle implements FileHandle {
   @Override
   public void sync() throws IOException {
     try (Lease lease = acquireLease()) {
-      lease.file.sync();
-      fileSystem.badBlocks.checkSyncs();
+      runSync(List.of(this), lease.file::sync);
       lease.recordSync();
     }
   }
@@ -163,13 +164,20 @@ final class ReopeningFileHandle implements FileHandle {
           otherLeases.add(otherLease);
         }
       }
-      lease.file.syncWith(otherLeases.stream().map(each -> each.file).toList());
-      fileSystem.badBlocks.checkSyncs();
+      runSync(
+          Stream.concat(Stream.of(this), others.stream().map(ReopeningFileHandle.class::cast))
+              .toList(),
+          () -> lease.file.syncWith(otherLeases.stream().map(each -> each.file).toList()));
       lease.recordSync();
       otherLeases.forEach(Lease::recordSync);
     } finally {
       otherLeases.forEach(Lease::close);
     }
+  }
+
+  private void runSync(List<ReopeningFileHandle> files, SyncOutcomes.Sync sync) throws IOException {
+    SyncOutcomes.runSync(files.stream().map(file -> file.syncOutcomes).toList(), sync);
+    fileSystem.badBlocks.checkSyncs();
   }
 
   @Override

@@ -180,14 +180,14 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
           }
           return skippedPosition;
         };
-    store.isAwaitingStartPermit = hasLoss && badBlocks.mayHideRecords();
-    long skippedPosition = store.isAwaitingStartPermit ? 0 : store.runCleanup(cleanup);
     if (!isCurrent) {
       store.startContinuity(hasLoss, recovery);
       if (!isNew) {
         store.setAttribute(HISTORY_ATTRIBUTE, history.getBytes());
       }
     }
+    store.isAwaitingStartPermit = hasLoss && badBlocks.mayHideRecords();
+    long skippedPosition = store.isAwaitingStartPermit ? 0 : store.runCleanup(cleanup);
     if (hasLoss || isRolledBack) {
       store.setAttribute(
           LOSS_ATTRIBUTE,
@@ -619,7 +619,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   }
 
   /** Takes a new continuity id. After a loss of unknown records, every copy counts as damaged. */
-  private void startContinuity(boolean hasLoss, StoreRecovery recovery) {
+  private void startContinuity(boolean hasLoss, StoreRecovery recovery) throws IOException {
     state.continuityId = createRandomId();
     if (hasLoss) {
       LOGGER.error(
@@ -629,6 +629,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
           recovery.endPosition);
       state.damagedPosition = recovery.endPosition;
       state.compactionTarget = recovery.endPosition;
+      recovery.verifyRecords(log.getFiles(), compactor::reportInvalidRecord);
     }
     stateRecords.appendStore();
     for (SegmentShard shard : getSegmentShards()) {

@@ -10,6 +10,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogReplay;
+import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.state.DataRecords;
@@ -25,10 +26,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a {@link StoreState} from the snapshot, if it is usable, and the log. Blocking. */
 final class StoreRecovery {
+  private static final int WINDOW_BYTES = 256 << 10;
+
   final StoreState state;
 
   /** The committed ranges that hold no valid record. */
@@ -77,12 +81,27 @@ final class StoreRecovery {
       RegistrySalvage.listCompleteFiles(fileSystem, directory, recovery.state);
     }
     recovery.state.shards.values().forEach(recovery::removeReleasedKeys);
-    if (!recovery.gaps.isEmpty()) {
-      // Compaction may move a part after its document, so the check needs a second pass.
-      LogReplay.replay(
-          files.getView(), files.getStartPosition(), syncedPosition, recovery::checkParts);
-    }
     return recovery;
+  }
+
+  /**
+   * Reads the log again after a loss, and fills {@link #incompleteOrdinals}. Compaction may move a
+   * part after its document, so the replay cannot do that.
+   *
+   * @param damageListener receives each record that is not intact. A lost copy or purge record can
+   *     have made a stripped or erased one current again
+   */
+  void verifyRecords(LogSegmentFiles files, Consumer<LogRecord> damageListener) throws IOException {
+    LogScanner scanner = new LogScanner(files.getView(), endPosition, WINDOW_BYTES);
+    for (long position = files.getStartPosition(); position < endPosition; ) {
+      LogRecord record = scanner.readRecord(position);
+      position = record.endPosition();
+      if (record.isIntact()) {
+        checkParts(record);
+      } else {
+        damageListener.accept(record);
+      }
+    }
   }
 
   private static StoreRecovery readState(

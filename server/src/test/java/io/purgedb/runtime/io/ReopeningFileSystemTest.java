@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,19 @@ final class ReopeningFileSystemTest {
     assertThatThrownBy(() -> readFirstByte(file)).isInstanceOf(IOException.class);
 
     assertThatThrownBy(file::sync).hasMessage("an earlier sync failed");
+  }
+
+  @Test
+  void syncReportsTheErrorThatAnotherSyncOfItsFileReceived() throws IOException {
+    SimulatedFileSystem disk = new SimulatedFileSystem(new SplittableRandom(1));
+    Path path = Path.of("/store/file");
+    disk.createDirectories(path.getParent());
+    FileHandle file = new ReopeningFileSystem(disk, 8, new BadBlocks(() -> false)).open(path);
+    file.write(ByteBuffer.allocate(1), 0);
+    disk.failAtOperation(1);
+    assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
+
+    assertThatThrownBy(() -> file.syncWith(List.of())).hasMessage("an earlier sync failed");
   }
 
   private static int readFirstByte(FileHandle file) throws IOException {

@@ -171,6 +171,26 @@ class StrippedSegmentTest {
     assertThat(fixture.load("later").computeDigest()).isEqualTo(written.computeDigest());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void startAfterALostSegmentKeepsNoKeyWhoseBodyIsStripped(long seed) throws IOException {
+    createStrippedStore(seed);
+    fixture.kill();
+    Path lastHeaderFile = fixture.listHeaderFiles().getLast();
+    for (Path path : fixture.listSegments()) {
+      if (path.compareTo(lastHeaderFile) > 0) {
+        fixture.fileSystem.delete(path);
+      }
+    }
+
+    fixture.open();
+    long integrityId = fixture.getShard().getIntegrityId();
+    fixture.scheduler.await(fixture.store.compact());
+
+    assertThat(fixture.getShard().getIntegrityId()).as("no second loss").isEqualTo(integrityId);
+    assertThat(fixture.load("unchanged100").leaves()).hasSize(1);
+  }
+
   private void createStore(long seed) {
     fixture = StoreFixture.createWithShard(seed, 4096);
     random = new SplittableRandom(seed);
