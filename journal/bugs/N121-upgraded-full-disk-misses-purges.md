@@ -15,7 +15,9 @@ A blocked round makes a second request (reasoned, not measured).
 **Recomputable files.** While that space is missing and no compaction runs, the store deletes its snapshot. That suffices if the snapshot is as large as the missing space, and at least two segments.
 Index files are not deleted for this purpose: a start on data of 0.3.0 already rebuilds them, and a deleted index would use the same space again. Reasoned, not measured.
 
-**Still open.** The large purge itself waits, because the remaining leaves must be durable elsewhere before their record is overwritten. During a reseed, the later pages of the registry wait too. Receipts wait for both.
+**Obsolete bytes count too.** Compaction now reclaims them [behind a record that it cannot copy](N153-upgraded-full-disk-refuses-orders.md), which also admits a large purge.
+
+**Still open.** Without that many obsolete bytes, the large purge waits, because the remaining leaves must be durable elsewhere before their record is overwritten. During a reseed, the later pages of the registry wait too. Receipts wait for both.
 
 **Why it needs space.** Let a record of S bytes hold a purged leaf and a retained one of R bytes, and let the ready, free and reclaimable space total less than R. One checksum covers both leaves,
 so zeros over the purged leaf invalidate the record. The retained leaf must therefore be in another durable record first, and none fits. If no peer has that leaf, every

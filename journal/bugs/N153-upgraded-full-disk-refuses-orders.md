@@ -10,10 +10,12 @@
 
 **Cost** (reasoned, not measured). In that state, orders and read repairs use ready space that purges could have used.
 
-**Still open.** Once the ready space is used, orders and purges wait for free space. Compaction frees only the start of the log, and cannot copy a record in parts.
-The deletion of the snapshot and the upgrade step of N121 apply here too.
+**Second fix.** Compaction could not pass that record, so nothing was reclaimed, and orders and purges stopped once the ready space was used. It now strips the segments behind the record (`CompactionBypass`),
+which become ready space until the record fits. A header file needs free space, so the store first deletes one ready segment, and later one freed segment whenever less than half a segment is free.
+A round that cannot copy the record no longer withholds that record's space from purges.
 
-This case is not proven to lack a fix, because obsolete bytes follow the large record. Compaction could retire segments in the middle of the log, or move that record by renaming its segment files,
-since a payload's checksum does not depend on its position. Both change the manifest, replay and the eraser's chains, and neither was attempted.
+**Cost.** The header files stay until the start of the log moves. If another writer takes the space of the deleted segment, purges stop one segment earlier.
 
-**Tests.** `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, whose last assertion is expected to fail, and `smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord`.
+**Still open.** If the log has less than about one segment of obsolete bytes, nothing can be stripped, and orders stop until space is freed. Every order adds records, so some free or obsolete space is necessary.
+
+**Tests.** `FullDiskStoreTest.purgesFreeTheSegmentsBehindARecordThatHasNoSpace`, which stalled before, and `crashesBehindARecordThatHasNoSpaceLoseNothing`; `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, whose last assertion is expected to fail, and `smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord`.

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ public final class Compactor {
   private static final int STRIPPED_SCAN_SPEEDUP = 4;
 
   /** Moves the records that start in the range, and then strips {@code segment} or retires them. */
-  private record Round(long startPosition, long endPosition, @Nullable SegmentRange segment) {}
+  private record Round(
+      long startPosition, long endPosition, @Nullable SegmentRange segment, boolean isBypass) {}
 
   /** The store whose log is compacted. */
   public interface Owner {
@@ -66,6 +68,7 @@ public final class Compactor {
   private final CompactionReserve reserve;
   private final StoreConfig config;
   private final RecordMover mover;
+  private final CompactionBypass bypass;
   private final CompactionPacer pacer;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();
@@ -90,6 +93,7 @@ public final class Compactor {
     this.reserve = log.getCompactionReserve();
     this.config = config;
     this.mover = new RecordMover(loop, log, state, store);
+    this.bypass = new CompactionBypass(log, state);
     this.pacer = new CompactionPacer(config, loop.getNanos(), log.getEndPosition());
     this.wipedPosition = files.getStartPosition();
   }
@@ -134,7 +138,7 @@ public final class Compactor {
   /** Returns whether the disk is full and only the space that compaction needs is left. */
   public boolean needsRemainingSpace() {
     // If no round can run, only further purges can free space.
-    long copyBytes = isRunning ? files.getMaxRecordBytes() : 0;
+    long copyBytes = isRunning && !reserve.isCompactionBlocked() ? files.getMaxRecordBytes() : 0;
     return files.isExhausted(
         SpaceTier.PURGES, log.getEndPosition() + copyBytes + reserve.getWithheldBytes());
   }
@@ -225,9 +229,7 @@ public final class Compactor {
   private CompletableFuture<Round> prepareRound(SegmentSelector.Selection selection) {
     return switch (selection) {
       case SegmentSelector.Single(SegmentRange segment) ->
-          mover
-              .findRecordStart(segment.basePosition())
-              .thenApply(position -> new Round(position, segment.endPosition(), segment));
+          prepareStrip(segment, /* isBypass= */ false);
       case SegmentSelector.Prefix(long maxEndPosition) -> {
         long startPosition = files.getStartPosition();
         long endPosition =
@@ -235,26 +237,48 @@ public final class Compactor {
                 Math.max(startPosition + 1, files.getReclaimEndPosition()),
                 Math.min(log.getEndPosition(), maxEndPosition));
         yield log.awaitSync(endPosition)
-            .thenApply(_ -> new Round(startPosition, endPosition, null));
+            .thenApply(_ -> new Round(startPosition, endPosition, null, /* isBypass= */ false));
       }
     };
+  }
+
+  private CompletableFuture<Round> prepareStrip(SegmentRange segment, boolean isBypass) {
+    return mover
+        .findRecordStart(segment.basePosition())
+        .thenApply(position -> new Round(position, segment.endPosition(), segment, isBypass));
+  }
+
+  private CompletableFuture<Void> startBypassRound(Optional<SegmentRange> segment) {
+    if (segment.isEmpty()) {
+      // The next maintenance period starts another round.
+      isRunning = false;
+      return CompletableFuture.completedFuture(null);
+    }
+    mover.beginRound(/* isRewrite= */ false);
+    return prepareStrip(segment.get(), /* isBypass= */ true)
+        .thenAccept(round -> scheduleStep(round, round.startPosition, 0));
   }
 
   private void runStep(Round round, long position) {
     if (files.isClosed()) {
       return;
     }
-    if (round.segment != null && (needsLogOrder() || mover.isOutOfSpace())) {
+    SegmentRange segment = round.segment;
+    if (segment != null && ((needsLogOrder() && !round.isBypass) || mover.isOutOfSpace())) {
+      if (round.isBypass) {
+        bypass.recordBlockedSegment(segment);
+      }
       startNextRound();
     } else if (mover.isOutOfSpace() && position == files.getStartPosition()) {
       reserve.setCompactionBlocked(true);
-      // The next maintenance period starts another round.
-      isRunning = false;
+      log.haltOnFailure(bypass.selectSegment().thenCompose(this::startBypassRound));
     } else if (position < round.endPosition && !mover.isOutOfSpace()) {
       moveRecords(round, position);
-    } else if (round.segment != null) {
+    } else if (segment != null) {
       log.haltOnFailure(
-          log.stripSegment(round.segment, round.startPosition).thenRun(this::startNextRound));
+          log.stripSegment(segment, round.startPosition, round.isBypass)
+              .thenRun(() -> bypass.recordResult(segment))
+              .thenRun(this::startNextRound));
     } else {
       retirePrefix(position);
     }
@@ -305,6 +329,7 @@ public final class Compactor {
 
   private void retirePrefix(long newStartPosition) {
     reserve.setCompactionBlocked(mover.isOutOfSpace());
+    bypass.resetState();
     files.setCompactedPosition(newStartPosition);
     CompletableFuture<Void> fullCopy =
         stateRecords.getFullCopyPosition() < newStartPosition

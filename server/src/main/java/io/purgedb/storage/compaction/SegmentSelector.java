@@ -55,7 +55,7 @@ final class SegmentSelector {
     return best;
   }
 
-  private static double computeHeaderShare(List<SegmentRange> segments) {
+  static double computeHeaderShare(List<SegmentRange> segments) {
     return segments.stream()
         .filter(SegmentRange::isStripped)
         .mapToDouble(

@@ -58,6 +58,10 @@ public final class CompactionReserve {
     isCompactionBlocked = isBlocked;
   }
 
+  public boolean isCompactionBlocked() {
+    return isCompactionBlocked;
+  }
+
   /** Returns the ready space that purges and small records leave in addition to their tier's. */
   public long getWithheldBytes() {
     return files.isDiskFull()

@@ -315,12 +315,27 @@ public final class Log {
    * A full disk leaves it unchanged. It must not overlap another call, or {@link #advanceStart}.
    *
    * @param firstPosition the start of the record that holds the first byte of {@code segment}
+   * @param keepsHeaderSpace whether to delete the freed file if the next header file needs its
+   *     space
    */
-  public CompletableFuture<Void> stripSegment(SegmentRange segment, long firstPosition) {
+  public CompletableFuture<Void> stripSegment(
+      SegmentRange segment, long firstPosition, boolean keepsHeaderSpace) {
     long durablePosition = getEndPosition();
     return awaitSeal(durablePosition)
         .thenCompose(
-            _ -> files.stripSegment(segment.basePosition(), firstPosition, durablePosition))
+            _ ->
+                files.stripSegment(
+                    segment.basePosition(), firstPosition, durablePosition, keepsHeaderSpace))
+        .thenRun(this::adjustAllocation);
+  }
+
+  /**
+   * Deletes a ready segment of at most {@code maxBytes} if the free space may not hold a header
+   * file, and the others hold {@code copyBytes} more.
+   */
+  public CompletableFuture<Void> releaseSpaceForHeaders(long copyBytes, long maxBytes) {
+    return files
+        .releaseSpaceForHeaders(getEndPosition() + copyBytes, maxBytes)
         .thenRun(this::adjustAllocation);
   }
 

@@ -77,6 +77,7 @@ public final class LogSegmentFiles {
   private long requestedPosition;
   private long compactedPosition;
   private boolean isAllocating;
+  private boolean deletesNextFreeSegment;
   private boolean isDiskFull;
   private boolean isClosed;
   private long freeBytes;
@@ -235,7 +236,8 @@ public final class LogSegmentFiles {
   }
 
   /** See {@link Log#stripSegment}. {@code limitPosition} is sealed. */
-  CompletableFuture<Void> stripSegment(long basePosition, long firstPosition, long limitPosition) {
+  CompletableFuture<Void> stripSegment(
+      long basePosition, long firstPosition, long limitPosition, boolean keepsHeaderSpace) {
     LogSegment segment = getView().getSegment(basePosition);
     FileHeader header = new FileHeader(getSalt(), getStartPosition(), limitPosition);
     return call(view -> {
@@ -243,14 +245,52 @@ public final class LogSegmentFiles {
           manifest.write(header);
           return segmentDirectory.stripSegment(segment, view, firstPosition, limitPosition);
         })
+        .thenCompose(
+            result ->
+                keepsHeaderSpace
+                    ? refreshFreeSpace().thenApply(_ -> result)
+                    : CompletableFuture.completedFuture(result))
         .thenAccept(
             result -> {
               if (result.isStripped()) {
+                deletesNextFreeSegment = keepsHeaderSpace && lacksHeaderSpace();
                 segments.replaceSegment(segment, result);
               } else {
                 isDiskFull = true;
               }
             });
+  }
+
+  /** See {@link Log#releaseSpaceForHeaders}. The log must be able to reach {@code endPosition}. */
+  CompletableFuture<Void> releaseSpaceForHeaders(long endPosition, long maxBytes) {
+    LogSegment last = getView().segments.getLast();
+    // The eraser must still reach the former records of a segment with a fence.
+    if (!lacksHeaderSpace()
+        || isAllocating
+        || last.reuseFence() != null
+        || last.capacityBytes() > maxBytes
+        || !hasReadySpace(SpaceTier.COMPACTION, endPosition + last.capacityBytes())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    isAllocating = true;
+    segments.removeLastSegment();
+    allocatedPosition = last.basePosition();
+    return tasks
+        .awaitRunningTasks()
+        .thenCompose(
+            _ ->
+                run(
+                    view -> {
+                      manifest.writeAllocatedPosition(view.salt, last.basePosition());
+                      segmentDirectory.deleteSegments(List.of(last));
+                      fileSystem.syncDirectory(directory);
+                    }))
+        .thenCompose(_ -> refreshFreeSpace())
+        .thenRun(() -> isAllocating = false);
+  }
+
+  private boolean lacksHeaderSpace() {
+    return freeBytes < getLargestCapacityBytes() / 2;
   }
 
   SegmentWiper getWiper() {
@@ -452,11 +492,13 @@ public final class LogSegmentFiles {
                   && retired.capacityBytes() >= capacityBytes / MAX_REUSE_RATIO)
               ? surplusBytes < maxSurplusBytes
               : surplusBytes < 0 && isDiskFull;
+      boolean isReused = isReusable && !deletesNextFreeSegment;
+      deletesNextFreeSegment = false;
       // A task with an earlier view does not know that the segment is retired.
       step =
           tasks
               .awaitRunningTasks()
-              .thenCompose(_ -> isReusable ? reuseSegment(free) : wiper.deleteSegment(free))
+              .thenCompose(_ -> isReused ? reuseSegment(free) : wiper.deleteSegment(free))
               .thenRun(segments::removeFirstFreeSegment);
     } else if (headersEndPosition > 0) {
       step = wiper.wipeBefore(headersEndPosition);

@@ -139,6 +139,11 @@ final class SegmentList {
     rebuildView();
   }
 
+  void removeLastSegment() {
+    segments.removeLast();
+    rebuildView();
+  }
+
   /** {@link #retireBefore} must follow. */
   void removeDetachedSegment(LogSegment segment) {
     segments.remove(segment);

@@ -3,12 +3,16 @@ package io.purgedb.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.log.LogFiles;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
+import java.io.IOException;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskStoreTest {
   private static final long SEED = Long.getLong("storage.firstSeed", 1);
@@ -79,6 +83,65 @@ class FullDiskStoreTest {
       fixture.runMaintenance();
     }
     KnownBugs.expectFailure("N153", () -> assertThat(fixture.store.isOverloaded()).isFalse());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void purgesFreeTheSegmentsBehindARecordThatHasNoSpace(int freeQuarterCount) throws IOException {
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(600);
+    removeSpaceOfLargestRecord(freeQuarterCount * SEGMENT_BYTES / 4);
+    assertThat(fixture.store.hasReadySpaceForPurge(LARGE_TEXT.length())).isFalse();
+
+    purgeDocuments(0, 600);
+
+    assertThat(disk.containsText("secret")).isFalse();
+    assertThat(fixture.store.hasReadySpaceForPurge(LARGE_TEXT.length())).isTrue();
+    fixture.restart();
+    assertThat(fixture.store.hasDamagedLog()).isFalse();
+    assertThat(fixture.load("large").leaves()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void crashesBehindARecordThatHasNoSpaceLoseNothing(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(600);
+    removeSpaceOfLargestRecord(0);
+
+    for (int index = 0; index < 400; index += 10) {
+      for (int purged = index; purged < index + 10; purged++) {
+        waitUntilAdmitted();
+        fixture.purge("id" + purged);
+      }
+      fixture.sync();
+      disk.crashAtOperation(random.nextInt(1, 80), fixture.process::crash);
+      fixture.runMaintenance();
+      fixture.kill();
+      disk.cancelFaults();
+      disk.losePower();
+      fixture.open();
+      assertThat(fixture.store.hasDamagedLog()).isFalse();
+      fixture.runMaintenance();
+    }
+
+    assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(201);
+    assertThat(fixture.load("large").leaves()).hasSize(1);
+    purgeDocuments(400, 600);
+    assertThat(disk.containsText("secret")).isFalse();
+  }
+
+  /** Restarts on a full disk with three ready segments, as release 0.3.0 left it. */
+  private void removeSpaceOfLargestRecord(int freeBytes) throws IOException {
+    long endPosition = ((SegmentStore) fixture.store).log.getEndPosition();
+    fixture.kill();
+    LogFiles.deleteReadySegments(disk, StoreFixture.DIRECTORY, endPosition + 3L * SEGMENT_BYTES);
+    disk.delete(StoreFixture.DIRECTORY.resolve("snapshot"));
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    fixture.open();
+    fixture.runMaintenance();
+    assertThat(fixture.store.hasDamagedLog()).isFalse();
   }
 
   @Test
