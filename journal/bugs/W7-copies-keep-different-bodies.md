@@ -35,7 +35,9 @@ That is a Paxos round of two copies. If both peers hold the stamp, its content i
 Reading the protocol as Paxos showed two more gaps, which are closed without a test of their own: a copy with a higher stamp acknowledged a repair whose content it did not keep,
 and a proposal could arrive after its proposer had lost its promise with its disk. A proposal now names its proposer's incarnation.
 
-Copies that diverged under an earlier release have no stamps; `verify` reports them, and the next update replaces both bodies.
+**Copies that diverged under an earlier release** have no stamps, and equal digests. Only `verify` compares bodies, so it starts their repair (`ContentRepair`): a copy that shares a body with one peer
+gives it the lowest stamp, and anti-entropy replaces the third. A saved body is on two copies, so three different ones are only reported.
+`VerificationTest.replacesABodyThatDiffersByThatOfTheOtherTwoCopies` failed before.
 
 **Cost.** 9 bytes in each replicated leaf, in data files and backups. One small log record per second in a worker with replicated writes. Stored leaves keep their digests. After a failed proposal or a restart, a node refuses the replicated writes in flight, which are repaired or retried (reasoned).
 

@@ -27,6 +27,7 @@ import io.purgedb.replication.copy.RollbackWitnesses;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.StampNegotiation;
 import io.purgedb.replication.copy.WitnessDirectory;
+import io.purgedb.replication.quorum.ContentRepair;
 import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.EditAdmission;
 import io.purgedb.replication.quorum.EditGate;
@@ -383,6 +384,11 @@ public final class Replication implements ChangeCursors {
                 editGate.hasPendingEdits()
                     ? drainEdits()
                     : CompletableFuture.completedFuture(null));
+  }
+
+  /** See {@link ContentRepair#repairContent}. */
+  public CompletableFuture<Void> repairContent(ShardId shard, DocumentKey key) {
+    return new ContentRepair(context, writer).repairContent(getCopy(shard), key);
   }
 
   /** See {@link ChunkMaintenance#eraseUnusedChunks}. */

@@ -141,6 +141,7 @@ final class CopyVerification {
   private CompletableFuture<VerifyResult> runStep(int runId) {
     return (isCold ? verifyColdPages() : startAudits(runId).thenCompose(_ -> verifyPages()))
         .thenCompose(_ -> peer.recheckMismatches())
+        .thenCompose(_ -> peer.repairBodies())
         .thenApply(_ -> createResult());
   }
 

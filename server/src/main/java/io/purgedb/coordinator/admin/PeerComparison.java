@@ -2,6 +2,7 @@ package io.purgedb.coordinator.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
@@ -88,6 +89,26 @@ final class PeerComparison {
 
   CompletableFuture<Void> recheckMismatches() {
     return recheckMismatches(RECHECK_COUNT);
+  }
+
+  /**
+   * Starts the repair of the bodies that differ, until a copy does not answer. They still count as
+   * differences.
+   */
+  CompletableFuture<Void> repairBodies() {
+    CompletableFuture<Void> last = completedFuture(null);
+    for (Mismatch mismatch : mismatches) {
+      if (!isChanging(mismatch) && RecordReader.haveEqualCovers(mismatch.local, mismatch.remote)) {
+        last =
+            last.thenComposeAsync(
+                _ -> parts.replication().repairContent(shard, mismatch.key), parts.loop());
+      }
+    }
+    return last.exceptionally(
+        failure -> {
+          DatabaseException.requireStatus(failure, 503);
+          return null;
+        });
   }
 
   long countChanging() {

@@ -333,7 +333,7 @@ public final class CopyWriter {
   }
 
   /** Replaces {@code current} by {@code next}, which differs only in the stamp of a leaf. */
-  void putRaisedStamp(ShardCopy copy, Document current, Document next) {
+  public void putRaisedStamp(ShardCopy copy, Document current, Document next) {
     copy.syncedStates.remove(current.key());
     put(copy, current, next, next.id(), false, () -> {});
   }

@@ -27,6 +27,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerificationTest {
   private static final int SHARD_COUNT = 4;
@@ -62,6 +64,23 @@ class VerificationTest {
         .containsExactlyInAnyOrder(
             new Difference(Kind.DOCUMENTS, "node 1", 1),
             new Difference(Kind.DOCUMENTS, "node " + findSuccessor(1, ids.get(0)), 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void replacesABodyThatDiffersByThatOfTheOtherTwoCopies(int nodeId) {
+    String id = ids.get(0);
+    replaceDocument(nodeId, id, document -> replaceBody(document, "{\"note\":\"fevex\"}"));
+
+    assertThat(findDifferences()).isNotEmpty();
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(findDifferences()).isEmpty();
+    Document repaired =
+        callWithDocument(nodeId, id, (_, document) -> CompletableFuture.completedFuture(document));
+    assertThat(repaired.leaves().getFirst().content().body())
+        .asString()
+        .isEqualTo("{\"note\":\"fever\"}");
   }
 
   @Test
