@@ -23,3 +23,5 @@ Eight seeds gave 13 to 45 s, probably because the refused purges all enter betwe
 That kept the deadline in eight seeds, but [made ordinary purges fail](N201-purge-throttle-refuses-ordinary-purges.md), and was undone.
 
 **Still open.** `ErasureBackpressureTest` has the expected failure. A throttle would have to tell a disk that lacks bandwidth from one with slow syncs.
+
+**Review of the test,** by a model that had not changed it. It had become a passing assertion that the deadline is missed, which hid an open bug. It is an expected failure again, and still requires that no purge is refused.

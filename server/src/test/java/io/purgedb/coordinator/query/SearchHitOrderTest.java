@@ -36,16 +36,20 @@ class SearchHitOrderTest {
         "{\"nouveau\":{\"text\":{\"fields\":[\"note\"],\"value_fields\":{\"n\":\"double\"}}}}");
   }
 
-  @Test
-  void aHitHasTheSortValueOfItsRevisionDuringUpdates() {
-    List<String> ids = createIds("id", 200);
+  @ParameterizedTest
+  @CsvSource({"30, 60, 10, 50", "200, 20, 50, 500"})
+  void aHitHasTheSortValueOfItsRevisionDuringUpdates(
+      int documentCount, int lastGeneration, int smallLimit, int largeLimit) {
+    List<String> ids = createIds("id", documentCount);
     cluster.write(ids, createBody("asthma", 1));
     CompletableFuture<?> updates =
         CompletableFuture.allOf(
-            ids.stream().map(id -> startUpdates(id, 2, 20)).toArray(CompletableFuture[]::new));
+            ids.stream()
+                .map(id -> startUpdates(id, 2, lastGeneration))
+                .toArray(CompletableFuture[]::new));
 
     while (!updates.isDone()) {
-      for (int limit : List.of(50, 500)) {
+      for (int limit : List.of(smallLimit, largeLimit)) {
         List<JsonNode> hits = search("\"n\"", limit);
         assertThat(hits)
             .hasSize(Math.min(limit, ids.size()))

@@ -35,6 +35,24 @@ class FullDirectoryTest {
   }
 
   @Test
+  void requestedCompactionFinishesInAFullDirectory() {
+    for (int index = 0; index < 50; index++) {
+      fixture.write("id" + index, "x".repeat(2000));
+      fixture.sync();
+    }
+    fixture.runMaintenance();
+    fixture.fileSystem.fillDirectories();
+
+    fixture.scheduler.await(fixture.store.compact());
+
+    fixture.restart();
+    assertThat(fixture.store.hasDamagedLog()).isFalse();
+    for (int index = 0; index < 50; index++) {
+      assertThat(fixture.load("id" + index).leaves()).hasSize(1);
+    }
+  }
+
+  @Test
   void fileIsErasedWithoutARename() throws IOException {
     AtomicFile file = AtomicFile.createErasing(fixture.fileSystem, Path.of("/store/file"));
     file.replaceContent(ByteBuffer.wrap("content".getBytes(StandardCharsets.UTF_8)));

@@ -18,6 +18,7 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,9 +81,10 @@ class ErasureBackpressureTest {
 
   @Test
   void oneSlowDiskRefusesNoPurgeAndErasesLater() {
-    assertThat(measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2 / 3, 1))
-        .isGreaterThan(ERASURE_DEADLINE);
+    Duration maxDelay = measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2 / 3, 1);
+
     assertThat(purges).allSatisfy(purge -> assertThat(purge).isCompleted());
+    KnownBugs.expectFailure("K10", () -> assertThat(maxDelay).isLessThan(ERASURE_DEADLINE));
   }
 
   @Test

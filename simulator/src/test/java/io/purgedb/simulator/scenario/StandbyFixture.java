@@ -493,12 +493,7 @@ final class StandbyFixture {
           .thenCompose(
               _ -> {
                 if (random.nextInt(10) == 0) {
-                  createDelay(random.nextInt(8000))
-                      .thenCompose(
-                          _ ->
-                              droppedTexts.stream().anyMatch(text::contains)
-                                  ? response
-                                  : delivery.get());
+                  createDelay(random.nextInt(8000)).thenCompose(_ -> delivery.get());
                 }
                 return delivery.get();
               })

@@ -1,5 +1,6 @@
 package io.purgedb.system.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.PeerClusters;
@@ -7,6 +8,7 @@ import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -90,6 +92,8 @@ final class RegionsScenario extends LatencyScenario {
       Polling.sleepFor(Duration.ofSeconds(lagSeconds));
     }
     JsonNode run = bench.stopAndWaitForReport();
+    checkLagMetric(east);
+    checkLagMetric(west);
     Collections.sort(lags);
     double p99Seconds = lags.get(lags.size() * 99 / 100);
     checkCondition(
@@ -183,6 +187,17 @@ final class RegionsScenario extends LatencyScenario {
       tasks.startRepeating(Duration.ofMillis(100), () -> client.editDocument(reachableNodes));
     }
     return tasks;
+  }
+
+  /** The alert rules need this series, which exists only with a standby. */
+  private static void checkLagMetric(TestCluster cluster) {
+    assertThat(cluster.getNodes())
+        .map(
+            node ->
+                node.getEndpoint()
+                    .sendBytes("GET", "/_node/_local/_prometheus", BodyPublishers.noBody()))
+        .map(response -> new String(response.body(), UTF_8))
+        .anyMatch(metrics -> metrics.contains("\npurgedb_standby_lag_seconds{database=\"bench\","));
   }
 
   private void addStandby(TestCluster primary, TestCluster standby, String database) {
