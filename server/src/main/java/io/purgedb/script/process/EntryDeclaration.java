@@ -46,7 +46,10 @@ record EntryDeclaration(VarNode declaration) {
     boolean isHelper =
         statements.stream()
             .filter(
-                other -> findDefinedName(other) instanceof String name && !usedNames.contains(name))
+                other -> {
+                  String name = findDefinedName(other);
+                  return name != null && !usedNames.contains(name);
+                })
             .anyMatch(entry::isUsedBy);
     return isHelper ? null : entry;
   }
