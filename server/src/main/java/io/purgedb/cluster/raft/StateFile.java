@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,7 @@ public final class StateFile<T> {
   private long newestSequence;
   private long durableSequence;
   private boolean isFailing;
+  private @Nullable CompletableFuture<Void> closure;
 
   /** Used only by the write in progress. */
   private @Nullable AppendState<T> appendState;
@@ -125,6 +127,14 @@ public final class StateFile<T> {
     }
   }
 
+  /** Ends the retries of failed writes, and completes once no write is in progress. */
+  CompletableFuture<Void> close() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    closure = result;
+    runWhenDurable(() -> result.complete(null));
+    return result;
+  }
+
   /** Returns whether the file holds the newest value, and no earlier one. */
   public boolean isDurable() {
     return newestSequence == durableSequence;
@@ -148,7 +158,11 @@ public final class StateFile<T> {
         LOGGER.error("Cannot write {}; retrying every second: {}", path, failure.toString());
       }
       isFailing = true;
-      loop.schedule(RETRY_DELAY_NANOS, this::writeNewest);
+      if (closure == null) {
+        loop.schedule(RETRY_DELAY_NANOS, this::writeNewest);
+      } else {
+        closure.complete(null);
+      }
       return;
     }
     isFailing = false;

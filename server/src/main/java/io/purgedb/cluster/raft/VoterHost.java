@@ -66,6 +66,11 @@ public final class VoterHost {
   private final RaftMembership membership;
   private final MachineToken machineToken;
   private @Nullable RaftVoter voter;
+  private @Nullable VoterStore currentStore;
+
+  /** Completes once no stopped voter writes, which would create a deleted file again. */
+  private CompletableFuture<Void> formerWrites = CompletableFuture.completedFuture(null);
+
   private long epoch;
 
   public VoterHost(
@@ -111,6 +116,9 @@ public final class VoterHost {
     if (voter != null) {
       voter.stop();
     }
+    if (currentStore != null) {
+      formerWrites = CompletableFuture.allOf(formerWrites, currentStore.close());
+    }
     epoch = newEpoch;
     VoterStore store = openStore(newEpoch, voterIds);
     if (areVotersCommitted
@@ -119,6 +127,7 @@ public final class VoterHost {
       eraseFiles(getFileName()::equals);
       store = openStore(newEpoch, voterIds);
     }
+    currentStore = store;
     voter =
         new RaftVoter(
             loop,
@@ -135,15 +144,17 @@ public final class VoterHost {
   /** Deletes the files of earlier epochs. The current group must have committed an operation. */
   public CompletableFuture<Boolean> deleteEarlierFiles() {
     long currentEpoch = epoch;
-    return loop.offload(
-        () -> {
-          eraseFiles(
-              name ->
-                  (name.equals("raft") && currentEpoch > 0)
-                      || (name.startsWith("raft-")
-                          && Long.parseLong(name.substring(5)) < currentEpoch));
-          return true;
-        });
+    return formerWrites.thenCompose(
+        _ ->
+            loop.offload(
+                () -> {
+                  eraseFiles(
+                      name ->
+                          (name.equals("raft") && currentEpoch > 0)
+                              || (name.startsWith("raft-")
+                                  && Long.parseLong(name.substring(5)) < currentEpoch));
+                  return true;
+                }));
   }
 
   private VoterStore openStore(long storeEpoch, List<Integer> voterIds) throws IOException {

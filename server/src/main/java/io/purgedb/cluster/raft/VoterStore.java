@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -172,6 +173,11 @@ final class VoterStore implements RaftStore {
 
   void runWhenDurable(Runnable task) {
     file.runWhenDurable(task);
+  }
+
+  /** See {@link StateFile#close}. */
+  CompletableFuture<Void> close() {
+    return file.close();
   }
 
   boolean isBacklogged() {
