@@ -6,6 +6,11 @@
 
 **Cause.** A resumed order knows only keys. `IndexSynchronizer` recognizes a design document by the cached definitions, which the first attempt may have removed on this node alone.
 
-**Open.** A fence for every purge by key would cost metadata commits for ordinary documents. The order would have to record which targets are design documents, or fence once before it finishes.
+**Fix.** The submission already records whether an order names a design document. After its purges, such an order commits one fence, which waits for every node,
+and then removes the definitions that its targets still have in that state. The second step covers a node whose cache lacked them.
 
-**Test.** `DesignFenceTest.expectedFailureRepeatedPurgeByKeyIsNotAcknowledgedFromTheCache`, expected to fail.
+**Rejected.** A fence for every purge by key would cost metadata commits for ordinary documents.
+
+**Cost.** One metadata commit for each attempt of an order that names a design document.
+
+**Test.** `ErasureOrderTest.resumedOrderForADesignDocumentIsNotSavedFromTheCache`. It replaces an expected failure that demanded the rejected fence.

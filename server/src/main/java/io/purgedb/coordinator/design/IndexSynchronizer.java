@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +80,10 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
         && id.length == 0
         && key != null) {
       return next.edit(database, edit)
-          .thenCompose(result -> publishIndexesByKey(database, key).thenApply(_ -> result));
+          .thenCompose(
+              result ->
+                  publishIndexesByKey(database, key::equals, metadata.getCurrent())
+                      .thenApply(_ -> result));
     }
     if (!Document.isDesignId(edit.id())) {
       return next.edit(database, edit);
@@ -125,6 +129,18 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
                     ? CompletableFuture.completedFuture(null)
                     : publishIndexes(database, designId)
                         .thenRun(() -> publishedRevisions.addDocument(database.id(), document)));
+  }
+
+  /**
+   * Completes once no node serves with the indexes of a design document that was purged by a key
+   * that {@code isPurged} accepts. Such a purge recognizes one only by its cached indexes, which an
+   * earlier attempt may have removed on some nodes alone.
+   */
+  public CompletableFuture<?> publishPurgesByKey(
+      DatabaseInfo database, Predicate<DocumentKey> isPurged) {
+    return arbiter
+        .fenceEarlierChanges(database.id())
+        .thenCompose(state -> publishIndexesByKey(database, isPurged, state));
   }
 
   /**
@@ -184,15 +200,18 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
         && document.leaves().getFirst().revision().generation() == 1;
   }
 
-  /** As {@link #publishIndexes}, if {@code key} is that of a design document with indexes. */
-  private CompletableFuture<?> publishIndexesByKey(DatabaseInfo database, DocumentKey key) {
+  /**
+   * As {@link #publishIndexes}, for the selected design documents with indexes in {@code state}.
+   */
+  private CompletableFuture<?> publishIndexesByKey(
+      DatabaseInfo database, Predicate<DocumentKey> isSelected, ClusterMetadata state) {
     return Futures.collectAll(
-        metadata.getCurrent().getCurrentState(database).indexes().stream()
+        state.getCurrentState(database).indexes().stream()
             .map(IndexDefinition::designDocumentId)
             .distinct()
             .filter(
                 designId ->
-                    database.computeKey(designId.getBytes(StandardCharsets.UTF_8)).equals(key))
+                    isSelected.test(database.computeKey(designId.getBytes(StandardCharsets.UTF_8))))
             .map(designId -> publishIndexes(database, designId).thenApply(_ -> designId))
             .toList());
   }

@@ -11,7 +11,9 @@ import io.purgedb.rule.RuleSelector;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -303,6 +305,7 @@ final class OrderJob
                             hasDeferred || startIndex > 0
                                 ? purger.purgeDeferredTargets()
                                 : completedFuture(OrderRecord.Retention.NONE)))
+        .thenCompose(retention -> publishDesignPurges(request).thenApply(_ -> retention))
         .thenCompose(
             retention ->
                 request.selector() == null
@@ -313,6 +316,20 @@ final class OrderJob
                         .awaitBatch(records.database(), orderId)
                         .thenCompose(_ -> records.readRecord(orderId))
                         .thenApply(Reloaded::new));
+  }
+
+  private CompletableFuture<?> publishDesignPurges(OrderRequest request) {
+    if (!request.order().submission().namesDesignDocument()) {
+      return completedFuture(null);
+    }
+    Set<DocumentKey> keys =
+        request.listTargets(records.database(), 0, request.targets().size()).stream()
+            .map(Target::key)
+            .collect(Collectors.toSet());
+    return records
+        .queries()
+        .getDocumentService()
+        .publishPurgesByKey(records.database(), keys::contains);
   }
 
   private CompletableFuture<Event> finishPurges(

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.model.Edit;
-import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -88,20 +87,5 @@ final class DesignFenceTest {
           cluster.getQueries(1).synchronizeIndexes(cluster.getDatabase(), DESIGN_ID);
       assertThat(cluster.awaitFailure(confirmation).getStatus()).isEqualTo(503);
     }
-  }
-
-  @Test
-  void expectedFailureRepeatedPurgeByKeyIsNotAcknowledgedFromTheCache() {
-    cluster.write(DESIGN_ID, VALIDATION);
-    cluster.purge(List.of(DESIGN_ID));
-    cluster.metadata.setAvailability(true, false);
-
-    CompletableFuture<?> purge =
-        cluster.startEdit(
-            new Edit.PurgeAll(
-                new byte[0], 0, cluster.getDatabase().computeKey(DESIGN_ID.getBytes(UTF_8))));
-    cluster.scheduler.runUntil(purge::isDone);
-
-    KnownBugs.expectFailure("X51", () -> assertThat(purge).isCompletedExceptionally());
   }
 }

@@ -239,6 +239,23 @@ class ErasureOrderTest {
   }
 
   @SeededTest
+  void resumedOrderForADesignDocumentIsNotSavedFromTheCache(long seed) {
+    startCluster(seed);
+    submitOrder(new ErasureService.IdScope(ids));
+    waitForState(State.SAVED);
+    // As after an attempt whose removal of the definitions some nodes have not confirmed.
+    fixture.purgeDocuments(0, List.of("_design/search"));
+    fixture.cluster.nodes.forEach(node -> node.metadata.setRefusesCommands(true));
+
+    submitOrder(new ErasureService.IdScope(List.of("_design/search")));
+    fixture.runForSeconds(30);
+
+    assertThat(readReceipt().state()).isEqualTo(State.RUNNING);
+    fixture.cluster.nodes.forEach(node -> node.metadata.setRefusesCommands(false));
+    waitForState(State.ERASED);
+  }
+
+  @SeededTest
   void delayedCoordinatorSparesDocumentsThatWereCreatedAnew(long seed) {
     startCluster(seed);
     submitOrder(new ErasureService.IdScope(ids));
