@@ -49,7 +49,42 @@ and each repetition then queued behind its predecessor. With 4 s, all 12 seeds p
 **Fix.** From feature level 6 on, the removal records such pairs in the metadata (`LostQuorums`), because the moves soon erase them from the placement. Until `accept-loss` or the timer ends the record,
 each revocation of that database gets 503. `--confirm-stopped` is refused while one of the nodes answers the metadata protocol, which is the only one that is not fenced.
 
-**Still open.** Writes and purges that the pair acknowledges after its removal are lost. It cannot learn of the removal, and the members must not merge the state of a disk that was declared lost.
-A pair that was declared lost and replaced by empty directories under the same ids is not recorded.
+**Tests.** `FenceTest.revocationFailsWhileThePairMayHaveALease`, `LostQuorumCheckTest.confirmationIsRefusedWhileALostNodeAnswers`.
 
-**Tests.** `FenceTest.expectedFailureRemovedPairAdmitsNoRequest`, `FenceTest.revocationFailsWhileThePairMayHaveALease`, `LostQuorumCheckTest.confirmationIsRefusedWhileALostNodeAnswers`.
+## Writes of a removed pair
+
+**Found by** an independent test, run by a model.
+
+**Cause.** The removal took effect at once, although the pair kept its lease for ten minutes. The pair cannot learn of the removal, and the members must not merge a disk that is lost, so its writes of that time were gone even if it returned.
+
+**Fix.** From feature level 6, a removal that would leave two lost holders of a shard is only *pending* (`PendingLosses`). The nodes are fenced, but `leaving`, so no copy skips them.
+One that reaches any member withdraws its loss and hands over its copies. Otherwise the voters complete the removal once the leases have expired, or `accept-loss --confirm-stopped` does.
+So a removed pair acknowledges nothing, and a pair that returns in time loses nothing.
+
+| Rejected | Reason |
+|---|---|
+| Refusing the request until the leases have expired | The wait needs a committed fence anyway, and scripts that follow the manual expect 202 |
+| One property for each pending node | Between the two commits the first node was no quorum, so a voter completed its loss |
+
+**Cost.** The shards that lost only one of the two nodes finish their moves ten minutes later too, unless the operator confirms that the nodes are stopped.
+Two concurrent removals of one node each take effect at once, and `LostQuorums` then records the pair.
+
+**Tests.** `FenceTest.removalTakesEffectOnlyOnceThePairHasNoLease`, `pairThatReturnsBeforeItsRemovalTakesEffectIsNotLost` and `onlyTheSecondOfTwoRemovalsIsDelayed`.
+They replace an expected failure that demanded that an isolated pair refuse requests 10 s after a commit that it cannot see.
+
+## Replacements under the same ids
+
+**Cause.** A revocation counted the confirmation of a node id, although the declared machine of that id may still run. It can share a lease with another declared machine, or with a member that is cut off with it.
+
+**Fix.** The commit of a declaration records it as unconfirmed (`UnconfirmedDeclarations`) until the voters and the node's peers have cached it. Meanwhile the node's confirmations do not count,
+and the loss of a second holder records the pair in `LostQuorums`. Replacements in turn, with a healthy cluster between them, wait for nothing.
+
+**Tests.** `FenceTest.revocationFailsAfterAPairWasReplacedUnderTheSameIds`, `successorDoesNotConfirmForAMachineWhosePeerLacksItsDeclaration`, and `successiveReplacementsAreNoLostQuorum` as their control.
+
+## What has no fix
+
+A pair that `declare-lost` names still acknowledges writes, which `accept-loss` then gives up. The members contradict nothing meanwhile, because the shard and the revocations get 503 until the leases have expired or the operator confirms the stop.
+
+- The pair cannot be made to refuse sooner. It receives the same messages as in a partition, in which two copies must serve.
+- The declaration cannot wait as a removal does. The wait starts with a committed fence, and the voters may need the declaration before they can commit anything. If the pair is a majority of the voters, its lease never ends.
+- The writes cannot be merged later. By then other directories have the pair's ids and copies, and a client may have purged the parent of such a write, which would return uncovered.

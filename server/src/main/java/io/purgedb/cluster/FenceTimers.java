@@ -21,8 +21,9 @@ final class FenceTimers {
   private static final long DELAY_NANOS =
       MetadataService.MEMBERSHIP_TIMEOUT.plus(MetadataService.ACCESS_LEASE).toNanos() * 51 / 50;
 
-  /** A further declaration of one of the nodes is another fence. */
-  private record Fence(long databaseId, Map<Integer, Long> declarationCounts) {}
+  /** A further declaration or pending loss of one of the nodes is another fence. */
+  private record Fence(
+      long databaseId, Map<Integer, Long> declarationCounts, Map<Integer, Long> pendingLosses) {}
 
   private final Map<Fence, Long> startNanosByFence = new HashMap<>();
 
@@ -79,7 +80,9 @@ final class FenceTimers {
     long nowNanos = loop.getNanos();
     Map<Integer, Long> declarationCounts = new TreeMap<>();
     lostIds.forEach(id -> declarationCounts.put(id, LostDisks.countDeclarations(state, id)));
-    Fence fence = new Fence(database.id(), declarationCounts);
+    Map<Integer, Long> pendingLosses = PendingLosses.parseRecords(state);
+    pendingLosses.keySet().retainAll(lostIds);
+    Fence fence = new Fence(database.id(), declarationCounts, pendingLosses);
     if (!startNanosByFence.containsKey(fence)) {
       for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
         checkShardConfirmed(database, shardIndex, lostIds, confirmedIds);

@@ -145,14 +145,20 @@ final class LostDisks {
     return true;
   }
 
-  /** Commits the pending declarations and the admission of this directory, from now on. */
-  void scheduleCommits(MetadataService metadata) {
+  /**
+   * From now on, commits the pending declarations and the admission of this directory, and then
+   * ends the {@link UnconfirmedDeclarations}.
+   */
+  void scheduleCommits(MetadataService metadata, MetadataDistributor distributor) {
     loop.schedule(
         CHECK_PERIOD_NANOS,
-        () -> commitNextChange(metadata).whenComplete((_, _) -> scheduleCommits(metadata)));
+        () ->
+            commitNextChange(metadata, distributor)
+                .whenComplete((_, _) -> scheduleCommits(metadata, distributor)));
   }
 
-  private CompletableFuture<?> commitNextChange(MetadataService metadata) {
+  private CompletableFuture<?> commitNextChange(
+      MetadataService metadata, MetadataDistributor distributor) {
     ClusterMetadata current = metadata.getCurrent();
     if (isLocalDirectoryLost() || current.hasDeparted(localNodeId)) {
       return CompletableFuture.completedFuture(null);
@@ -164,7 +170,11 @@ final class LostDisks {
       return metadata.submit(createGenerationCommand(current, localNodeId, generation));
     }
     if (findPendingCommand(current).isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+      // The successor of a directory whose declaration is uncommitted would confirm in its place.
+      return current.listRemainingNodeIds().stream()
+              .anyMatch(id -> hasUncommittedGeneration(current, id))
+          ? CompletableFuture.completedFuture(null)
+          : UnconfirmedDeclarations.removeConfirmedRecord(metadata, distributor, localNodeId);
     }
     // An empty directory may end the declaration while this read waits for a majority.
     return metadata

@@ -2,24 +2,29 @@ package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Records the databases of which two holders of a shard were removed as lost. If those still run,
- * they renew each other's lease and miss every revocation, so none succeeds until {@link
+ * Records the databases of which two holders of a shard were removed or declared as lost. If those
+ * still run, they renew each other's lease and miss every revocation, so none succeeds until {@link
  * FenceTimers} or the operator ends the record. Needs feature level 6.
  */
 public final class LostQuorums {
+  /** The lost holders of a shard. */
+  public record Quorum(DatabaseInfo database, int shardIndex, Set<Integer> nodeIds) {}
+
   /** The name of the error that only time or the operator's confirmation resolves. */
   public static final String FENCE_PENDING = "fence_pending";
 
@@ -48,31 +53,77 @@ public final class LostQuorums {
         : metadata.submit(new MetadataCommand.SetClusterProperty(name, ids, null));
   }
 
-  /**
-   * Returns the cluster properties after the nodes that {@code isLost} accepts have become lost.
-   */
-  static Map<String, String> addRecords(ClusterMetadata previous, Predicate<Integer> isLost) {
-    Map<String, String> properties = new TreeMap<>(previous.properties());
-    for (DatabaseInfo database : previous.databases().values()) {
-      Set<Integer> lostIds = listNodeIds(previous, database);
+  /** Returns the shards whose lost holders are a quorum that includes one of {@code lostIds}. */
+  public static List<Quorum> findQuorums(ClusterMetadata state, Set<Integer> lostIds) {
+    if (lostIds.isEmpty()) {
+      return List.of();
+    }
+    Set<Integer> candidateIds = new TreeSet<>(state.nodes().keySet());
+    candidateIds.removeIf(id -> !lostIds.contains(id) && !isLost(state, id));
+    candidateIds.removeIf(id -> PendingLosses.hasLeaseEnded(state, id));
+    List<Quorum> quorums = new ArrayList<>();
+    for (DatabaseInfo database : state.databases().values()) {
       for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
-        Set<Integer> holderIds = new TreeSet<>(database.placement().get(shardIndex));
-        Move move = database.moves().get(shardIndex);
-        if (move != null) {
-          holderIds.addAll(List.of(move.sourceNodeId(), move.targetNodeId()));
+        Set<Integer> holderIds = listHolderIds(database, shardIndex);
+        holderIds.retainAll(candidateIds);
+        if (holderIds.size() > 1
+            && !Collections.disjoint(holderIds, lostIds)
+            && !database.getState().isStaging()) {
+          quorums.add(new Quorum(database, shardIndex, holderIds));
         }
-        holderIds.removeIf(isLost.negate());
-        if (holderIds.size() > 1 && !holderIds.stream().allMatch(previous::hasDeparted)) {
-          lostIds.addAll(holderIds);
-        }
-      }
-      if (!lostIds.isEmpty() && !database.getState().isStaging()) {
-        properties.put(
-            PREFIX + database.id(),
-            lostIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
       }
     }
+    return quorums;
+  }
+
+  /** Returns the longest {@link MetadataService#computeFenceDelay}, and fails like it. */
+  public static CompletableFuture<Duration> computeMaxDelay(
+      MetadataService metadata, Map<String, Set<Integer>> lostIdsByDatabase) {
+    ClusterMetadata state = metadata.getCurrent();
+    return Futures.collectAll(
+            lostIdsByDatabase.entrySet().stream()
+                .filter(entry -> state.databases().containsKey(entry.getKey()))
+                .map(
+                    entry ->
+                        metadata.computeFenceDelay(
+                            Objects.requireNonNull(state.databases().get(entry.getKey())),
+                            entry.getValue()))
+                .toList())
+        .thenApply(delays -> delays.stream().max(Duration::compareTo).orElse(Duration.ZERO));
+  }
+
+  /** Returns the properties of {@code state} once {@code lostIds} are lost too. */
+  static Map<String, String> addRecords(ClusterMetadata state, Set<Integer> lostIds) {
+    Map<String, String> properties = new TreeMap<>(state.properties());
+    Map<Long, Set<Integer>> nodeIdsByDatabase = new TreeMap<>();
+    for (Quorum quorum : findQuorums(state, lostIds)) {
+      nodeIdsByDatabase
+          .computeIfAbsent(quorum.database().id(), _ -> listNodeIds(state, quorum.database()))
+          .addAll(quorum.nodeIds());
+    }
+    nodeIdsByDatabase.forEach(
+        (databaseId, nodeIds) ->
+            properties.put(
+                PREFIX + databaseId,
+                nodeIds.stream().map(String::valueOf).collect(Collectors.joining(","))));
     return Collections.unmodifiableMap(properties);
+  }
+
+  /** Returns the placement of a shard with both ends of its move, as a new set. */
+  static Set<Integer> listHolderIds(DatabaseInfo database, int shardIndex) {
+    Set<Integer> holderIds = new TreeSet<>(database.placement().get(shardIndex));
+    Move move = database.moves().get(shardIndex);
+    if (move != null) {
+      holderIds.addAll(List.of(move.sourceNodeId(), move.targetNodeId()));
+    }
+    return holderIds;
+  }
+
+  /** Returns whether a machine may run as {@code nodeId} whose disk the operator has given up. */
+  private static boolean isLost(ClusterMetadata state, int nodeId) {
+    return state.hasDeparted(nodeId)
+        || PendingLosses.listNodeIds(state).contains(nodeId)
+        || UnconfirmedDeclarations.includesNode(state, nodeId);
   }
 
   /** Fails with status 503 while lost nodes may have a lease for one of {@code databases}. */

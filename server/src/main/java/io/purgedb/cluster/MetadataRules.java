@@ -197,8 +197,12 @@ final class MetadataRules {
         if (!Objects.equals(state.properties().get(set.name()), set.expectedValue())) {
           throw DatabaseException.createConflict();
         }
-        yield createNext(
-            state, state.databases(), replaceEntry(state.properties(), set.name(), set.value()));
+        ClusterMetadata next =
+            createNext(
+                state,
+                state.databases(),
+                replaceEntry(state.properties(), set.name(), set.value()));
+        yield createNext(state, state.databases(), UnconfirmedDeclarations.addRecords(state, next));
       }
       case SetIndexes set -> setIndexes(state, set);
       case ChangeNodes change -> new TopologyRules(state).changeNodes(change);

@@ -127,8 +127,9 @@ public interface MetadataService {
   CompletableFuture<Boolean> declareLost(int nodeId);
 
   /**
-   * Returns the nodes that must exchange no document with any other: those that were removed, and
-   * those that were declared lost and have no new data directory. It may include the local node.
+   * Returns the nodes that must exchange no document with any other: those that were removed, the
+   * {@link PendingLosses}, and those that were declared lost and have no new data directory. It may
+   * include the local node.
    */
   Set<Integer> listFencedNodeIds();
 

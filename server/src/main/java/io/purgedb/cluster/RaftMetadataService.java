@@ -97,7 +97,8 @@ public final class RaftMetadataService implements MetadataService {
     loop.execute(service.voterReplacement::scheduleCheck);
     loop.execute(service::validateCache);
     service.addListener(_ -> loop.execute(service::followVoterEpoch));
-    loop.execute(() -> service.lostDisks.scheduleCommits(service));
+    loop.execute(() -> service.lostDisks.scheduleCommits(service, service.distributor));
+    loop.execute(() -> PendingLosses.scheduleCheck(loop, service, service.localNodeId));
     loop.execute(
         () -> service.distributor.startPolling().thenRun(() -> service.firstPolls.complete(null)));
     return service;
@@ -268,6 +269,7 @@ public final class RaftMetadataService implements MetadataService {
     ClusterMetadata current = getCurrent();
     Set<Integer> nodeIds = current.listDepartedNodeIds();
     nodeIds.addAll(lostDisks.listNodeIds(current));
+    nodeIds.addAll(PendingLosses.listNodeIds(current));
     return nodeIds;
   }
 

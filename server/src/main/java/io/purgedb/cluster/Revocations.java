@@ -61,7 +61,9 @@ public final class Revocations {
       List<DatabaseInfo> databases,
       ClusterMetadata previous,
       ClusterMetadata state,
-      Set<Integer> confirmedIds) {
+      Set<Integer> answeredIds) {
+    Set<Integer> confirmedIds = new HashSet<>(answeredIds);
+    confirmedIds.removeIf(id -> UnconfirmedDeclarations.includesNode(state, id));
     List<Integer> missingIds =
         state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
     if (missingIds.isEmpty()) {

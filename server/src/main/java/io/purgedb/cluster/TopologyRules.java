@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -71,7 +73,9 @@ final class TopologyRules {
               .formatted(activeCount, copyCount));
     }
     if (command.isLost() && previous.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-      properties = LostQuorums.addRecords(previous, this::isLost);
+      Set<Integer> lostIds = new TreeSet<>(command.removedNodeIds());
+      lostIds.removeIf(previous::hasDeparted);
+      properties = LostQuorums.addRecords(previous, lostIds);
     }
     for (DatabaseInfo database : List.copyOf(databases.values())) {
       if (database.placement().stream().anyMatch(ids -> ids.stream().allMatch(this::isLost))) {

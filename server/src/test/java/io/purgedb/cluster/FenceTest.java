@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -77,12 +76,84 @@ final class FenceTest {
   }
 
   @Test
-  void expectedFailureRemovedPairAdmitsNoRequest() {
+  void removalTakesEffectOnlyOnceThePairHasNoLease() {
     isolateNodes(lostIds);
-    removeLostNodes();
+    requestRemoval();
     group.scheduler.runFor(Duration.ofSeconds(10));
 
-    KnownBugs.expectFailure("K6", () -> assertUnavailable(() -> takeLease(lostIds.getFirst())));
+    assertThat(takeLease(lostIds.getFirst()).databases()).containsKey("db");
+    assertThat(group.readLatest(0).listDepartedNodeIds()).isEmpty();
+    assertUnavailable(this::revokeRights);
+
+    group.scheduler.runUntil(
+        () -> !group.services[0].getCurrent().listDepartedNodeIds().isEmpty(),
+        MetadataService.MEMBERSHIP_TIMEOUT.plusMinutes(1));
+
+    lostIds.forEach(nodeId -> assertUnavailable(() -> takeLease(nodeId)));
+    assertThat(group.readLatest(0).listDepartedNodeIds()).containsExactlyElementsOf(lostIds);
+    assertThat(LostQuorums.listNodeIds(group.readLatest(0), database)).isEmpty();
+  }
+
+  @Test
+  void pairThatReturnsBeforeItsRemovalTakesEffectIsNotLost() {
+    isolateNodes(lostIds);
+    requestRemoval();
+    assertThat(group.services[0].listFencedNodeIds()).containsExactlyElementsOf(lostIds);
+
+    group.network.heal();
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(group.services[0].listFencedNodeIds()).isEmpty();
+    assertThat(lostIds.stream().map(group.readLatest(0)::getNode))
+        .allMatch(node -> node.state() == NodeInfo.State.LEAVING);
+  }
+
+  @Test
+  void onlyTheSecondOfTwoRemovalsIsDelayed() {
+    isolateNodes(lostIds);
+
+    lostIds.forEach(nodeId -> requestRemoval(List.of(nodeId)));
+
+    assertThat(group.readLatest(0).listDepartedNodeIds()).containsExactly(lostIds.getFirst());
+    assertThat(PendingLosses.listNodeIds(group.readLatest(0))).containsExactly(lostIds.getLast());
+  }
+
+  @Test
+  void revocationFailsAfterAPairWasReplacedUnderTheSameIds() {
+    lostIds.forEach(group::killNode);
+    lostIds.forEach(this::declareLost);
+    lostIds.forEach(this::startEmptyNode);
+
+    assertUnavailable(this::revokeRights);
+
+    group.scheduler.runFor(computeFenceDelay());
+    revokeRights();
+  }
+
+  @Test
+  void successorDoesNotConfirmForAMachineWhosePeerLacksItsDeclaration() {
+    isolateNodes(List.of(lostIds.getLast()));
+    group.killNode(lostIds.getFirst());
+    declareLost(lostIds.getFirst());
+    startEmptyNode(lostIds.getFirst());
+
+    assertUnavailable(this::revokeRights);
+
+    group.network.heal();
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    isolateNodes(List.of(lostIds.getLast()));
+    revokeRights();
+  }
+
+  @Test
+  void successiveReplacementsAreNoLostQuorum() {
+    for (int nodeId : lostIds) {
+      group.killNode(nodeId);
+      declareLost(nodeId);
+      startEmptyNode(nodeId);
+    }
+
+    revokeRights();
   }
 
   @Test
@@ -127,6 +198,34 @@ final class FenceTest {
 
   private void removeLostNodes() {
     group.submit(0, new MetadataCommand.ChangeNodes(List.of(), lostIds, true));
+  }
+
+  private void requestRemoval() {
+    requestRemoval(lostIds);
+  }
+
+  private void requestRemoval(List<Integer> nodeIds) {
+    group.scheduler.await(
+        PendingLosses.changeNodes(
+            group.services[0], new MetadataCommand.ChangeNodes(List.of(), nodeIds, true)));
+  }
+
+  private void declareLost(int nodeId) {
+    group.scheduler.await(group.services[0].declareLost(nodeId));
+    group.scheduler.runFor(Duration.ofSeconds(10));
+  }
+
+  private void startEmptyNode(int nodeId) {
+    group.replaceDisk(nodeId);
+    group.startNode(nodeId);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+  }
+
+  private void revokeRights() {
+    group.submit(
+        0,
+        new MetadataCommand.SetDatabaseProperty(
+            database.id(), DatabaseInfo.SECURITY_PROPERTY, "{}"));
   }
 
   private Duration computeFenceDelay() {

@@ -300,12 +300,19 @@ public final class AdminService {
 
   private CompletableFuture<AcceptedLoss> acceptShardLosses(
       @Nullable String database, boolean isDryRun, boolean areLostNodesStopped) {
+    ClusterMetadata state = metadata.getCurrent();
+    List<ShardLoss> pendingLosses = LostQuorumCheck.listPendingLosses(state, database);
+    if (!pendingLosses.isEmpty() && !isDryRun) {
+      return LostQuorumCheck.completePendingLosses(metadata, state, areLostNodesStopped);
+    }
     Set<Integer> lostNodeIds = metadata.listFencedNodeIds();
     Predicate<ClusterReport.Shard> isSelected =
         shard ->
             (database == null || database.equals(shard.database()))
                 && shard.copies().stream().anyMatch(CopyReport::hasUnacceptedLoss);
     return collectReport(report -> ShardLoss.listLosses(report, lostNodeIds, isSelected))
+        .thenApply(
+            losses -> Stream.concat(losses.stream(), pendingLosses.stream()).distinct().toList())
         .thenCompose(
             losses -> {
               List<ShardLoss> ambiguous =
@@ -339,9 +346,7 @@ public final class AdminService {
             .toList();
     Map<String, Set<Integer>> lostIdsByDatabase =
         LostQuorumCheck.listLostQuorums(metadata, losses, databases);
-    return (areStopped
-            ? LostQuorumCheck.checkStopped(metadata, lostIdsByDatabase)
-            : LostQuorumCheck.checkLeasesExpired(metadata, lostIdsByDatabase))
+    return LostQuorumCheck.checkFenced(metadata, lostIdsByDatabase, areStopped)
         .thenCompose(
             _ ->
                 Futures.runInSequence(

@@ -6,16 +6,16 @@ import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.LostQuorums;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
+import io.purgedb.cluster.PendingLosses;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two holders of a shard that were removed or declared as lost may still run, and be a quorum for
@@ -39,6 +39,7 @@ public final class LostQuorumCheck {
       lostIds.add(move.sourceNodeId());
     }
     lostIds.retainAll(fencedIds);
+    lostIds.removeIf(nodeId -> PendingLosses.hasLeaseEnded(state, nodeId));
     return lostIds.size() > 1 ? lostIds : Set.of();
   }
 
@@ -60,6 +61,47 @@ public final class LostQuorumCheck {
     }
     lostIdsByDatabase.values().removeIf(Set::isEmpty);
     return lostIdsByDatabase;
+  }
+
+  /** Returns the shards of {@code database}, or of all, for which a loss is pending. */
+  static List<ShardLoss> listPendingLosses(ClusterMetadata state, @Nullable String database) {
+    return LostQuorums.findQuorums(state, PendingLosses.listNodeIds(state)).stream()
+        .filter(quorum -> database == null || database.equals(quorum.database().name()))
+        .map(
+            quorum ->
+                new ShardLoss(
+                    quorum.database().name(),
+                    quorum.shardIndex(),
+                    List.copyOf(quorum.nodeIds()),
+                    List.of()))
+        .toList();
+  }
+
+  /**
+   * Completes the pending losses of {@code state} if {@link #checkFenced} succeeds, and fails
+   * anyway: the copies that replace the lost ones have yet to report their losses.
+   */
+  static <T> CompletableFuture<T> completePendingLosses(
+      MetadataService metadata, ClusterMetadata state, boolean areStopped) {
+    return checkFenced(metadata, PendingLosses.listQuorums(state), areStopped)
+        .thenCompose(_ -> PendingLosses.completeLosses(metadata, state))
+        .thenApply(
+            _ -> {
+              throw new DatabaseException(
+                  503,
+                  LostQuorums.FENCE_PENDING,
+                  ("The nodes %s are now lost, but no loss of a shard was accepted."
+                          + " Repeat the request once status asks for it.")
+                      .formatted(PendingLosses.listNodeIds(state)));
+            });
+  }
+
+  /** {@code areStopped} is the operator's confirmation, which replaces the wait for the leases. */
+  static CompletableFuture<Void> checkFenced(
+      MetadataService metadata, Map<String, Set<Integer>> lostIdsByDatabase, boolean areStopped) {
+    return areStopped
+        ? checkStopped(metadata, lostIdsByDatabase)
+        : checkLeasesExpired(metadata, lostIdsByDatabase);
   }
 
   /** Fails with status 409 if a lost node answers. One with a new directory is no longer fenced. */
@@ -89,19 +131,9 @@ public final class LostQuorumCheck {
   /** Fails with status 503 until the leases have expired, or with 409 if they never will. */
   static CompletableFuture<Void> checkLeasesExpired(
       MetadataService metadata, Map<String, Set<Integer>> lostIdsByDatabase) {
-    ClusterMetadata state = metadata.getCurrent();
-    return Futures.collectAll(
-            lostIdsByDatabase.entrySet().stream()
-                .filter(entry -> state.databases().containsKey(entry.getKey()))
-                .map(
-                    entry ->
-                        metadata.computeFenceDelay(
-                            Objects.requireNonNull(state.databases().get(entry.getKey())),
-                            entry.getValue()))
-                .toList())
+    return LostQuorums.computeMaxDelay(metadata, lostIdsByDatabase)
         .thenAccept(
-            delays -> {
-              Duration delay = delays.stream().max(Duration::compareTo).orElse(Duration.ZERO);
+            delay -> {
               if (delay.isPositive()) {
                 throw new DatabaseException(
                     503,

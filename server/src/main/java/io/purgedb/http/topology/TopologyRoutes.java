@@ -8,6 +8,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.MovePlanner;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.PendingLosses;
 import io.purgedb.http.Access;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
@@ -63,7 +64,7 @@ public final class TopologyRoutes {
             ? lossCheck.apply(command.removedNodeIds())
             : CompletableFuture.completedFuture(null);
     return check
-        .thenCompose(_ -> metadata.submit(command))
+        .thenCompose(_ -> PendingLosses.changeNodes(metadata, command))
         .thenApply(state -> describeTopology(202, state));
   }
 

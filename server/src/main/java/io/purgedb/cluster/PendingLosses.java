@@ -1,0 +1,185 @@
+package io.purgedb.cluster;
+
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
+import io.purgedb.model.FeatureLevels;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Delays the removal of lost nodes that are a quorum of a shard until their leases have expired. If
+ * they still run, they acknowledge changes until then, which only their disks hold.
+ *
+ * <p>Such a node is {@code LEAVING} and fenced, and no copy skips it. If it reaches a member, it
+ * withdraws its pending loss, and hands over its copies. Needs feature level 6.
+ */
+public final class PendingLosses {
+  /**
+   * The cluster property that lists {@code <node id>:<version>}, where the version identifies the
+   * request or is {@link #LEASE_ENDED}. One property changes the records of a pair atomically.
+   */
+  private static final String PROPERTY = "_pending_losses";
+
+  /** The node has no lease, and cannot withdraw the loss. The record outlasts its removal. */
+  private static final long LEASE_ENDED = 0;
+
+  private static final long CHECK_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private PendingLosses() {}
+
+  /** Submits {@code command}, whose lost nodes become pending if they may still be a quorum. */
+  public static CompletableFuture<ClusterMetadata> changeNodes(
+      MetadataService metadata, ChangeNodes command) {
+    if (!command.isLost()) {
+      return metadata.submit(command);
+    }
+    return metadata
+        .readLatest()
+        .thenCompose(
+            state -> {
+              // A declared directory cannot return, so a delay would save none of its changes.
+              Set<Integer> nodeIds = new TreeSet<>(command.removedNodeIds());
+              nodeIds.removeIf(id -> state.hasDeparted(id) || LostDisks.isDeclared(state, id));
+              if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+                  || LostQuorums.findQuorums(state, nodeIds).isEmpty()) {
+                return metadata.submit(command);
+              }
+              // Throws if the final command would be refused.
+              new TopologyRules(state).changeNodes(command);
+              return addRecords(metadata, command, nodeIds);
+            });
+  }
+
+  private static CompletableFuture<ClusterMetadata> addRecords(
+      MetadataService metadata, ChangeNodes command, Set<Integer> nodeIds) {
+    List<Integer> otherIds =
+        command.removedNodeIds().stream().filter(id -> !nodeIds.contains(id)).toList();
+    CompletableFuture<ClusterMetadata> result =
+        metadata
+            .submit(new ChangeNodes(command.addedNodes(), List.copyOf(nodeIds), false))
+            .thenCompose(
+                state ->
+                    updateRecords(
+                        metadata,
+                        state,
+                        records ->
+                            nodeIds.forEach(id -> records.putIfAbsent(id, state.version()))));
+    return otherIds.isEmpty()
+        ? result
+        : result.thenCompose(_ -> metadata.submit(new ChangeNodes(List.of(), otherIds, true)));
+  }
+
+  /** Returns the nodes whose removal as lost has not taken effect, as a new set. */
+  public static Set<Integer> listNodeIds(ClusterMetadata state) {
+    Set<Integer> nodeIds = new TreeSet<>(parseRecords(state).keySet());
+    nodeIds.removeIf(state::hasDeparted);
+    return nodeIds;
+  }
+
+  /** Returns the nodes for whose leases the pending losses wait, by database name. */
+  public static Map<String, Set<Integer>> listQuorums(ClusterMetadata state) {
+    Map<String, Set<Integer>> nodeIdsByDatabase = new TreeMap<>();
+    for (LostQuorums.Quorum quorum : LostQuorums.findQuorums(state, listNodeIds(state))) {
+      nodeIdsByDatabase
+          .computeIfAbsent(quorum.database().name(), _ -> new TreeSet<>())
+          .addAll(quorum.nodeIds());
+    }
+    return nodeIdsByDatabase;
+  }
+
+  /** Returns whether {@code nodeId} was stopped, or had no lease, when its loss took effect. */
+  public static boolean hasLeaseEnded(ClusterMetadata state, int nodeId) {
+    return Objects.equals(parseRecords(state).get(nodeId), LEASE_ENDED);
+  }
+
+  /**
+   * Call it once the {@link #listQuorums} of {@code state} are stopped, or have no lease. Fails
+   * with status 409 if a node has withdrawn its loss since {@code state}.
+   */
+  public static CompletableFuture<?> completeLosses(
+      MetadataService metadata, ClusterMetadata state) {
+    List<Integer> nodeIds = List.copyOf(listNodeIds(state));
+    return updateRecords(
+            metadata, state, records -> nodeIds.forEach(id -> records.put(id, LEASE_ENDED)))
+        .thenCompose(_ -> metadata.submit(new ChangeNodes(List.of(), nodeIds, true)));
+  }
+
+  /** Returns the version of each record by node id, as a new map. */
+  static Map<Integer, Long> parseRecords(ClusterMetadata state) {
+    Map<Integer, Long> records = new TreeMap<>();
+    String value = state.properties().get(PROPERTY);
+    if (value != null) {
+      for (String entry : value.split(",", -1)) {
+        String[] fields = entry.split(":", -1);
+        records.put(Integer.valueOf(fields[0]), Long.valueOf(fields[1]));
+      }
+    }
+    return records;
+  }
+
+  /** From now on, withdraws the loss of this node, and on a voter completes those of the others. */
+  static void scheduleCheck(EventLoop loop, MetadataService metadata, int localNodeId) {
+    loop.schedule(
+        CHECK_PERIOD_NANOS,
+        () ->
+            commitNextChange(metadata, localNodeId)
+                .whenComplete((_, _) -> scheduleCheck(loop, metadata, localNodeId)));
+  }
+
+  private static CompletableFuture<?> commitNextChange(MetadataService metadata, int localNodeId) {
+    ClusterMetadata state = metadata.getCurrent();
+    Set<Integer> nodeIds = listNodeIds(state);
+    if (nodeIds.contains(localNodeId) && !hasLeaseEnded(state, localNodeId)) {
+      return updateRecords(metadata, state, records -> records.remove(localNodeId));
+    }
+    if (nodeIds.isEmpty() || !state.getVoterIds().contains(localNodeId)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return canCompleteLosses(metadata, state)
+        .thenCompose(
+            canComplete ->
+                canComplete
+                    ? completeLosses(metadata, state).thenRun(() -> {})
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  /** A node that answers is about to withdraw its loss, unless it is too late for that. */
+  private static CompletableFuture<Boolean> canCompleteLosses(
+      MetadataService metadata, ClusterMetadata state) {
+    return LostQuorums.computeMaxDelay(metadata, listQuorums(state))
+        .thenCompose(
+            delay ->
+                delay.isPositive()
+                    ? CompletableFuture.completedFuture(false)
+                    : Futures.collectAll(
+                            listNodeIds(state).stream()
+                                .filter(nodeId -> !hasLeaseEnded(state, nodeId))
+                                .map(metadata::probeNode)
+                                .toList())
+                        .thenApply(answers -> !answers.contains(true)));
+  }
+
+  /** Fails with status 409 if the records have changed since {@code state}. */
+  private static CompletableFuture<ClusterMetadata> updateRecords(
+      MetadataService metadata, ClusterMetadata state, Consumer<Map<Integer, Long>> update) {
+    Map<Integer, Long> records = parseRecords(state);
+    update.accept(records);
+    String value =
+        records.entrySet().stream()
+            .map(entry -> entry.getKey() + ":" + entry.getValue())
+            .collect(Collectors.joining(","));
+    return metadata.submit(
+        new SetClusterProperty(
+            PROPERTY, state.properties().get(PROPERTY), value.isEmpty() ? null : value));
+  }
+}
