@@ -79,6 +79,8 @@ They replace an expected failure that demanded that an isolated pair refuse requ
 **Fix.** The commit of a declaration records it as unconfirmed (`UnconfirmedDeclarations`) until the voters and the node's peers have cached it. Meanwhile the node's confirmations do not count,
 and the loss of a second holder records the pair in `LostQuorums`. Replacements in turn, with a healthy cluster between them, wait for nothing.
 
+A deletion that waits for such a pair answers 202, as an interrupted one does. With 503, `LostNodesRestoreTest` and the manual's steps never reached the restore that ends the wait.
+
 **Tests.** `FenceTest.revocationFailsAfterAPairWasReplacedUnderTheSameIds`, `successorDoesNotConfirmForAMachineWhosePeerLacksItsDeclaration`, and `successiveReplacementsAreNoLostQuorum` as their control.
 
 ## What has no fix

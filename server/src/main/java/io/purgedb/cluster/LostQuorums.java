@@ -33,6 +33,11 @@ public final class LostQuorums {
 
   private LostQuorums() {}
 
+  public static boolean isFencePending(Throwable failure) {
+    return DatabaseException.unwrap(failure) instanceof DatabaseException refusal
+        && refusal.getError().equals(FENCE_PENDING);
+  }
+
   /** Returns the lost nodes that may still serve {@code database}, as a new set. */
   public static Set<Integer> listNodeIds(ClusterMetadata state, DatabaseInfo database) {
     String ids = state.properties().get(PREFIX + database.id());

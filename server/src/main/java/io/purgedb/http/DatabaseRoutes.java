@@ -7,6 +7,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.LostQuorums;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NameLookup;
@@ -121,6 +122,12 @@ public final class DatabaseRoutes {
         .submit(new MetadataCommand.BeginDeletion(name))
         .exceptionallyCompose(failure -> explainMissingDatabase(name, failure))
         .thenCompose(state -> finishDeletion(DeletionRules.findDeleting(state, name)))
+        .exceptionallyCompose(
+            // The deletion has begun, and cannot finish while lost nodes may have a lease.
+            failure ->
+                LostQuorums.isFencePending(failure)
+                    ? completedFuture(false)
+                    : CompletableFuture.failedFuture(failure))
         .thenApply(isFinished -> Response.createOk(isFinished ? 200 : 202));
   }
 
