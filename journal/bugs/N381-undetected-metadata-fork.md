@@ -33,10 +33,17 @@ Earlier attempts applied N380's rule to more cases, and were dropped because the
 
 - If a majority of the voters returns to consistent older directories, and no node has a newer cache or marker, every disk is as after a power loss. The group resumes, and the fork is detected once a newer directory returns.
 - A state keeps 1,024 timelines, and any older state counts as an ancestor. States of 0.4.0 and before share timeline 0.
-- A node remembers a diverged member only until its own restart, if that member stays down.
 - If `accept-loss` continues from a log entry that was never committed, a returning disk counts as diverged, and the command is needed again.
 
 **Cost** (reasoned, not measured). About 14 bytes of metadata for each term with a command, and one more round trip in a voter's recovery. Voters without logs now need `accept-loss` even if a cache has everything.
 On real processes that also followed a short run of all voters on copied directories, whose store registrations a non-voter had cached.
 
 **Tests.** `MetadataHistoryTest`, `MetadataForkTest`, `MetadataForkStoreTest`, `MetadataFaultTest.onlyAnOperatorAbandonsAStateWhileAnyNodesAreRolledBack`, and `RollbackTest` on processes.
+
+## A restart forgot the divergence
+
+**Symptom.** If the diverged member stayed down, the others served their history again after a restart, possibly with the older `_security`.
+
+**Fix.** `DivergedNodes` stores its entries in the file `diverged-nodes`, which exists only after a divergence.
+
+**Test.** `MetadataForkTest.refusalOutlastsARestartWhileTheDivergedNodeIsDown`.

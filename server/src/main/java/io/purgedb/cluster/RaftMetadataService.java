@@ -120,7 +120,7 @@ public final class RaftMetadataService implements MetadataService {
     lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
     cache = new MetadataCache(loop, fileSystem, directory, localNodeId, nodes, lostDisks);
     featureLevels = new FeatureLevelService(loop, rpc, this, fileSystem, directory);
-    divergedNodes = new DivergedNodes(cache, lostDisks, localNodeId);
+    divergedNodes = new DivergedNodes(loop, fileSystem, directory, cache, lostDisks, localNodeId);
     MachineToken machineToken = new MachineToken(fileSystem.openMarker(directory), secureRandom);
     distributor =
         new MetadataDistributor(

@@ -76,6 +76,19 @@ final class MetadataForkTest {
   }
 
   @Test
+  void refusalOutlastsARestartWhileTheDivergedNodeIsDown() {
+    rebootOnDisks(createFork(), 3);
+    group.killNode(3);
+
+    IntStream.of(0, 1, 2).forEach(group::killNode);
+    IntStream.of(0, 1, 2).forEach(group::startNode);
+    group.scheduler.runFor(Duration.ofSeconds(15));
+
+    assertThat(group.services[1].listDivergedNodeIds()).containsExactly(3);
+    assertUnavailable(() -> group.scheduler.await(group.services[1].readFromQuorum(database)));
+  }
+
+  @Test
   void declarationOfTheDivergedNodeEndsTheRefusal() {
     rebootOnDisks(createFork(), 0);
     group.killNode(0);
