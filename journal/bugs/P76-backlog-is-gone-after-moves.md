@@ -25,8 +25,26 @@ A mistake in this rule gives a 410 or a delay, never a skipped purge. A commit n
 Before a cut-over, the guard reads the shard from that cursor, and commits the result if there was no id to deliver. A read that would get 410 continues from the stored cursor, unless it precedes the commit.
 Unlike the rejected mapping, this is an ordinary read, so it passes a new copy's records only once a holder has applied them. It costs one attribute write for each changed shard of a commit.
 
-**Limit.** No move waits or reads while a node is lost, so a consumer can then still get 410.
-
-**Open.** An independent test of this fix, run by a model, also got 410 during node replacements without a fault.
-
 **Tests.** `PurgeFeedTest.backlogSurvivesTheMoveOfEveryCopy` and the tests after it, among them `noMoveWaitsForAConsumerThatHasCaughtUp`.
+
+## A consumer that keeps reading
+
+**Found by** an independent test of that fix, run by a model: 410 in 3 of 5 runs with a selector order during three replacements. Four further runs on processes did not repeat it.
+A simulated workload of selector orders with overlapping writes did, in 4 of 40 seeds.
+
+**Cause.** The records of a rule have no id to deliver, so the guard committed past them while the consumer was still behind, and the copies discarded them. The consumer's next read then fell back to
+a new copy and advanced there. The stored cursor replaced the consumer's only if it was ahead on every copy, which it no longer was.
+
+**Fix.** A read takes the maximum of both cursors for each copy, and keeps the copies that it still has to read. Each cursor has passed only delivered ids, so their maximum has too.
+
+**Test.** `PurgeFeedTest.consumerFollowsSelectorOrdersDuringTheMoveOfEveryCopy`.
+
+## While a node is lost
+
+**Cause.** Any lost node switched the guard off, for every shard, so that no waiting move could delay the replacement of a lost copy.
+
+**Fix.** The guard always advances the consumers without a backlog, and treats a lost holder as one without a checkpoint. A move skips only the wait, and only while the move of a lost copy is queued behind the running ones.
+
+**Limit.** A backlog can still be lost in that time, or if a lost node had the last copy with its ids. The consumer then gets 410, and no purge is skipped.
+
+**Tests.** `lostCopyIsReplacedAtOnceAndTheBacklogSurvivesOnTheLastOriginalCopy` replaces the half of a test that expected the move of the last such copy not to wait. `consumerThatHasCaughtUpSurvivesTheLossOfEveryNodeInTurn` covers the rest.

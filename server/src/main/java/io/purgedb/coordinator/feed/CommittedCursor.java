@@ -19,12 +19,24 @@ record CommittedCursor(List<Long> committedSequences, ShardCursor cursor) {
             selectMaxima(cursor.incarnations(), other.cursor.incarnations())));
   }
 
-  /** Returns whether a read may use {@code cursor} for {@code requested}, and skip nothing. */
-  boolean replacesCursor(ShardCursor requested) {
+  /**
+   * Returns {@code requested} without the records that {@code cursor} has passed, or unchanged if
+   * it precedes the commit, whose ids the consumer then asks for again.
+   */
+  ShardCursor advanceCursor(ShardCursor requested) {
     List<Long> sequences = requested.sequences();
-    return selectMaxima(sequences, committedSequences).equals(sequences)
-        && selectMaxima(sequences, cursor.sequences()).equals(cursor.sequences())
-        && !sequences.equals(cursor.sequences());
+    if (!selectMaxima(sequences, committedSequences).equals(sequences)) {
+      return requested;
+    }
+    List<Long> next = selectMaxima(sequences, cursor.sequences());
+    return next.equals(cursor.sequences()) && !next.equals(sequences)
+        ? cursor
+        : new ShardCursor(
+            requested.issuer(),
+            requested.requiredCopies(),
+            requested.incompleteCopies(),
+            next,
+            requested.incarnations());
   }
 
   private static <T extends Comparable<T>> List<T> selectMaxima(List<T> first, List<T> second) {

@@ -15,6 +15,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +80,7 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
     Request request = new Request(shard.databaseId(), shard.index(), registrations);
     return Futures.collectAll(
             database.placement().get(shard.index()).stream()
-                .map(nodeId -> parts.rpc().call(nodeId, READ_PROGRESS, request, TIMEOUT_NANOS))
+                .map(nodeId -> fetchProgress(nodeId, request))
                 .toList())
         .thenCompose(
             responses ->
@@ -95,6 +96,13 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
                     .filter(index -> isAwaited(responses, index, move.copyIndex()))
                     .mapToObj(index -> registrations.get(index).formatCheckpointName())
                     .toList());
+  }
+
+  private CompletableFuture<Response> fetchProgress(int nodeId, Request request) {
+    return parts.metadata().getCurrent().hasDeparted(nodeId)
+        ? completedFuture(
+            new Response(Collections.nCopies(request.registrations.size(), Progress.NO_CHECKPOINT)))
+        : parts.rpc().call(nodeId, READ_PROGRESS, request, TIMEOUT_NANOS);
   }
 
   /** A failure leaves the consumer at its former position, so it does not stop the move. */

@@ -347,7 +347,7 @@ public final class PurgeFeed {
     private final int maxCount;
     private final List<ShardCursor> ends;
 
-    /** The shards of {@code start}, or the committed cursors that may replace them. */
+    /** The shards of {@code start}, each advanced by the committed cursors that were seen. */
     private final List<ShardCursor> replacements;
 
     /** For each shard, one bit for each copy index that can never answer this cursor. */
@@ -418,8 +418,8 @@ public final class PurgeFeed {
       int shard = position.shard();
       ShardCursor cursor = ends.get(shard);
       CommittedCursor committed = page.committed();
-      if (committed != null && committed.replacesCursor(replacements.get(shard))) {
-        replacements.set(shard, committed.cursor());
+      if (committed != null) {
+        replacements.set(shard, committed.advanceCursor(replacements.get(shard)));
       }
       if (page.status() == Status.GONE || page.status() == Status.EXPIRED) {
         expiredCounts[shard] += page.status() == Status.EXPIRED ? 1 : 0;

@@ -1,5 +1,6 @@
 package io.purgedb.replication.sync;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
@@ -11,6 +12,7 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -137,13 +139,28 @@ public final class MoveDriver {
     return false;
   }
 
-  /** While a node is lost no move waits, because it may delay the moves of the lost copies. */
+  /** No move waits while that of a lost copy is queued, because a node runs only some at a time. */
   private ConsumerCheck startConsumerCheck(ShardId shard, Move move, List<String> lastConsumers) {
+    CompletableFuture<List<String>> call = consumerGuard.listAwaitedConsumers(shard, move);
     return new ConsumerCheck(
         new ConsumerWait(shard, move, lastConsumers),
-        copies.getLostNodeIds().isEmpty()
-            ? consumerGuard.listAwaitedConsumers(shard, move)
-            : CompletableFuture.completedFuture(List.of()));
+        hasQueuedLostCopy() ? call.handle((_, _) -> List.of()) : call);
+  }
+
+  private boolean hasQueuedLostCopy() {
+    List<Integer> lostIds = copies.getLostNodeIds();
+    if (lostIds.isEmpty()) {
+      return false;
+    }
+    for (DatabaseInfo database : metadata.getCurrent().databases().values()) {
+      for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
+        if (!database.moves().containsKey(shardIndex)
+            && !Collections.disjoint(database.placement().get(shardIndex), lostIds)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isReadyForCutOver(ShardCopy copy) {

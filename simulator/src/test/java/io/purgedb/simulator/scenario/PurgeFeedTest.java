@@ -9,11 +9,13 @@ import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.WaitingMove;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
+import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.sync.ConfirmationProtocol;
+import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeLog;
@@ -21,9 +23,11 @@ import io.purgedb.storage.PurgeRecord;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -131,6 +135,43 @@ class PurgeFeedTest {
   }
 
   @SeededTest
+  void consumerFollowsSelectorOrdersDuringTheMoveOfEveryCopy(long seed) {
+    fixture = new ErasureFixture(seed, 2, 3);
+    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    SplittableRandom random = fixture.scheduler.createRandom();
+    List<String> ids = new ArrayList<>();
+    fixture.network.setLatency(Duration.ofMillis(random.nextInt(10)));
+    int readPeriod = 1 + random.nextInt(6);
+    boolean readsToHead = random.nextBoolean();
+    int patientNumber = 0;
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      int clientNodeId = nodeId == 0 ? 2 : 3;
+      fixture.replaceNode(nodeId, nodeId + 3);
+      for (int roundCount = 0; hasMoves(); roundCount++) {
+        if (roundCount < 40) {
+          patientNumber += random.nextInt(4) > 0 ? 1 : 0;
+          submitSelectorOrder(clientNodeId, patientNumber, random, ids);
+        }
+        fixture.scheduler.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(10))));
+        if (random.nextInt(readPeriod) == 0) {
+          if (readsToHead) {
+            consumeFeed(clientNodeId);
+          } else {
+            readAndCommit(clientNodeId);
+          }
+        }
+      }
+    }
+
+    fixture.runForSeconds(10);
+    consumeFeed(3);
+
+    assertThat(deliveredIds)
+        .containsAll(
+            ids.stream().filter(id -> fixture.readDocument(id).leaves().isEmpty()).toList());
+  }
+
+  @SeededTest
   void secondMoveWaitsForTheBacklogAfterARestartOfTheNewCopy(long seed) {
     List<String> ids = startWaitingMove(seed);
     fixture.getNode(3).crashProcess();
@@ -163,10 +204,36 @@ class PurgeFeedTest {
   }
 
   @SeededTest
-  void lossOfANodeEndsTheWaitOfAMove(long seed) {
+  void lossOfTheSourceEndsTheWaitOfAMove(long seed) {
     startWaitingMove(seed);
-    fixture.replaceLostNode(seed % 2 == 0 ? 1 : 2, 5);
+    fixture.replaceLostNode(1, 5);
     assertMovesFinish();
+  }
+
+  @SeededTest
+  void lostCopyIsReplacedAtOnceAndTheBacklogSurvivesOnTheLastOriginalCopy(long seed) {
+    List<String> ids = startWaitingMove(seed);
+    fixture.replaceLostNode(2, 5);
+    fixture.runForSeconds(60);
+
+    assertThat(fixture.getDatabase().placement().getFirst()).contains(1, 3).doesNotContain(2);
+    consumeFeed(3);
+    assertThat(deliveredIds).containsAll(ids);
+    assertMovesFinish();
+  }
+
+  @SeededTest
+  void consumerThatHasCaughtUpSurvivesTheLossOfEveryNodeInTurn(long seed) {
+    startClusterWithConsumedPurges(seed);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      fixture.replaceLostNode(nodeId, nodeId + 3);
+      assertMovesFinish();
+    }
+
+    fixture.purgeDocuments(3, List.of("later"));
+    consumeFeed(3);
+
+    assertThat(deliveredIds).contains("later");
   }
 
   @SeededTest
@@ -597,6 +664,39 @@ class PurgeFeedTest {
             service.submitOrder(
                 fixture.getDatabase(), new ErasureService.IdScope(ids), "case 1", "admin"));
     fixture.runForSeconds(2);
+  }
+
+  private boolean hasMoves() {
+    return !fixture.getDatabase().moves().isEmpty();
+  }
+
+  /** Also starts concurrent writes of matches, and adds those that are saved to {@code ids}. */
+  private void submitSelectorOrder(
+      int nodeId, int patientNumber, SplittableRandom random, List<String> ids) {
+    byte[] json = ("{\"patient\":" + patientNumber + "}").getBytes(UTF_8);
+    Content content = new Content(false, json, new byte[0]);
+    SimulatedNode node = fixture.getNode(nodeId);
+    for (int index = 0; index < 6; index++) {
+      String id = "record" + random.nextLong();
+      fixture.scheduler.schedule(
+          random.nextLong(1 << random.nextInt(28)),
+          () ->
+              node.call(
+                      () ->
+                          node.getDocuments()
+                              .edit(
+                                  fixture.getDatabase(),
+                                  new Edit.Update(id.getBytes(UTF_8), null, content)))
+                  .thenRun(() -> ids.add(id)));
+    }
+    fixture.callErasures(
+        nodeId,
+        service ->
+            service.submitOrder(
+                fixture.getDatabase(),
+                new ErasureService.SelectorScope(Selector.parseExact(json)),
+                "case 1",
+                "admin"));
   }
 
   private void consumeFeed(int nodeId) {
