@@ -43,7 +43,7 @@ The three clusters ran at once on separate cores of an otherwise idle 32-core AM
 "Without the index's queue" has all fixes except that the index neither drops cancelled searches nor prefers continuations. The other fixes were not measured separately.
 The closed loop did not saturate 18 nodes, hence the ratios above 1. Read p99 in the overload rose from 62 to 82 ms to 64 to 115 ms.
 
-**Tests.** `QueryOverloadTest` runs the real router and `Rpc` on up to sixty simulated nodes in front of FIFO servers, and has a case for each cause. `RunningQueriesTest` has the exemptions.
+**Tests.** `QueryOverloadTest` runs the real router and `Rpc` on up to sixty simulated nodes in front of FIFO servers, and has a case for each cause. `QueryQueueTest` tests the queue of the indexes, and `RunningQueriesTest` the exemptions.
 
 **Cost.** On more than three nodes, a query gets 503 once all copies of a shard have a queue of a second and 64 calls, even if its clients have fewer than 64 connections to each node.
 A backlog is detected after about 0.8 s, so a step to eight times the capacity first queues 6 s of work in the model. Notices and remote cancellations wait for feature level 6.

@@ -3,6 +3,7 @@ package io.purgedb.http;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.transport.Rpc;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -21,7 +22,7 @@ public final class Failures {
   public static DatabaseException toError(Throwable failure) {
     Throwable cause = DatabaseException.unwrap(failure);
     if (cause instanceof DatabaseException error) {
-      return error;
+      return Rpc.isShed(error) ? DatabaseException.createUnavailable(error.getReason()) : error;
     }
     logDefect(cause);
     return new DatabaseException(

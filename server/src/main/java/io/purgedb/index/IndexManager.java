@@ -42,6 +42,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.RoundRobin;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.script.ScriptQueue;
 import io.purgedb.script.process.ScriptProcessPool;
@@ -320,6 +321,12 @@ public final class IndexManager {
    */
   public CompletableFuture<List<SearchResult>> search(
       List<ShardStore> copies, SearchRequest request) {
+    return search(copies, request, QueryTicket.DEFAULT);
+  }
+
+  /** As the other overload, for a call that may be cancelled or may precede others. */
+  public CompletableFuture<List<SearchResult>> search(
+      List<ShardStore> copies, SearchRequest request, QueryTicket ticket) {
     List<@Nullable FedCopy> searched = findCopies(copies, request.indexId());
     long nowNanos = resources.loop.getNanos();
     if (lastCatchUp == null || !lastCatchUp.canShare(searched)) {
@@ -333,7 +340,7 @@ public final class IndexManager {
             current ->
                 CompletableFuture.completedFuture(current)
                     .thenComposeAsync(
-                        _ -> GroupSearch.searchCopies(current, request, resources),
+                        _ -> GroupSearch.searchCopies(current, request, ticket, resources),
                         task -> resources.loop.runAs(workClass, task)));
   }
 
@@ -396,11 +403,12 @@ public final class IndexManager {
   public CompletableFuture<ViewPage> scanView(
       ShardStore copy,
       ViewRequest request,
+      QueryTicket ticket,
       Function<String, CompletableFuture<Boolean>> isUnreadable) {
     FedCopy fed = findCopy(copy, request.indexId());
     return fed == null
         ? refuseMissingIndex(copy, request.indexId())
-        : viewScanner.scanView(fed, request, isUnreadable);
+        : viewScanner.scanView(fed, request, ticket, isUnreadable);
   }
 
   private <P, T> CompletableFuture<T> runScan(

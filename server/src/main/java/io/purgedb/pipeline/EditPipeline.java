@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,30 +74,39 @@ public final class EditPipeline {
 
   /** Returns a service whose edits pass through the stages as those of {@code caller}. */
   public DocumentService bindCaller(EditCaller caller) {
-    return new CallerDocuments(caller, false);
+    return new CallerDocuments(caller, null);
   }
 
-  /** As {@link #bindCaller}, for the edits of a bulk write. */
-  public DocumentService bindBulkCaller(EditCaller caller) {
-    return new CallerDocuments(caller, true);
+  /** As {@link #bindCaller}, for the edits of a bulk write. None starts after {@code isAborted}. */
+  public DocumentService bindBulkCaller(EditCaller caller, BooleanSupplier isAborted) {
+    return new CallerDocuments(caller, isAborted);
   }
 
   /** Saves an edit whose attachments were streamed, except for the chunks in {@code deferred}. */
   public CompletableFuture<EditResult> saveUpload(
       DatabaseInfo database, EditCaller caller, Edit edit, DeferredChunks deferred) {
-    return createChain(database, caller, false, deferred).edit(database, edit);
+    return createChain(database, caller, null, deferred).edit(database, edit);
   }
 
   /** See {@link EditStage#checkUpload}. */
   public CompletableFuture<Void> checkUpload(
       DatabaseInfo database, EditCaller caller, Document owner, Edit edit) {
-    return createChain(database, caller, false, null).checkUpload(owner, edit);
+    return createChain(database, caller, null, null).checkUpload(owner, edit);
   }
 
   private EditChain createChain(
-      DatabaseInfo database, EditCaller caller, boolean isBulk, @Nullable DeferredChunks deferred) {
+      DatabaseInfo database,
+      EditCaller caller,
+      @Nullable BooleanSupplier isBulkAborted,
+      @Nullable DeferredChunks deferred) {
     return new EditChain(
-        new EditContext(database, caller, isBulk, nanoClock.getAsLong() + TIMEOUT_NANOS, deferred),
+        new EditContext(
+            database,
+            caller,
+            isBulkAborted != null,
+            isBulkAborted != null ? isBulkAborted : () -> false,
+            nanoClock.getAsLong() + TIMEOUT_NANOS,
+            deferred),
         stages,
         0,
         documents);
@@ -104,11 +114,13 @@ public final class EditPipeline {
 
   private final class CallerDocuments implements DocumentService {
     private final EditCaller caller;
-    private final boolean isBulk;
 
-    CallerDocuments(EditCaller caller, boolean isBulk) {
+    /** Null unless the edits are those of a bulk write. */
+    private final @Nullable BooleanSupplier isBulkAborted;
+
+    CallerDocuments(EditCaller caller, @Nullable BooleanSupplier isBulkAborted) {
       this.caller = caller;
-      this.isBulk = isBulk;
+      this.isBulkAborted = isBulkAborted;
     }
 
     @Override
@@ -119,7 +131,7 @@ public final class EditPipeline {
 
     @Override
     public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-      return createChain(database, caller, isBulk, null).edit(database, edit);
+      return createChain(database, caller, isBulkAborted, null).edit(database, edit);
     }
   }
 }

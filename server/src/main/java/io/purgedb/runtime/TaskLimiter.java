@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 /** Runs asynchronous tasks of one event loop in order, a limited number at a time. */
 public final class TaskLimiter {
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> urgentQueue = new ArrayDeque<>(0);
   private final int maxRunningCount;
   private int runningCount;
   private boolean isDraining;
@@ -16,7 +17,7 @@ public final class TaskLimiter {
   }
 
   public int getQueuedCount() {
-    return queue.size();
+    return queue.size() + urgentQueue.size();
   }
 
   public boolean isIdle() {
@@ -25,6 +26,12 @@ public final class TaskLimiter {
 
   /** Runs {@code task} now if the limit allows it. The caller bounds the number of its tasks. */
   public <T> CompletableFuture<T> submitTask(Supplier<CompletableFuture<T>> task) {
+    return submitTask(false, task);
+  }
+
+  /** As the other overload. An urgent task precedes the waiting tasks that are not urgent. */
+  public <T> CompletableFuture<T> submitTask(
+      boolean isUrgent, Supplier<CompletableFuture<T>> task) {
     CompletableFuture<Void> start = new CompletableFuture<>();
     CompletableFuture<T> result =
         start
@@ -34,7 +41,7 @@ public final class TaskLimiter {
                   runningCount--;
                   drainQueue();
                 });
-    queue.add(() -> start.complete(null));
+    (isUrgent ? urgentQueue : queue).add(() -> start.complete(null));
     drainQueue();
     return result;
   }
@@ -42,9 +49,9 @@ public final class TaskLimiter {
   private void drainQueue() {
     if (!isDraining) {
       isDraining = true;
-      while (runningCount < maxRunningCount && !queue.isEmpty()) {
+      while (runningCount < maxRunningCount && getQueuedCount() > 0) {
         runningCount++;
-        queue.remove().run();
+        (urgentQueue.isEmpty() ? queue : urgentQueue).remove().run();
       }
       isDraining = false;
     }

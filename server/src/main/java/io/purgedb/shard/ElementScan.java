@@ -61,7 +61,7 @@ final class ElementScan {
         SearchRequest.createInKeyOrder(parameters.indexId(), query, afterKey, limit)
             .withPartition(parameters.partition());
     return indexes
-        .search(copies, request)
+        .search(copies, request, evaluation.getTicket())
         .thenApply(
             results -> {
               Map<Integer, ShardStore> remaining = new TreeMap<>();

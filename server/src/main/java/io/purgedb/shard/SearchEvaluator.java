@@ -55,7 +55,9 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
         copies.removeIf(copy -> defersSearches(copy, index.id()));
         return copies.isEmpty()
             ? search.loadPages(List.of())
-            : indexes.search(copies, search.request).thenCompose(search::loadPages);
+            : indexes
+                .search(copies, search.request, evaluation.getTicket())
+                .thenCompose(search::loadPages);
       }
     }
     throw DatabaseException.createUnavailable("This node does not know the index.");

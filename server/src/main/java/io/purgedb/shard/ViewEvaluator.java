@@ -52,6 +52,7 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
                     .scanView(
                         copy,
                         request,
+                        evaluation.getTicket(),
                         id ->
                             request.mayBlockReads()
                                 ? isUnreadable(evaluation, copy, id)

@@ -25,6 +25,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.Verdict;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
@@ -229,7 +230,8 @@ final class IndexFixture {
             false,
             false,
             0);
-    return manager.scanView(copy, request, _ -> CompletableFuture.completedFuture(false));
+    return manager.scanView(
+        copy, request, QueryTicket.DEFAULT, _ -> CompletableFuture.completedFuture(false));
   }
 
   CompletableFuture<Void> compactIndexes() {

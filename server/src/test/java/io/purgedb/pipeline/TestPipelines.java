@@ -25,6 +25,6 @@ public final class TestPipelines {
   /** Returns a service whose edits pass only through {@code stage}, as an admin's bulk edits. */
   public static DocumentService bindStage(DocumentService documents, EditStage stage) {
     return new EditPipeline(documents, System::nanoTime, List.of(stage))
-        .bindBulkCaller(EditCaller.UNNAMED_ADMIN);
+        .bindBulkCaller(EditCaller.UNNAMED_ADMIN, () -> false);
   }
 }

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.document;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.runtime.InFlightWindow;
@@ -7,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Bounds the edits that all bulk requests of a node have in flight, in count and in bytes. Further
- * edits wait here in FIFO order, before their timeout starts. Thread-safe.
+ * edits wait here in FIFO order, before their timeout starts. An edit whose client has gone by then
+ * fails, because the client's retry would queue behind it. Thread-safe.
  */
 public final class EditWindow implements EditStage {
   static final int MAX_IN_FLIGHT_COUNT = 1024;
@@ -33,7 +35,13 @@ public final class EditWindow implements EditStage {
     CompletableFuture<EditResult> result =
         waiting
             .start()
-            .thenCompose(_ -> next.edit(context.database(), edit))
+            .thenCompose(
+                _ ->
+                    context.isAborted().getAsBoolean()
+                        ? CompletableFuture.<EditResult>failedFuture(
+                            DatabaseException.createUnavailable(
+                                "The client closed the connection."))
+                        : next.edit(context.database(), edit))
             .whenComplete((_, _) -> window.finishTask(waiting));
     window.enqueueLast(waiting);
     window.drainQueue();

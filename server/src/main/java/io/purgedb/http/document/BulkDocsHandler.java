@@ -89,12 +89,23 @@ final class BulkDocsHandler implements Handler {
             LoggedEdits.wrapService(
                 request,
                 DocumentScope.fromRequest(request)
-                    .restrictService(pipeline.bindBulkCaller(request.getEditCaller()))),
+                    .restrictService(
+                        pipeline.bindBulkCaller(request.getEditCaller(), request::isAborted))),
             request.getDatabase(),
             edits)
+        .exceptionally(BulkDocsHandler::throwPartialFailure)
         .thenAcceptAsync(
             outcomes -> writeRows(rows, edits, outcomes, invalidDocuments),
             edits.size() > MAX_INLINE_ROW_COUNT ? UploadStream::startThread : Runnable::run);
+  }
+
+  /** The error of one edit must not read as the outcome of the request. */
+  private static List<EditBatch.Outcome> throwPartialFailure(Throwable failure) {
+    DatabaseException error = Failures.toError(failure);
+    throw new DatabaseException(
+        error.getStatus(),
+        error.getError(),
+        "A document failed: " + error.getReason() + " Any subset of `docs` may be stored.");
   }
 
   /** Blocks. */

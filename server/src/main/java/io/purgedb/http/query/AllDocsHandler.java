@@ -78,10 +78,18 @@ final class AllDocsHandler implements ListingHandler {
     return () ->
         PartitionScope.findChangeToken(queries, request, parameters)
             .thenCompose(
-                token -> listRows(database, partition, parameters, renderer, token.orElse(null)));
+                token ->
+                    listRows(
+                        queries.withContext(request.getResources().getQueryContext()),
+                        database,
+                        partition,
+                        parameters,
+                        renderer,
+                        token.orElse(null)));
   }
 
   private CompletableFuture<Response> listRows(
+      QueryService requestQueries,
       DatabaseInfo database,
       @Nullable Partition partition,
       Parameters parameters,
@@ -100,7 +108,7 @@ final class AllDocsHandler implements ListingHandler {
               ? scope.restrict(range)
               : PartitionScope.restrictRange(range, partition);
       RangeReader reader =
-          queries.openRange(database, restricted, skipCount, limit, renderer.isIncluded());
+          requestQueries.openRange(database, restricted, skipCount, limit, renderer.isIncluded());
       return renderer.createResponse(
           new RangeRenderer(
               partition == null ? reader : reader.restrictToShardOf(partition), renderer, header));
@@ -113,11 +121,11 @@ final class AllDocsHandler implements ListingHandler {
     List<byte[]> selectedKeys =
         orderedKeys.subList(
             startIndex, startIndex + (int) Math.min(limit, keys.size() - startIndex));
-    DocumentFetcher fetcher = queries.openFetcher(database, renderer.isIncluded());
+    DocumentFetcher fetcher = requestQueries.openFetcher(database, renderer.isIncluded());
     CompletableFuture<Long> documentCount =
         partition == null
-            ? scope.countDocuments(queries, database)
-            : PartitionScope.countDocuments(queries, database, partition);
+            ? scope.countDocuments(requestQueries, database)
+            : PartitionScope.countDocuments(requestQueries, database, partition);
     return documentCount.thenCompose(
         count ->
             renderer.createResponse(

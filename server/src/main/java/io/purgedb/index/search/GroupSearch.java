@@ -4,6 +4,7 @@ import io.purgedb.index.feed.ManagedIndex;
 import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class GroupSearch {
   public static CompletableFuture<List<SearchResult>> searchCopies(
       List<ManagedIndex.@Nullable FedCopy> copies,
       SearchRequest request,
+      QueryTicket ticket,
       IndexResources resources) {
     Map<ManagedIndex, GroupSearch> groups = new LinkedHashMap<>(4);
     for (ManagedIndex.FedCopy copy : copies) {
@@ -51,8 +53,8 @@ public final class GroupSearch {
       Supplier<CompletableFuture<Void>> search = () -> group.addResult(results);
       searches.add(
           request.mayTakeLong()
-              ? resources.submitLongQuery(search)
-              : resources.submitQuery(search));
+              ? resources.submitLongQuery(ticket, search)
+              : resources.submitQuery(ticket, search));
     }
     return Futures.awaitAll(searches).thenApply(_ -> results);
   }

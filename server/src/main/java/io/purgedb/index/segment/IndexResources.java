@@ -7,6 +7,7 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.BadBlocks;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.ReopeningFileSystem;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -78,20 +79,29 @@ public final class IndexResources {
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */
   public <T> CompletableFuture<T> submitQuery(Supplier<CompletableFuture<T>> query) {
+    return submitQuery(QueryTicket.DEFAULT, query);
+  }
+
+  /** As the other overload. A query that is cancelled before its turn fails with status 503. */
+  public <T> CompletableFuture<T> submitQuery(
+      QueryTicket ticket, Supplier<CompletableFuture<T>> query) {
     // Permits that waited in the loop's queue would limit the queries per pass of that queue.
     // The second yield is for queries that one permit's release starts in a row.
-    return runInQuantum(() -> submitBounded(queries, () -> runInQuantum(() -> runQuery(query))));
+    return runInQuantum(
+        ticket,
+        () -> submitBounded(queries, ticket, () -> runInQuantum(ticket, () -> runQuery(query))));
   }
 
   /** As {@link #submitQuery}, for a query that may take seconds. */
-  public <T> CompletableFuture<T> submitLongQuery(Supplier<CompletableFuture<T>> query) {
-    return submitBounded(longQueries, () -> submitQuery(query));
+  public <T> CompletableFuture<T> submitLongQuery(
+      QueryTicket ticket, Supplier<CompletableFuture<T>> query) {
+    return submitBounded(longQueries, ticket, () -> submitQuery(ticket, query));
   }
 
   private static <T> CompletableFuture<T> submitBounded(
-      TaskLimiter limiter, Supplier<CompletableFuture<T>> task) {
+      TaskLimiter limiter, QueryTicket ticket, Supplier<CompletableFuture<T>> task) {
     return limiter.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
-        ? limiter.submitTask(task)
+        ? limiter.submitTask(ticket.isContinuation(), task)
         : CompletableFuture.failedFuture(
             DatabaseException.createUnavailable(
                 MAX_QUEUED_QUERY_COUNT + " index queries are waiting."));
@@ -103,8 +113,20 @@ public final class IndexResources {
   }
 
   /** Runs {@code task} now, or in a new task if the current one has used its quantum. */
-  private <T> CompletableFuture<T> runInQuantum(Supplier<CompletableFuture<T>> task) {
-    return runInQuantum(loop.getWorkClass(), task);
+  private <T> CompletableFuture<T> runInQuantum(
+      QueryTicket ticket, Supplier<CompletableFuture<T>> task) {
+    if (ticket.isCancelled().getAsBoolean()) {
+      return CompletableFuture.failedFuture(QueryTicket.createCancellationError());
+    }
+    if (!loop.shouldYield()) {
+      return task.get();
+    }
+    return queueTask(loop.getWorkClass(), ticket.isContinuation())
+        .thenCompose(
+            _ -> {
+              ticket.checkNotCancelled();
+              return task.get();
+            });
   }
 
   <T> CompletableFuture<T> runInQuantum(WorkClass workClass, Supplier<CompletableFuture<T>> task) {
@@ -116,10 +138,18 @@ public final class IndexResources {
    * many as fit its quantum, so that they find their code and the frequent words in the CPU cache.
    */
   public CompletableFuture<Void> queueTask(WorkClass workClass) {
+    return queueTask(workClass, false);
+  }
+
+  private CompletableFuture<Void> queueTask(WorkClass workClass, boolean isUrgent) {
     CompletableFuture<Void> start = new CompletableFuture<>();
     ArrayDeque<CompletableFuture<Void>> starts =
         queuedStarts.computeIfAbsent(workClass, _ -> new ArrayDeque<>());
-    starts.add(start);
+    if (isUrgent) {
+      starts.addFirst(start);
+    } else {
+      starts.addLast(start);
+    }
     queueTurn(workClass, starts);
     return start;
   }

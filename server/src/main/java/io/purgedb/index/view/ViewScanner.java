@@ -8,6 +8,7 @@ import io.purgedb.index.segment.IndexResources;
 import io.purgedb.index.segment.Segment;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptQueue;
 import java.io.IOException;
@@ -53,16 +54,20 @@ public final class ViewScanner {
    *     the map function on such a document does not fail the scan
    */
   public CompletableFuture<ViewPage> scanView(
-      FedCopy fed, ViewRequest request, Function<String, CompletableFuture<Boolean>> isUnreadable) {
-    return scanReadable(fed, request, isUnreadable, new HashSet<>());
+      FedCopy fed,
+      ViewRequest request,
+      QueryTicket ticket,
+      Function<String, CompletableFuture<Boolean>> isUnreadable) {
+    return scanReadable(fed, request, ticket, isUnreadable, new HashSet<>());
   }
 
   private CompletableFuture<ViewPage> scanReadable(
       FedCopy fed,
       ViewRequest request,
+      QueryTicket ticket,
       Function<String, CompletableFuture<Boolean>> isUnreadable,
       Set<String> unreadableIds) {
-    return scanCurrent(fed, request, unreadableIds)
+    return scanCurrent(fed, request, ticket, unreadableIds)
         .exceptionallyCompose(
             cause ->
                 DatabaseException.unwrap(cause) instanceof MapFailureException failure
@@ -74,18 +79,19 @@ public final class ViewScanner {
                                 throw failure.error;
                               }
                               unreadableIds.add(failure.id);
-                              return scanReadable(fed, request, isUnreadable, unreadableIds);
+                              return scanReadable(
+                                  fed, request, ticket, isUnreadable, unreadableIds);
                             },
                             resources.loop)
                     : CompletableFuture.failedFuture(cause));
   }
 
   private CompletableFuture<ViewPage> scanCurrent(
-      FedCopy fed, ViewRequest request, Set<String> unreadableIds) {
+      FedCopy fed, ViewRequest request, QueryTicket ticket, Set<String> unreadableIds) {
     ViewAnalyzer analyzer = (ViewAnalyzer) fed.index().analyzer;
     return fed.feeder()
         .awaitCurrent(true)
-        .thenCompose(_ -> queueScan(fed, analyzer.getDefinition(), request, unreadableIds))
+        .thenCompose(_ -> queueScan(fed, analyzer.getDefinition(), request, ticket, unreadableIds))
         .handle(
             (page, failure) -> {
               if (failure != null && !(DatabaseException.unwrap(failure) instanceof IOException)) {
@@ -105,13 +111,18 @@ public final class ViewScanner {
   }
 
   private CompletableFuture<Optional<ViewPage>> queueScan(
-      FedCopy fed, ViewDefinition definition, ViewRequest request, Set<String> unreadableIds) {
+      FedCopy fed,
+      ViewDefinition definition,
+      ViewRequest request,
+      QueryTicket ticket,
+      Set<String> unreadableIds) {
     if (request.groupLevel() == ViewRequest.NO_REDUCTION) {
-      return resources.submitQuery(() -> startScan(fed, request, unreadableIds, null));
+      return resources.submitQuery(ticket, () -> startScan(fed, request, unreadableIds, null));
     }
     Script script = definition.findReduceScript(fed.index().databaseId);
     return script == null
         ? resources.submitLongQuery(
+            ticket,
             () ->
                 startScan(
                     fed,
@@ -120,9 +131,11 @@ public final class ViewScanner {
                     BuiltInReducer.findByName(definition.reduce()).orElseThrow()))
         : scripts.submitTask(
             script,
-            () ->
-                startScan(
-                    fed, request, unreadableIds, new ScriptReducer(scripts.getRunner(), script)));
+            () -> {
+              ticket.checkNotCancelled();
+              return startScan(
+                  fed, request, unreadableIds, new ScriptReducer(scripts.getRunner(), script));
+            });
   }
 
   private CompletableFuture<Optional<ViewPage>> startScan(

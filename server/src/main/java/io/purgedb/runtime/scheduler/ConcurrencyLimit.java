@@ -39,6 +39,7 @@ public final class ConcurrencyLimit {
   private long delayStartNanos;
   private long lastStartNanos;
   private boolean isLastRequestFinished = true;
+  private boolean isLastRequestExcess;
   private long firstExcessNanos;
   private long lastExcessNanos;
   private long lastRefusalNanos;
@@ -55,11 +56,15 @@ public final class ConcurrencyLimit {
     if (isLastRequestFinished
         || delayNanos < MIN_DELAY_NANOS
         || getInFlightCount() < computeLimit(delayNanos)) {
+      isLastRequestExcess = false;
       return true;
     }
-    if (nowNanos - lastExcessNanos >= intervalNanos) {
+    // Clients that retry after their timeouts arrive seconds apart, and still form one excess.
+    boolean continuesExcess = isLastRequestExcess && delayNanos >= MAX_DELAY_NANOS;
+    if (nowNanos - lastExcessNanos >= intervalNanos && !continuesExcess) {
       firstExcessNanos = nowNanos;
     }
+    isLastRequestExcess = true;
     lastExcessNanos = nowNanos;
     long probeIntervalNanos =
         Math.max(TaskScheduler.STANDING_INTERVAL_NANOS, delayNanos / INTERVALS_PER_DELAY);

@@ -205,6 +205,21 @@ final class DocumentRoutesTest {
   }
 
   @Test
+  void failureOfOneDocumentStatesTheOutcomeOfTheBatch() throws IOException {
+    service.failuresById.put(
+        "shed", new DatabaseException(503, "node_overloaded", "Node 6 is overloaded."));
+    service.failuresById.put(
+        "unstored", DatabaseException.createUnavailable("Nothing was stored."));
+
+    assertThat(send("PUT", "/db/shed", "{}").getError()).isEqualTo("503 service_unavailable");
+    for (String id : List.of("shed", "unstored")) {
+      var reply = send("POST", "/db/_bulk_docs", "{'docs':[{},{'_id':'" + id + "'}]}");
+      assertThat(reply.getError()).isEqualTo("503 service_unavailable");
+      assertThat(reply.getString("reason")).endsWith("Any subset of `docs` may be stored.");
+    }
+  }
+
+  @Test
   void reportsPurgedAndRemainingLeaves() throws IOException {
     send("POST", "/db/_bulk_docs", INSERT_CONFLICT);
 

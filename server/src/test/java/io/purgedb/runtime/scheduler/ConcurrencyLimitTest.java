@@ -74,6 +74,13 @@ class ConcurrencyLimitTest {
   }
 
   @Test
+  void shedsArrivalsThatAreSecondsApart() {
+    runServer(600_000, createRate(1), createRate(0));
+
+    assertThat(startTimes).hasSizeLessThan(2 * MIN_COUNT);
+  }
+
+  @Test
   void ignoresStuckRequestsOnceALaterOneFinishes() {
     runServer(3000, createRate(1000), createRate(0));
     startTimes.clear();
