@@ -17,11 +17,12 @@ A scan is no snapshot: it read the document before its purge, and the receipt af
 `backup` and `export-registry` first read the receipts and unfinished orders, and the main scan omits their later states. An order that finishes
 meanwhile is restored as running, and is repeated or fails.
 
-A file that an earlier release wrote while orders ran keeps the fault; pass a newer registry export with it.
+For a file of 0.3.0 or earlier, `restore` resets each receipt that was saved after the time in the header to `running`. It merges with the receipt of a newer file or of the former database, and otherwise fails.
+That compares the clocks of two nodes, but such a file has no other evidence. Refusing it would make the last backup of a lost cluster useless.
 
 ## Rejected options
 
-Failing each receipt that was saved after the time in the header, which would depend on two clocks.
+Failing each receipt that was saved after the time in the header, which would depend on two clocks, for new files.
 
 ## Cost
 
@@ -29,4 +30,4 @@ Reasoned, not measured: one more pass over the flags of each shard, which loads 
 
 ## Test
 
-`FileCommandsTest.backupHoldsThePurgeOfEachReceipt`
+`FileCommandsTest.backupHoldsThePurgeOfEachReceiptAndNamesNoOtherOrder` and `EarlierReceiptTest.orderThatWasSavedDuringTheBackupFails`

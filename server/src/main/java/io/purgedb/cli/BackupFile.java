@@ -72,6 +72,10 @@ final class BackupFile {
   private static final int VERSION = 5;
 
   private static final int MIN_VERSION = 1;
+
+  /** From this version on, the writer reads the receipts before the documents. */
+  private static final int ORDERED_RECEIPTS_VERSION = 4;
+
   private static final int FRAME_OVERHEAD_BYTES = 9;
 
   private BackupFile() {}
@@ -110,6 +114,7 @@ final class BackupFile {
     private final DataInputStream stream;
     private final CRC32C checksum = new CRC32C();
     private long offset = (long) MAGIC.length + Integer.BYTES;
+    private int version;
 
     Reader(Path path) throws IOException {
       this(path, openFile(path));
@@ -142,7 +147,7 @@ final class BackupFile {
           || !Arrays.equals(prefix, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
         throw new IOException(path + " is not a PurgeDB backup or registry export");
       }
-      int version = ByteBuffer.wrap(prefix).getInt(MAGIC.length);
+      version = ByteBuffer.wrap(prefix).getInt(MAGIC.length);
       if (version < MIN_VERSION || version > VERSION) {
         throw new IOException(
             "%s has format version %d, expected %d to %d"
@@ -155,6 +160,11 @@ final class BackupFile {
         throw createCorruptionError("the header is missing");
       }
       return frame;
+    }
+
+    /** Returns whether the file may lack the purges of a receipt. Needs {@link #readHeader}. */
+    boolean mayHaveLateReceipts() {
+      return version < ORDERED_RECEIPTS_VERSION;
     }
 
     /** Returns null at the {@link FrameType#END} frame. */

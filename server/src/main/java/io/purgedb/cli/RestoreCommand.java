@@ -1,9 +1,12 @@
 package io.purgedb.cli;
 
 import io.purgedb.cli.BackupUploader.Part;
+import io.purgedb.coordinator.erasure.RestoredOrders;
 import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Document;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.node.ConfigException;
+import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,9 +58,9 @@ final class RestoreCommand implements Callable<Integer> {
       BackupProtocol.Header registryHeader =
           registry == null ? null : decodeHeader(registry.readHeader());
       checkRegistry(header, registryHeader);
-      List<Part> registries = new ArrayList<>(List.of(new Part(header.shardCount(), backup)));
+      List<Part> registries = new ArrayList<>(List.of(createRegistryPart(header, backup)));
       if (registry != null && registryHeader != null && !path.equals(registryPath)) {
-        registries.addFirst(new Part(registryHeader.shardCount(), registry));
+        registries.addFirst(createRegistryPart(registryHeader, registry));
       }
       // The registry is the newer file, so its security object has the later revocations.
       upload.restoreDatabase(
@@ -67,6 +70,29 @@ final class RestoreCommand implements Callable<Integer> {
           0);
       return 0;
     }
+  }
+
+  /** An order that was saved while the file was written is unfinished, unless a source is newer. */
+  private static Part createRegistryPart(BackupProtocol.Header header, BackupFile.Reader reader) {
+    return new Part(
+        header.shardCount(),
+        consumer ->
+            reader.readFrames(
+                frame ->
+                    consumer.acceptFrame(
+                        reader.mayHaveLateReceipts() && frame.type() == BackupFile.FrameType.STATES
+                            ? resetLateReceipts(header, frame)
+                            : frame)));
+  }
+
+  private static BackupFile.Frame resetLateReceipts(
+      BackupProtocol.Header header, BackupFile.Frame frame) {
+    List<Document> states =
+        frame.decodeStates().stream()
+            .map(state -> RestoredOrders.resetIfSavedAfter(state, header.time(), header.hashKey()))
+            .toList();
+    return new BackupFile.Frame(
+        frame.type(), BackupProtocol.encodeBody(StateScan.DOCUMENTS, states));
   }
 
   private void checkRegistry(

@@ -96,8 +96,8 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   /** Equal contents get equal revisions, so a repeated creation adds no conflict. */
-  List<Revision> createRootPath(Content content) {
-    DocumentKey hash = DocumentKey.compute(database.hashKey(), content.body());
+  static List<Revision> createRootPath(byte[] hashKey, Content content) {
+    DocumentKey hash = DocumentKey.compute(hashKey, content.body());
     return List.of(new Revision(1, hash.high(), hash.low()));
   }
 
@@ -478,7 +478,8 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   private CompletableFuture<?> createDocument(byte[] id, Object body) {
     Content content = createContent(body);
     return documents
-        .edit(database, new Edit.Replicate(id, createRootPath(content), content))
+        .edit(
+            database, new Edit.Replicate(id, createRootPath(database.hashKey(), content), content))
         .exceptionally(
             failure -> {
               DatabaseException.requireStatus(failure, 403);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     unacknowledged write after the order was saved
  * @param namesDesignDocument true if a target is a design document, and otherwise null
  * @param shards the shards that hold the targets or the order itself
+ * @param shardCount the count to which {@code shards} refer; not in the API
  * @param owed what keeps a saved order from being erased, as of the latest audit
  * @param unerasedDisks the disks that the order cannot erase, as of the latest audit
  * @param error why the order failed
@@ -58,6 +59,7 @@ public record Receipt(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> latePurgeDigests,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean namesDesignDocument,
     List<Integer> shards,
+    @JsonIgnore @Nullable Integer shardCount,
     List<Obligation> owed,
     @Nullable List<UnerasedDisk> unerasedDisks,
     @Nullable String error) {
@@ -140,6 +142,7 @@ public record Receipt(
         outcome.latePurgeDigests(),
         submission.namesDesignDocument() ? Boolean.TRUE : null,
         submission.shards(),
+        submission.shardCount(),
         saved == null ? List.of() : saved.owed(),
         saved == null ? List.of() : saved.unerasedDisks(),
         outcome.error());

@@ -54,6 +54,21 @@ public final class RestoredOrders {
         && Instant.parse(savedAt).isAfter(time);
   }
 
+  /**
+   * Returns {@code state}, or a running record if it is the receipt of an order that was saved
+   * after {@code time}. That record is a new root, so the original from another source merges with
+   * it.
+   */
+  public static Document resetIfSavedAfter(Document state, Instant time, byte[] hashKey) {
+    if (!RegistryRecords.isReceipt(state)
+        || state.leaves().isEmpty()
+        || !isSavedAfter(ErasureService.parseReceipt(state), time)) {
+      return state;
+    }
+    OrderRecord order = OrderRecords.parseRecord(state).withPhase(new OrderRecord.Accepted());
+    return createState(hashKey, state.key(), state.id(), order);
+  }
+
   /** {@code rules} are the states of the order's rule in the shards of the staging database. */
   public static Optional<ErasedSelector> findErasedSelector(
       Document receipt, Collection<Rule> rules) {
@@ -121,9 +136,13 @@ public final class RestoredOrders {
   }
 
   private Document createState(byte[] id, Object body) {
+    return createState(records.database().hashKey(), records.database().computeKey(id), id, body);
+  }
+
+  private static Document createState(byte[] hashKey, DocumentKey key, byte[] id, Object body) {
     Content content = OrderRecords.createContent(body);
-    List<Revision> path = records.createRootPath(content);
+    List<Revision> path = OrderRecords.createRootPath(hashKey, content);
     return new Mutation.AddLeaf(id, path, 0, content, Integer.MAX_VALUE)
-        .applyTo(Document.createAbsent(records.database().computeKey(id)));
+        .applyTo(Document.createAbsent(key));
   }
 }

@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +109,11 @@ public final class DeviceRegistry {
    */
   public CompletableFuture<Long> countUnconfirmed(
       DatabaseInfo database, Receipt receipt, Predicate<Partition> isAffected) {
-    Set<Integer> shards = Set.copyOf(receipt.shards());
+    // No reshard can convert the shards of an order that did not record their count.
+    Set<Integer> shards =
+        receipt.shardCount() != null
+            ? Set.copyOf(receipt.shards())
+            : IntStream.range(0, database.getShardCount()).boxed().collect(Collectors.toSet());
     List<String> prefixes =
         shards.size() > MAX_RANGE_COUNT
             ? List.of(ID_PREFIX)
