@@ -228,7 +228,9 @@ public final class ErasureService {
                     "The order is running. Release it once it is saved.");
               }
               return order.isStanding()
-                  ? RuleGapRepair.repairBeforeRelease(scheduler, records, order)
+                  ? LinkedOrders.checkOriginalReleased(records, order)
+                      .thenComposeAsync(
+                          _ -> RuleGapRepair.repairBeforeRelease(scheduler, records, order), loop)
                       .thenComposeAsync(
                           _ ->
                               records.requestRelease(

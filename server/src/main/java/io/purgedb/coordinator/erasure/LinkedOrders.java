@@ -7,6 +7,7 @@ import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.coordinator.rule.RuleStore;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.HiddenIds;
@@ -43,6 +44,9 @@ public final class LinkedOrders {
     CompletableFuture<List<ErasedOrder>> auditOrders(
         DatabaseState.Linked link, List<SavedOrder> orders);
   }
+
+  private static final long REPETITION_SALT = 0;
+  private static final String REPETITION_PREFIX = "handover of ";
 
   private final OrderScheduler scheduler;
   private final Function<DatabaseInfo, OrderRecords> recordsFactory;
@@ -153,11 +157,65 @@ public final class LinkedOrders {
                       OrderRecord order =
                           OrderRecords.parseRecord(receipt)
                               .withShardCount(database.getShardCount());
-                      return records.mergeRecord(
-                          order.phase() instanceof OrderRecord.Saved saved && position.isPresent()
-                              ? order.withPhase(saved.withPosition(position.get()))
-                              : order);
+                      return records
+                          .mergeRecord(order)
+                          .thenCompose(
+                              _ ->
+                                  order.phase() instanceof OrderRecord.Saved && position.isPresent()
+                                      ? records.updateRecord(
+                                          order.getId(),
+                                          stored -> stored.withPosition(position.get()))
+                                      : completedFuture(order));
                     }));
+  }
+
+  /**
+   * Stores those of a former primary's {@code receipts} whose orders are saved and unknown here, so
+   * that they can be released. No job continues them, because {@code database} may lack purges.
+   */
+  public CompletableFuture<?> addReceipts(DatabaseInfo database, List<Document> receipts) {
+    OrderRecords records = recordsFactory.apply(database);
+    return scheduler.resources.mapRecords(
+        receipts.stream()
+            .map(OrderRecords::parseRecord)
+            .filter(order -> !order.isRunning())
+            .toList(),
+        order ->
+            records
+                .findRecord(order.getId())
+                .thenCompose(
+                    stored ->
+                        stored.isPresent()
+                            ? completedFuture(stored.get())
+                            : records.mergeRecord(order.withShardCount(database.getShardCount()))));
+  }
+
+  /** Returns the id of the order with which {@link #repeatRule} runs the rule {@code ruleId}. */
+  public static RuleId deriveRepetitionId(RuleId ruleId) {
+    return ruleId.deriveId(REPETITION_SALT);
+  }
+
+  /**
+   * Fails with status 409 if {@code order} is the repetition of a standing order. That has no
+   * selector of its own, so its receipt would be false after the release of {@code order}.
+   */
+  static CompletableFuture<Void> checkOriginalReleased(OrderRecords records, OrderRecord order) {
+    String originalId = order.submission().reference().replace(REPETITION_PREFIX, "");
+    if (!OrderIds.isValid(originalId)
+        || !deriveRepetitionId(RuleId.parseId(originalId)).equals(order.getRuleId())) {
+      return completedFuture(null);
+    }
+    return records
+        .findRecord(originalId)
+        .thenAccept(
+            original -> {
+              if (original.map(OrderRecord::isStanding).orElse(true)) {
+                throw DatabaseException.createConflict(
+                    "This order holds the selector of the standing order "
+                        + originalId
+                        + ". Release that one first.");
+              }
+            });
   }
 
   /** Returns the documents of one shard that violate any of {@code rules}. It has no effect. */
@@ -228,8 +286,8 @@ public final class LinkedOrders {
                       records,
                       rule.withPhase(isStanding ? RulePhase.ENFORCED : RulePhase.RELEASED),
                       rule.hasPartition() ? partition : null,
-                      0,
-                      "handover of " + rule.id());
+                      REPETITION_SALT,
+                      REPETITION_PREFIX + rule.id());
               // An unfinished original continues here, and its rule would drop a spared match.
               return isStanding || original.filter(OrderRecord::isRunning).isPresent()
                   ? request

@@ -2,6 +2,9 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.lifecycle.LinkPhase;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
@@ -70,6 +73,10 @@ record LostRecordRepair(OrderResources resources, OrderRecords records, String o
 
   /** The order's job then erases a plain selector, and purges the targets that holds retain. */
   private CompletableFuture<OrderRecord> storeRecord(RuleSelector selector) {
+    if (LinkRules.hasPhase(records.getCurrentDatabase(), LinkPhase::acceptsHandover)) {
+      throw DatabaseException.createUnavailable(
+          "The former primary has yet to hand over the receipt of the order " + orderId + ".");
+    }
     OrderRecord accepted =
         OrderRecord.createAccepted(
             new OrderRecord.Submission(

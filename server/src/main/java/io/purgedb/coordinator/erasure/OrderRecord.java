@@ -303,9 +303,12 @@ record OrderRecord(
   /** Records an attempt to purge the retained targets, and the {@code position} of its purges. */
   OrderRecord withPurgedTargets(Retention remaining, @Nullable OrderPosition position) {
     OrderRecord updated = withRetention(remaining.mergeRetention(getRetention()));
-    return position != null && phase instanceof Saved saved
-        ? updated.withPhase(saved.withPosition(position))
-        : updated;
+    return position == null ? updated : updated.withPosition(position);
+  }
+
+  /** Changes only a saved record. */
+  OrderRecord withPosition(OrderPosition position) {
+    return phase instanceof Saved saved ? withPhase(saved.withPosition(position)) : this;
   }
 
   /**

@@ -113,7 +113,7 @@ final class Handover {
         .thenCompose(_ -> mergeStandingMatches())
         .thenCompose(_ -> repeatRules(List.copyOf(unsentRulesById.values())))
         .thenCompose(_ -> mergeMatches(sparedKeys))
-        .thenCompose(_ -> causesById.isEmpty() ? sendErasureRecords() : completedFuture(null))
+        .thenCompose(_ -> causesById.isEmpty() ? sendErasureRecords() : sendMissingReceipts())
         .thenApply(_ -> new TreeMap<>(causesById));
   }
 
@@ -264,6 +264,19 @@ final class Handover {
                     .gather(Gatherers.windowFixed(MAX_MATCH_BATCH_SIZE))
                     .toList(),
                 states -> sendStates(shard.getKey(), states)));
+  }
+
+  /** The operator may have to release an unsent order to keep an unresolved document. */
+  private CompletableFuture<Void> sendMissingReceipts() {
+    return scanChanges(
+        StateScan.Scope.ALL_UNCONFIRMED,
+        start.positions(),
+        (_, page) -> {
+          List<Document> receipts = page.stream().filter(RegistryRecords::isReceipt).toList();
+          return receipts.isEmpty()
+              ? completedFuture(true)
+              : session.callPeer(HandoverProtocol.ADD_RECEIPTS, receipts);
+        });
   }
 
   private CompletableFuture<Void> sendErasureRecords() {

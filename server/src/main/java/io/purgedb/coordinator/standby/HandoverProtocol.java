@@ -106,6 +106,10 @@ final class HandoverProtocol {
   static final PeerMethod<List<Document>, Boolean> MERGE_RECEIPTS =
       new PeerMethod<>(22, StateScan.DOCUMENTS, Codec.BOOLEAN);
 
+  /** Stores only the receipts of saved orders that the peer lacks, and continues no order. */
+  static final PeerMethod<List<Document>, Boolean> ADD_RECEIPTS =
+      new PeerMethod<>(30, StateScan.DOCUMENTS, Codec.BOOLEAN);
+
   private HandoverProtocol() {}
 
   private static void writeBatch(ByteBuf buffer, StateBatch batch) {

@@ -184,6 +184,10 @@ public final class PeerResponder {
         HandoverProtocol.MERGE_RECEIPTS,
         HANDOVER,
         (session, receipts) -> orders.mergeReceipts(session.database(), receipts));
+    addCommand(
+        HandoverProtocol.ADD_RECEIPTS,
+        HANDOVER,
+        (session, receipts) -> orders.addReceipts(session.database(), receipts));
   }
 
   /** The legal holds and settings need no feature level, so they apply while the rest waits. */

@@ -157,6 +157,76 @@ final class HandoverTest {
     assertThatThrownBy(() -> west.saveEdit(branch)).hasMessageContaining("released erasure order");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseOfAnUnsentOrderDuringTheRejoinKeepsItsReceipt(boolean hasSelector) {
+    east.saveBody("misfiled", "p1");
+    cutLink();
+    String orderId =
+        east.saveOrder(
+            hasSelector ? selectBody("p1") : new ErasureService.IdScope(List.of("misfiled")), true);
+    Receipt original = east.readReceipt(orderId);
+    west.forcePromotion();
+    if (!hasSelector) {
+      west.purgeDocument("misfiled");
+    }
+    west.saveBody("misfiled", "p2");
+    assertThat(fixture.startRejoin()).containsExactly(entry("misfiled", "standing_order"));
+
+    west.releaseOrder(orderId);
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
+    assertThat(east.resolveHandover(Set.of("misfiled"), false)).isEmpty();
+    assertThat(west.readBodies("misfiled")).containsExactly("p2");
+    Receipt receipt = west.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(receipt.targetDigest()).isEqualTo(original.targetDigest());
+    assertThat(receipt.releasedAt()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatFollowsTheReleaseOfARepetitionIsNotUnresolved(boolean isStanding) {
+    List.of("misfiled", "target").forEach(id -> east.saveBody(id, "p1"));
+    cutLink();
+    String orderId = east.saveOrder(selectBody("p1"), isStanding);
+    west.forcePromotion();
+    west.saveBody("misfiled", "p2");
+    assertThat(fixture.startRejoin()).containsOnlyKeys("misfiled");
+    if (isStanding) {
+      west.releaseOrder(orderId);
+      west.releaseOrder(findRepetitionId());
+    }
+    List.of("target", "later").forEach(id -> west.saveBody(id, "p1"));
+
+    assertThat(east.resolveHandover(Set.of("misfiled"), true)).isEmpty();
+
+    assertThat(Stream.of("target", "later").map(west::readBodies)).containsOnly(List.of("p1"));
+  }
+
+  @Test
+  void repetitionStandsAsLongAsItsOriginal() {
+    cutLink();
+    String orderId = east.saveOrder(selectBody("p1"), true);
+    west.forcePromotion();
+    assertThat(fixture.startRejoin()).isEmpty();
+    String repetitionId = findRepetitionId();
+
+    assertThatThrownBy(() -> west.releaseOrder(repetitionId)).hasMessageContaining(orderId);
+
+    assertThatThrownBy(() -> west.saveBody("new", "p1")).hasMessageContaining("standing");
+    List.of(orderId, repetitionId).forEach(west::releaseOrder);
+    west.saveBody("new", "p1");
+  }
+
+  private String findRepetitionId() {
+    return west.listReceipts().stream()
+        .filter(receipt -> receipt.reference().startsWith("handover of"))
+        .findFirst()
+        .orElseThrow()
+        .id();
+  }
+
   @Test
   void ruleThatTheStandbyHasIsNotRepeated() {
     east.saveBody("old", "p1");
