@@ -18,3 +18,13 @@ A durable record of the handover's start was rejected: data from before it would
 A source whose machine reboots still proves nothing, because its directory may be a snapshot from before a pull.
 
 **Test.** `MoveTest.restartedSourceStillProvesThatTheEmptiedTargetNeverVoted`.
+
+## Still open: a source whose machine reboots
+
+`MoveTest.expectedFailureEmptiedTargetIsNoLossAfterARebootOfTheSource` shows it. It takes two lost disks and a reboot within one handover, and the shard refuses service instead of answering wrongly.
+
+Trusting the flag after a reboot was rejected: a snapshot of the source would then hide the loss of a target that has voted.
+What remains to try is the evidence of the intact holder. A target votes only after both holders have recorded its incarnation, so it has not if that holder knows none above the source's.
+The source would have to report its incarnation, and pass its witnesses' check.
+
+The one seed of `bin/simulate --orders` in [the field index's entry](../field-index.md) that left a shard unavailable (J45) has this description too. Its number was not recorded, so that is unconfirmed.

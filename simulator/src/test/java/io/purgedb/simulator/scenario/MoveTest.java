@@ -24,10 +24,12 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.Sequences;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -411,27 +413,16 @@ class MoveTest {
 
   @SeededTest
   void restartedSourceStillProvesThatTheEmptiedTargetNeverVoted(long seed) {
-    createScenario(seed);
-    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
-    scenario.third.crashProcess();
-    startMove(false);
-    scenario.runForSeconds(5);
-    target.metadata.setConnected(false);
-    scenario.startNode(scenario.third);
-    scenario.runForSeconds(5);
-    target.cutPower();
-    target.eraseDisk();
-    advanceMove();
-    scenario.runForSeconds(2);
-    scenario.first.crashProcess();
-    scenario.first.start();
-    scenario.runForSeconds(2);
-    scenario.second.eraseDisk();
-    target.metadata.setConnected(true);
-    Stream.of(target, scenario.second).forEach(SimulatedNode::start);
-    scenario.runForSeconds(30);
+    KnownRevision revision = emptyTargetAndPeerAfterCutOver(seed, SimulatedNode::crashProcess);
 
     assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void expectedFailureEmptiedTargetIsNoLossAfterARebootOfTheSource(long seed) {
+    emptyTargetAndPeerAfterCutOver(seed, SimulatedNode::cutPower);
+
+    KnownBugs.expectFailure("N412", () -> assertThat(scenario.tryRead(scenario.third)).isTrue());
   }
 
   @SeededTest
@@ -668,6 +659,31 @@ class MoveTest {
         .metadata
         .submit(new ChangeNodes(List.of(added), List.of(scenario.first.id), isSourceLost))
         .join();
+  }
+
+  /** Returns a saved revision that the third copy missed at first. */
+  private KnownRevision emptyTargetAndPeerAfterCutOver(
+      long seed, Consumer<SimulatedNode> stopSource) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.third.crashProcess();
+    startMove(false);
+    scenario.runForSeconds(5);
+    target.metadata.setConnected(false);
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(5);
+    target.cutPower();
+    target.eraseDisk();
+    advanceMove();
+    scenario.runForSeconds(2);
+    stopSource.accept(scenario.first);
+    scenario.first.start();
+    scenario.runForSeconds(2);
+    scenario.second.eraseDisk();
+    target.metadata.setConnected(true);
+    Stream.of(target, scenario.second).forEach(SimulatedNode::start);
+    scenario.runForSeconds(30);
+    return revision;
   }
 
   /** The target cannot submit the cut-over while it is cut off from the metadata group. */
