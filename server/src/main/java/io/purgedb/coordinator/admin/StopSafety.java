@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.admin;
 
+import io.purgedb.cluster.RestoreRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +18,10 @@ public record StopSafety(boolean isSafe, List<String> reasons, List<Integer> unr
     // A cut-over leaves a shard two voting copies, and the next move can start after the answer.
     if (!report.metadata().isTopologyStable()) {
       reasons.add("A change of nodes is unfinished, and its moves need every copy.");
+    }
+    if (!RestoreRules.listStagingDatabases(report.metadata()).isEmpty()) {
+      reasons.add(
+          "A restore or reshard is unfinished, and needs every node. Wait for it, or run abort-restore.");
     }
     if (!report.hasMetadataMajority(stoppedNodeIds)) {
       reasons.add(

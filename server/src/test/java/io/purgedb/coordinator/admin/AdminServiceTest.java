@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.testing.SimulatedFileSystem;
@@ -112,6 +114,25 @@ class AdminServiceTest {
             StopSafety.evaluateReport(new ClusterReport(moving, report.nodes()), List.of(3))
                 .isSafe())
         .isFalse();
+  }
+
+  @Test
+  void refusesStopDuringARestore() {
+    ClusterReport report = cluster.await(admin.collectReport(each -> each));
+    ClusterMetadata restoring =
+        cluster
+            .getQueries(0)
+            .getMetadata()
+            .submit(
+                InMemoryMetadataService.createRestoreCommand(
+                    cluster.getDatabase(), RestorePhase.MERGING_REGISTRY))
+            .join();
+
+    assertThat(StopSafety.evaluateReport(report, List.of(1)).isSafe()).isTrue();
+    assertThat(
+            StopSafety.evaluateReport(new ClusterReport(restoring, report.nodes()), List.of(1))
+                .reasons())
+        .anyMatch(reason -> reason.contains("restore or reshard"));
   }
 
   @Test
