@@ -22,6 +22,12 @@ public final class LegalHoldRules {
   /** The database property that holds {@link io.purgedb.rule.HoldSet#getVersion}. */
   static final String VERSION_PROPERTY = "_legal_holds_version";
 
+  /**
+   * With a hold's name: the version of its release, in a database that outlasted a metadata loss.
+   */
+  private static final String RELEASE_PREFIX =
+      DatabaseProperty.SETTING_VERSION.getPropertyName() + "released_hold/";
+
   // Each node parses all holds of a database after every change of its properties.
   private static final int MAX_HOLD_COUNT = 1000;
   private static final int MAX_TOTAL_LENGTH = 2 << 20;
@@ -33,6 +39,22 @@ public final class LegalHoldRules {
     SortedMap<String, String> holds = new TreeMap<>(properties);
     holds.keySet().removeIf(name -> !name.startsWith(PROPERTY_PREFIX));
     return holds;
+  }
+
+  /**
+   * Returns whether the hold {@code name}, which once existed, is missing without a recorded
+   * release. An accepted loss of metadata may have dropped it.
+   */
+  public static boolean isHoldLost(ClusterMetadata state, DatabaseInfo database, String name) {
+    return recordsReleases(state, database)
+        && !database.properties().containsKey(PROPERTY_PREFIX + name)
+        && !database.properties().containsKey(RELEASE_PREFIX + name);
+  }
+
+  /** The id of a database is the version that created it. */
+  private static boolean recordsReleases(ClusterMetadata state, DatabaseInfo database) {
+    return state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+        && database.id() < state.getHistory().findLastAcceptedVersion();
   }
 
   static boolean changesHold(MetadataCommand.SetDatabaseProperty command) {
@@ -62,6 +84,11 @@ public final class LegalHoldRules {
       String released = properties.remove(command.name());
       if (released != null && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
         UnblockedVersions.recordRelease(properties, released, state.version() + 1);
+      }
+      if (released != null && recordsReleases(state, database)) {
+        properties.put(
+            RELEASE_PREFIX + command.name().substring(PROPERTY_PREFIX.length()),
+            Long.toString(state.version() + 1));
       }
     } else {
       String stored = properties.put(command.name(), value);

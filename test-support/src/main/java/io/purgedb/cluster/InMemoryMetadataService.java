@@ -84,6 +84,17 @@ public final class InMemoryMetadataService implements MetadataService {
     return state.getCurrentState(database);
   }
 
+  /** Continues from {@code base}, as {@code accept-loss} does if all later changes are lost. */
+  public synchronized void acceptLossSince(ClusterMetadata base) {
+    state =
+        base.withHistory(
+            base.getHistory()
+                .appendTimeline(
+                    new MetadataHistory.Timeline(
+                        random.nextLong(), base.version(), state.version() + 2, List.of())));
+    List.copyOf(listeners).forEach(listener -> listener.accept(state));
+  }
+
   /** Makes {@link #readLatest} or {@link #submit} fail as without a majority of the voters. */
   public void setAvailability(boolean acceptsReads, boolean acceptsCommands) {
     this.acceptsReads = acceptsReads;

@@ -14,6 +14,6 @@ public record AcceptedLoss(int copyCount, List<ShardLoss> shards, @Nullable Stri
       new AcceptedLoss(
           0,
           List.of(),
-          "The latest metadata is lost: a database may be missing, and a deleted one or an earlier"
+          "The latest metadata is lost: a database or a legal hold may be missing, and a deleted database or an earlier"
               + " _security may return. Once that is accepted, run accept-loss again for the shards.");
 }

@@ -2,9 +2,12 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.rule.HoldSet;
 import java.util.List;
 import java.util.Optional;
@@ -93,13 +96,31 @@ record RetentionJob(
                     .queries()
                     .getMetadata()
                     .readFromQuorum(records.getCurrentDatabase())
-                    .thenApplyAsync(_ -> records.getCurrentDatabase().getHolds(), resources.loop())
+                    .thenApplyAsync(_ -> getCheckedHolds(order), resources.loop())
                     .thenCompose(
                         holds ->
                             new TargetPurger(resources, records, order)
                                 .purgeDeferredTargets()
                                 .thenCompose(retention -> saveRetention(order, retention))
                                 .thenApply(updated -> new Purged(updated, holds))));
+  }
+
+  /**
+   * Throws status 503 if a hold that retains targets of {@code order} was lost and not released.
+   */
+  private HoldSet getCheckedHolds(OrderRecord order) {
+    ClusterMetadata state = records.queries().getMetadata().getCurrent();
+    DatabaseInfo database = state.getCurrentState(records.database());
+    List<String> lostNames =
+        order.getRetention().holdNames().stream()
+            .filter(name -> LegalHoldRules.isHoldLost(state, database, name))
+            .toList();
+    if (!lostNames.isEmpty()) {
+      throw DatabaseException.createUnavailable(
+          "The legal holds %s are missing after an accepted loss of metadata. Order %s keeps its targets until they are placed again."
+              .formatted(lostNames, orderId));
+    }
+    return database.getHolds();
   }
 
   /** A device that confirmed the earlier purges of {@code order} must also confirm the new ones. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
@@ -296,6 +297,27 @@ class LegalHoldTest extends RestoreTestBase {
     orderIds.forEach(orderId -> fixture.waitForState(orderId, Receipt.State.ERASED));
     assertThat(readRevisions("a")).isEmpty();
     assertThat(readRevisions("b")).isEmpty();
+  }
+
+  @SeededTest
+  void orderKeepsItsTargetsIfAnAcceptedMetadataLossDropsTheirHolds(long seed) {
+    startCluster(seed);
+    List<String> ids = List.of("a", "b");
+    ids.forEach(id -> saveDocument(id, null, MATCH));
+    ClusterMetadata stateWithoutHolds = cluster.metadata.getCurrent();
+    ids.forEach(id -> placeHold("case-" + id, id));
+    String orderId = saveSelectorOrder();
+    fixture.waitForState(orderId, Receipt.State.HELD);
+
+    cluster.metadata.acceptLossSince(stateWithoutHolds);
+    scheduler.runFor(Duration.ofSeconds(10));
+    placeHold("case-a", "a");
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(ids).allMatch(id -> readRevisions(id).size() == 1);
+    placeHold("case-b", "b");
+    ids.forEach(id -> releaseHold("case-" + id));
+    fixture.waitForState(orderId, Receipt.State.ERASED);
   }
 
   /** Without {@code ids}, the hold has {@link #SELECTOR}. */
