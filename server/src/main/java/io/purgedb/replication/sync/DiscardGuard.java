@@ -63,7 +63,7 @@ public final class DiscardGuard implements DiscardPolicy {
   /** Returns whether an operator has accepted the loss of {@code copy}. */
   private CompletableFuture<Boolean> pollPeersAtStart(ShardCopy copy) {
     if (!isHolder(copy) || !copy.requiresIntactPeers()) {
-      return CompletableFuture.completedFuture(isHolder(copy));
+      return CompletableFuture.completedFuture(isHolder(copy) && copy.lossGuard.hasLostState());
     }
     return checkPeers(copy)
         .thenCompose(
