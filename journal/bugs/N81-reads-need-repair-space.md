@@ -19,3 +19,7 @@ documents got 503. No answer was wrong.
 
 A second review, by a model, found no complete fix for this or [N62](N62-scans-fail-with-full-peer.md). If the stopped node proposed the write, the remaining holder sees the same
 messages whether or not that node synced it. An answer is then safe only with a second durable instance, for which the full disk has no space.
+
+A third review, by a model, examined the remaining option, which would answer most such reads: the holder's anti-entropy cursor shows that the stopped copy has merged the state. It was not built, because a merge is weaker than the
+acknowledgement that a read needs (`Document.canAcknowledge`): the stopped copy may have stemmed the leaf, or kept a body with a higher stamp. To try it, a pull must also report the puller's own sequence,
+and the holder must have pulled that far.

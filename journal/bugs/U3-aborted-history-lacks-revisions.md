@@ -4,9 +4,18 @@
 
 **Symptom.** In one recording that [a node's exit](H3-chunk-fetched-as-document.md) ended early, the checker missed 8 saved revisions.
 
-**Cause.** Unknown. Orders that were still running, and so not yet recorded, would explain it. That recording was not examined again.
+**Cause.** The recorder, not the server. It wrote an order to the history only once that was `erased`, or at the regular end. A node's exit ended the run early, and no order becomes `erased` while a node is down.
+The checker therefore saw the purges of the open orders, but not the orders.
 
-**Attempt to reproduce.** The same recorder and checker ran twice on a development build of 0.4.0: three nodes, two minutes each, with selector orders, attachments and random faults.
-The 152,000 events and 58 erased orders showed no lost revision. The only reports were 35 downloads of an attachment by an ancestor's revision, which 0.4.0 permits.
+**Evidence.** A recording of 75 s on a development build of 0.6.0 had 55,000 events, 21 orders and 16 faults, and no lost revision. It was then cut at four times:
 
-**Fix and test.** None, because no defect was shown. Two short runs do not rule one out.
+| Cut after | Open orders | "Lost" revisions without those orders | With them |
+|---|---|---|---|
+| 15 s | 5 | 5 | 0 |
+| 30 s | 9 | 18 | 0 |
+| 45 s | 13 | 24 | 0 |
+| 60 s | 17 | 46 | 0 |
+
+As in the report, all of them were on documents that orders select. The original recording was not examined again. Two earlier runs on 0.4.0, with 152,000 events, had no lost revision either.
+
+**Fix and test.** None in the server.
