@@ -10,6 +10,11 @@ public final class LogScanner {
 
   private static final int HEADER_WINDOW_BYTES = 128;
 
+  /** An uncached header this close before the last one is read with the range before it. */
+  private static final int MAX_BACKWARD_STEP_BYTES = 16 << 10;
+
+  private static final int BACKWARD_WINDOW_BYTES = 128 << 10;
+
   private final SegmentView view;
   private final long limitPosition;
   private final int windowBytes;
@@ -128,21 +133,25 @@ public final class LogScanner {
   /** Makes the window hold the range, and returns the offset of {@code position} in it. */
   private int loadWindow(long position, int length) throws IOException {
     if (position < windowPosition || position + length > windowPosition + window.length) {
-      window =
-          readWindow(
-              position, (int) Math.max(length, Math.min(windowBytes, limitPosition - position)));
-      windowPosition = position;
+      readWindow(position, (int) Math.max(length, Math.min(windowBytes, limitPosition - position)));
     }
     return (int) (position - windowPosition);
   }
 
-  private byte[] readWindow(long position, int length) throws IOException {
+  private void readWindow(long position, int length) throws IOException {
+    long startPosition = position;
     if (prefersCachedReads) {
       byte[] bytes = new byte[length];
       if (view.tryReadCached(position, bytes, length)) {
-        return bytes;
+        window = bytes;
+        windowPosition = position;
+        return;
+      }
+      if (position < windowPosition && windowPosition - position <= MAX_BACKWARD_STEP_BYTES) {
+        startPosition = Math.max(0, position - BACKWARD_WINDOW_BYTES);
       }
     }
-    return view.read(position, length);
+    window = view.read(startPosition, (int) (position - startPosition) + length);
+    windowPosition = startPosition;
   }
 }
