@@ -9,6 +9,16 @@
 **Fix.** Both phases, and their replication, use the admission of N79. A purge that does not fit is refused and retried while compaction reclaims the space.
 
 **Cost.** Each worker keeps twice its largest record allocated, instead of once. On a full disk, a purge of many such documents can time out with 503, and must
-be repeated. If inserts have used the ready space, such a purge gets 503 until other purges or the operator free some; that case is reasoned.
+be repeated.
 
 **Test.** `FullDiskAdmissionTest.purgesOfConflictsRewriteLargeWinners`.
+
+## Writes used that space
+
+Until an allocation failed, writes left only the space of the largest record once. A purge of a conflict beside it then got 503 until space was freed.
+
+**Fix.** Writes leave it twice. Small order records on a full disk still use the second half.
+
+**Cost.** A large write more often waits for an allocation, and a record that is the largest needs three times its size as ready space (reasoned).
+
+**Test.** `FullDiskStoreTest.writesThatPrecedeAFailedAllocationLeaveSpaceToRewriteTheLargestRecord`. Two cases of `FullDiskAdmissionTest` had used this bug to produce a purge without space; they now delete ready segments.

@@ -46,7 +46,7 @@ public final class LogSpace {
     long withheldBytes =
         tier == SpaceTier.PURGES || (sizeBytes <= MAX_SMALL_RECORD_BYTES && files.isDiskFull())
             ? log.getCompactionReserve().getWithheldBytes()
-            : files.getCompactionReserveBytes();
+            : computeWriteReserveBytes(sizeBytes);
     return files.hasReadySpace(
         tier,
         computeEndPosition(sizeBytes, isExempt ? 0 : files.getMaxRecordBytes())
@@ -69,7 +69,7 @@ public final class LogSpace {
     }
     long endPosition =
         computeEndPosition(sizeBytes, files.getMaxRecordBytes())
-            + files.getCompactionReserveBytes()
+            + computeWriteReserveBytes(sizeBytes)
             + waitingBytes;
     CompletableFuture<Void> future = new CompletableFuture<>();
     waiters.add(new Waiter(sizeBytes, endPosition, loop.getWorkClass(), future));
@@ -92,6 +92,13 @@ public final class LogSpace {
       waitingBytes -= waiter.sizeBytes;
       loop.execute(waiter.workClass, () -> waiter.future.complete(null));
     }
+  }
+
+  /**
+   * Returns what a write leaves for a pass of compaction, and for a purge of the largest record.
+   */
+  private long computeWriteReserveBytes(long sizeBytes) {
+    return files.getCompactionReserveBytes() + Math.max(sizeBytes, files.getMaxRecordBytes());
   }
 
   /** Includes the space in which compaction copies the largest record. */

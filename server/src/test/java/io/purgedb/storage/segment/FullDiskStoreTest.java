@@ -3,6 +3,7 @@ package io.purgedb.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogFiles;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
@@ -134,14 +135,33 @@ class FullDiskStoreTest {
 
   /** Restarts on a full disk with three ready segments, as release 0.3.0 left it. */
   private void removeSpaceOfLargestRecord(int freeBytes) throws IOException {
-    long endPosition = ((SegmentStore) fixture.store).log.getEndPosition();
+    Log log = ((SegmentStore) fixture.store).log;
+    int readyCount =
+        fixture.listSegments().size()
+            - log.getFiles().listSegments(log.getEndPosition()).size()
+            - 1;
     fixture.kill();
-    LogFiles.deleteReadySegments(disk, StoreFixture.DIRECTORY, endPosition + 3L * SEGMENT_BYTES);
+    LogFiles.deleteReadySegments(disk, readyCount - 3);
     disk.delete(StoreFixture.DIRECTORY.resolve("snapshot"));
     disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
     fixture.open();
     fixture.runMaintenance();
     assertThat(fixture.store.hasDamagedLog()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 5 * SEGMENT_BYTES})
+  void writesThatPrecedeAFailedAllocationLeaveSpaceToRewriteTheLargestRecord(int textLength) {
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(5);
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    for (int index = 0; fixture.store.hasReadySpace(textLength); index++) {
+      fixture.write("insert" + index, "x".repeat(textLength));
+    }
+    fixture.runMaintenance();
+
+    assertThat(fixture.store.hasReadySpaceForPurge(LARGE_TEXT.length())).isTrue();
   }
 
   @Test

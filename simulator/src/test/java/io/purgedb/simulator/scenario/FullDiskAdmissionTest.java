@@ -23,6 +23,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.log.LogFiles;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -146,13 +147,14 @@ class FullDiskAdmissionTest {
     assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(CONFLICT), conflict)));
     assertSaved(runEdits(2, 3, id -> new Edit.Update(id, null, createContent(MARKER))));
     scheduler.runFor(Duration.ofSeconds(5));
-    // The winner uses the ready space for its own rewrite, which this disk cannot allocate again.
-    fullNode.disk.setCapacityBytes(fullNode.disk.getUsedBytes() + SEGMENT_BYTES * 5 / 4);
     assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(WINNER), large)));
     scheduler.runUntil(() -> cluster.findDivergence() == null);
     scheduler.runFor(Duration.ofSeconds(5));
 
     fullNode.crashProcess();
+    // Earlier releases let the winner use the ready space for its own rewrite.
+    LogFiles.deleteReadySegments(fullNode.disk, 3);
+    fullNode.disk.setCapacityBytes(fullNode.disk.getUsedBytes());
     assertSaved(runEdits(1, 2, id -> new Edit.Purge(id, List.of(CONFLICT))));
     return fullNode;
   }
