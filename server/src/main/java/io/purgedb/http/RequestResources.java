@@ -56,6 +56,7 @@ public final class RequestResources implements Executor {
   private @Nullable Request request;
   private volatile RunningQueries.@Nullable Query query;
   private QueryContext queryContext = QueryContext.INTERNAL;
+  private volatile @Nullable Runnable releaseListener;
   private boolean isReleased;
 
   /** Takes one of {@code slots}, or throws status 503. */
@@ -385,6 +386,11 @@ public final class RequestResources implements Executor {
     releaseBatch();
   }
 
+  /** Sets what runs when the request has ended. Call it before the handler completes. */
+  public void setReleaseListener(Runnable listener) {
+    releaseListener = listener;
+  }
+
   /** Must be called exactly once. */
   void releaseAll() {
     slots.releaseSlot();
@@ -393,6 +399,10 @@ public final class RequestResources implements Executor {
     isReleased = true;
     finishQuery();
     releaseReservation(readerState);
+    Runnable listener = releaseListener;
+    if (listener != null) {
+      listener.run();
+    }
   }
 
   private Reservation getBuffers() {

@@ -104,7 +104,7 @@ final class HttpApi {
     new ServerRoutes(metadata, () -> findUnavailabilityReason(workers, isWarmingUp)).addTo(routes);
     new DocumentRoutes(pipeline, attachments, spoolPath).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
-    new QueryRoutes(queries, attachments, pipeline).addTo(routes);
+    new QueryRoutes(queries, attachments, pipeline, spoolPath).addTo(routes);
     ErasureService erasures =
         new ErasureService(
             workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries);

@@ -123,7 +123,7 @@ final class DeferredRows {
             });
   }
 
-  private static long getRowBytes(Document document) {
+  static long getRowBytes(Document document) {
     return Math.max(MIN_ROW_BYTES, document.id().length + document.getContentSizeBytes());
   }
 }

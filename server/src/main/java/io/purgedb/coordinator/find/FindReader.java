@@ -35,6 +35,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,9 @@ import org.jspecify.annotations.Nullable;
  * keys of its matches, and after the scan an unsorted query appends the other matches that have
  * changed since its first page. A sorted query cannot append them. Unless one snapshot answers it,
  * it defers its rows until it knows those changes, and then reads the changed ones again. If they
- * exceed one batch, it streams them in a second scan, which fails at its end if it has missed one.
+ * exceed one batch, it streams them in a second scan. That returns a document whose entry has moved
+ * in the state of the first scan, from {@link SpooledRows}, and fails at its end if it has still
+ * missed one.
  */
 public final class FindReader {
   private static final int MAX_PAGE_SIZE = 4096;
@@ -58,28 +61,32 @@ public final class FindReader {
   private static final int LIMIT_MARGIN_DIVISOR = 4;
 
   /** A sorted query reads its last skipped matches as rows, because updates can shift them. */
-  private static final int MAX_SKIPPED_ROW_COUNT = 256;
+  private static final int MIN_SKIPPED_ROW_COUNT = 256;
 
   /** A {@link DocumentKey} and its slots in {@link #matchedKeys}. */
   private static final int BYTES_PER_KEY = 48;
 
   private final FanOut fanOut;
   private final ChangeWatcher watcher;
+  private final SupersededRowFilter supersededRows;
   private final DatabaseInfo database;
   private final FindPlanner planner;
   private final boolean isSorted;
 
-  /** The skipped matches that are read as rows. {@link #limit} includes them. */
-  private final long skippedRowCount;
-
-  private final long skippedKeyCount;
-  private final long limit;
+  private final long requestSkipCount;
+  private final long requestLimit;
   private final @Nullable Bookmark requestStart;
   private final @Nullable Partition partition;
   private final BitSet shards;
   private final ShardPosition[] startPositions;
 
   private Set<DocumentKey> matchedKeys = new ObjectOpenHashSet<>();
+
+  /** The skipped matches that are read as rows. {@link #limit} includes them. */
+  private long skippedRowCount;
+
+  private long skippedKeyCount;
+  private long limit;
   private FindPlan plan;
   private List<IdRange> unscannedRanges;
   private @Nullable Bookmark bookmark;
@@ -93,12 +100,19 @@ public final class FindReader {
   private @Nullable DeferredRows deferredRows;
   private boolean hasLimitMargin;
   private @Nullable ExpectedRows expectedRows;
+  private @Nullable RowSpool spool;
+  private @Nullable SpooledRows spooledRows;
 
   /** The position after the first {@link #skippedKeyCount} matches. */
   private @Nullable Bookmark resultStart;
 
   public FindReader(
-      FanOut fanOut, ChangeWatcher watcher, DatabaseInfo database, FindRequest request) {
+      FanOut fanOut,
+      ChangeWatcher watcher,
+      SupersededRowFilter supersededRows,
+      DatabaseInfo database,
+      FindRequest request) {
+    this.supersededRows = supersededRows;
     this.watcher = watcher;
     this.startPositions = createInitialPositions(database);
     this.fanOut = fanOut;
@@ -111,18 +125,37 @@ public final class FindReader {
     this.planner = new FindPlanner(request);
     this.isSorted = !request.sort().isEmpty();
     this.plan = planner.createPlan(database.indexes());
-    this.unscannedRanges = plan.ranges();
-    this.bookmark = request.bookmark();
-    this.resultStart = bookmark;
-    this.requestStart = bookmark;
-    this.skippedRowCount =
-        isSorted && request.limit() > 0 ? Math.min(request.skipCount(), MAX_SKIPPED_ROW_COUNT) : 0;
-    this.skippedKeyCount = request.skipCount() - skippedRowCount;
-    this.limit = Math.min(request.limit(), Long.MAX_VALUE / 2) + skippedRowCount;
-    this.remainingSkipCount = skippedKeyCount;
-    this.remainingSkippedRowCount = skippedRowCount;
-    this.remainingRowCount = limit;
-    this.pageSize = getMatchLimit();
+    this.requestStart = request.bookmark();
+    this.requestSkipCount = request.skipCount();
+    this.requestLimit = Math.min(request.limit(), Long.MAX_VALUE / 2);
+    startQuery(isSorted && request.limit() > 0 ? MIN_SKIPPED_ROW_COUNT : 0);
+  }
+
+  /** Starts at the first entry, and will read up to {@code rowCount} skipped matches as rows. */
+  private void startQuery(long rowCount) {
+    skippedRowCount = Math.min(requestSkipCount, rowCount);
+    skippedKeyCount = requestSkipCount - skippedRowCount;
+    limit = requestLimit + skippedRowCount;
+    matchedKeys.clear();
+    unscannedRanges = plan.ranges();
+    bookmark = requestStart;
+    resultStart = requestStart;
+    remainingSkipCount = skippedKeyCount;
+    remainingSkippedRowCount = skippedRowCount;
+    remainingRowCount = limit;
+    pageSize = getMatchLimit();
+    hasReadPage = false;
+    hasLimitMargin = false;
+    concurrentChanges = null;
+    deferredRows = null;
+    spooledRows = null;
+  }
+
+  /**
+   * Lets a streamed, sorted result complete although its documents move. Call it before any read.
+   */
+  public void setSpool(RowSpool newSpool) {
+    spool = newSpool;
   }
 
   /** The first batch replaces the plan by a full scan if its index cannot answer. */
@@ -145,7 +178,8 @@ public final class FindReader {
   /** Returns the memory that the reader retains between batches. */
   public long getStateBytes() {
     long expectedCount = expectedRows == null ? 0 : expectedRows.getKeyCount();
-    return (matchedKeys.size() + expectedCount) * BYTES_PER_KEY;
+    return (matchedKeys.size() + expectedCount) * BYTES_PER_KEY
+        + (spooledRows == null ? 0 : spooledRows.getStateBytes());
   }
 
   /**
@@ -167,6 +201,17 @@ public final class FindReader {
 
   /** Returns the next documents. There may be none although the reader is not finished. */
   public CompletableFuture<List<Document>> readBatch() {
+    return readNextRows()
+        .thenCompose(
+            documents -> {
+              SpooledRows spooled = spooledRows;
+              return spooled != null && deferredRows != null && spooled.needsWrite()
+                  ? fanOut.offloadTask(spooled::writePendingRows).thenApply(_ -> documents)
+                  : CompletableFuture.completedFuture(documents);
+            });
+  }
+
+  private CompletableFuture<List<Document>> readNextRows() {
     if (isFinished()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -203,7 +248,7 @@ public final class FindReader {
             getMatchLimit());
     return fanOut
         .run(new ShardQuery<>(database, FindEvaluator.METHOD, shards, _ -> parameters))
-        .thenApply(answers -> acceptPages(answers, rangeCount))
+        .thenCompose(answers -> acceptPages(answers, rangeCount))
         .exceptionallyCompose(failure -> fallBackToFullScan(failure, this::readBatch));
   }
 
@@ -248,7 +293,8 @@ public final class FindReader {
     return restart.get();
   }
 
-  private List<Document> acceptPages(List<Answer<Page>> answers, int rangeCount) {
+  private CompletableFuture<List<Document>> acceptPages(
+      List<Answer<Page>> answers, int rangeCount) {
     IdRange range = unscannedRanges.getFirst();
     List<Match> matches = new ArrayList<>();
     byte[] boundary = null;
@@ -269,15 +315,57 @@ public final class FindReader {
             ? unscannedRanges.subList(rangeCount, unscannedRanges.size())
             : IdRanges.resumeAfter(unscannedRanges, boundary);
     pageSize = Math.min(MAX_PAGE_SIZE, pageSize * PAGE_GROWTH_FACTOR);
+    if (expectedRows != null && spooledRows != null && remainingRowCount > 0) {
+      return acceptStreamedPage(expectedRows, spooledRows, matches, boundary);
+    }
     List<Match> rows = acceptMatches(matches, boundary);
     if (plan.hasMovingEntries() && !(isSnapshot && isScanFinished())) {
       if (isSorted && isFirstPage) {
         deferredRows = new DeferredRows();
+        spooledRows = spool == null ? null : new SpooledRows(spool, range);
+        spool = null;
       } else if (!isSorted && unscannedRanges.isEmpty()) {
         concurrentChanges = openChanges(startPositions, null);
       }
     }
-    return deferredRows == null ? emitRows(rows) : deferRows(deferredRows, rows);
+    return CompletableFuture.completedFuture(
+        deferredRows == null ? emitRows(rows) : deferRows(deferredRows, rows));
+  }
+
+  /** Adds to {@code matches} the rows of the first scan that updates have moved out of the page. */
+  private CompletableFuture<List<Document>> acceptStreamedPage(
+      ExpectedRows expected, SpooledRows spooled, List<Match> matches, byte @Nullable [] boundary) {
+    Predicate<Match> isScanned = row -> !IdRanges.containsId(unscannedRanges, row.entry());
+    Set<DocumentKey> pageKeys = new ObjectOpenHashSet<>();
+    matches.stream().filter(isScanned).forEach(match -> pageKeys.add(match.document().key()));
+    Predicate<Match> isMissing =
+        row ->
+            !pageKeys.contains(row.document().key()) && !matchedKeys.contains(row.document().key());
+    return fanOut
+        .offloadTask(() -> spooled.takeRows(isScanned, isMissing))
+        .thenCompose(missing -> supersededRows.selectRows(database, missing, this::matchesQuery))
+        .thenCompose(
+            moved -> {
+              matches.addAll(moved);
+              List<Document> documents = emitRows(acceptMatches(matches, boundary));
+              return remainingRowCount > 0
+                  ? CompletableFuture.completedFuture(documents)
+                  : fanOut
+                      .offloadTask(spooled::takeRemainingKeys)
+                      .thenApply(
+                          keys -> {
+                            // These were read in a state after the last row, so the result need not
+                            // have them.
+                            matches.forEach(match -> expected.removeKey(match.document().key()));
+                            keys.forEach(expected::removeKey);
+                            return documents;
+                          });
+            });
+  }
+
+  private boolean matchesQuery(Document document) {
+    return JsonAnalyzer.findQueriedWinner(document) != null
+        && plan.selector().matches(document, document.leaves().getFirst());
   }
 
   /** Returns the documents of {@code rows} after the skipped ones. */
@@ -456,7 +544,10 @@ public final class FindReader {
   }
 
   /** Returns an empty batch. */
-  private static List<Document> deferRows(DeferredRows deferred, List<Match> rows) {
+  private List<Document> deferRows(DeferredRows deferred, List<Match> rows) {
+    if (spooledRows != null) {
+      rows.forEach(spooledRows::addRow);
+    }
     deferred.addBatch(rows);
     return List.of();
   }
@@ -474,8 +565,9 @@ public final class FindReader {
       return List.of();
     }
     if (isBelowLimit && excessCount > 0) {
-      throw DatabaseException.createUnavailable(
-          "Over " + skippedRowCount + " documents moved before `skip`. Repeat the query.");
+      // No row has been sent. Doubling ends at the latest once every skipped match is a row.
+      startQuery(2 * movedCount);
+      return List.of();
     }
     restartScan(deferred);
     unscannedRanges = List.of();

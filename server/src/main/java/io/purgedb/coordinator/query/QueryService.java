@@ -15,6 +15,7 @@ import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.find.PartialIndexes;
+import io.purgedb.coordinator.find.SupersededRowFilter;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.coordinator.search.SearchCoordinator;
@@ -293,9 +294,12 @@ public final class QueryService {
   }
 
   private CompletableFuture<FindReader> openFindReader(DatabaseInfo database, FindRequest request) {
+    SupersededRowFilter filter =
+        new SupersededRowFilter(
+            fanOut, synchronizer, metadata, new RuleMatchReader(fanOut, metadata)::readMatches);
     // The cached metadata may lack an index that was just created through another node.
     return CompletableFuture.completedFuture(database)
-        .thenApply(cached -> new FindReader(fanOut, watcher, cached, request))
+        .thenApply(cached -> new FindReader(fanOut, watcher, filter, cached, request))
         .exceptionallyCompose(
             _ ->
                 metadata
@@ -306,6 +310,7 @@ public final class QueryService {
                           return new FindReader(
                               fanOut,
                               watcher,
+                              filter,
                               latest != null && latest.id() == database.id() ? latest : database,
                               request);
                         }));

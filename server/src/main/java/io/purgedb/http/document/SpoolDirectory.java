@@ -23,10 +23,10 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Holds large request bodies in unlinked files. Each is encrypted with a key that exists only in
- * memory, so no block needs an erasure, even after a crash. Thread-safe.
+ * Holds large request bodies and query results in unlinked files. Each is encrypted with a key that
+ * exists only in memory, so no block needs an erasure, even after a crash. Thread-safe.
  */
-final class SpoolDirectory {
+public final class SpoolDirectory {
   private static final long MAX_TOTAL_BYTES = 8L << 30;
   private static final long MIN_SPARE_BYTES = 64 << 20;
   private static final int KEY_SIZE_BYTES = 32;
@@ -37,7 +37,7 @@ final class SpoolDirectory {
   private final Path path;
   private final AtomicLong totalBytes = new AtomicLong();
 
-  SpoolDirectory(Path path) {
+  public SpoolDirectory(Path path) {
     this.path = path;
   }
 

@@ -14,6 +14,8 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
+import io.purgedb.http.document.ResultSpool;
+import io.purgedb.http.document.SpoolDirectory;
 import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
 import io.purgedb.selector.Aggregation;
@@ -59,8 +61,10 @@ final class FindRoutes {
   private static final int MAX_INLINE_ROW_BYTES = 16 << 10;
 
   private final QueryService queries;
+  private final SpoolDirectory spoolDirectory;
 
-  FindRoutes(QueryService queries) {
+  FindRoutes(QueryService queries, SpoolDirectory spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
     this.queries = queries;
   }
 
@@ -95,19 +99,25 @@ final class FindRoutes {
     return queries
         .withContext(request.getResources().getQueryContext())
         .openFind(request.getDatabase(), parseRequest(request, options))
-        .thenCompose(
-            reader ->
-                RowStream.createResponse(
-                    writer ->
-                        request
-                            .getResources()
-                            .awaitReaderState(reader.getStateBytes())
-                            .thenCompose(_ -> readDocuments(request, reader))
-                            .thenApply(
-                                documents -> {
-                                  documents.forEach(each -> request.recordAccess(each.id()));
-                                  return renderer.renderBatch(writer, reader, documents);
-                                })));
+        .thenCompose(reader -> streamDocuments(request, reader, renderer));
+  }
+
+  private CompletableFuture<Response> streamDocuments(
+      Request request, FindReader reader, ResultRenderer renderer) {
+    ResultSpool spool = new ResultSpool(spoolDirectory);
+    request.getResources().setReleaseListener(spool::close);
+    reader.setSpool(spool);
+    return RowStream.createResponse(
+        writer ->
+            request
+                .getResources()
+                .awaitReaderState(reader.getStateBytes())
+                .thenCompose(_ -> readDocuments(request, reader))
+                .thenApply(
+                    documents -> {
+                      documents.forEach(each -> request.recordAccess(each.id()));
+                      return renderer.renderBatch(writer, reader, documents);
+                    }));
   }
 
   /** Reads until {@code reader} retains no document, because the response may then pause. */

@@ -8,7 +8,9 @@ import io.purgedb.http.PartitionPaths;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
+import io.purgedb.http.document.SpoolDirectory;
 import io.purgedb.pipeline.EditPipeline;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,8 +20,16 @@ public final class QueryRoutes {
   private final QueryService queries;
   private final AttachmentService attachments;
   private final EditPipeline pipeline;
+  private final Path spoolPath;
 
   public QueryRoutes(QueryService queries, AttachmentService attachments, EditPipeline pipeline) {
+    this(queries, attachments, pipeline, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** The rows of large sorted results are held in {@code spoolPath}. */
+  public QueryRoutes(
+      QueryService queries, AttachmentService attachments, EditPipeline pipeline, Path spoolPath) {
+    this.spoolPath = spoolPath;
     this.pipeline = pipeline;
     this.queries = queries;
     this.attachments = attachments;
@@ -27,7 +37,7 @@ public final class QueryRoutes {
 
   public void addTo(RouteTable routes) {
     new SearchRoutes(queries, attachments).addTo(routes);
-    new FindRoutes(queries).addTo(routes);
+    new FindRoutes(queries, new SpoolDirectory(spoolPath)).addTo(routes);
     new IndexRoutes(queries, pipeline).addTo(routes);
     new DatabaseInfoRoutes(queries).addTo(routes);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);

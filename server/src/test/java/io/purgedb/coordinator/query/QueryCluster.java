@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
@@ -19,6 +20,8 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
 import io.purgedb.pipeline.EditPipeline;
+import io.purgedb.rule.HoldScope;
+import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedEventLoop;
@@ -145,6 +148,10 @@ public final class QueryCluster {
         createAttachmentService(nodeId));
   }
 
+  public DocumentService getDocuments(int nodeId) {
+    return getNode(nodeId).documents();
+  }
+
   public QueryService getQueries(int nodeId) {
     return getNode(nodeId).queries();
   }
@@ -171,6 +178,17 @@ public final class QueryCluster {
         Futures.collectAll(
             ids.stream().map(id -> startEdit(new Edit.PurgeAll(id.getBytes(UTF_8)))).toList()));
     ids.forEach(revisions::remove);
+  }
+
+  public void blockReads(String id) {
+    HoldScope scope = HoldScope.createForIds(getDatabase().hashKey(), List.of(id));
+    LegalHold hold = new LegalHold("case", "case", "admin", "2027-01-01T00:00:00Z", true, 1, scope);
+    await(
+        metadata.submit(
+            new MetadataCommand.SetDatabaseProperty(
+                getDatabase().id(),
+                LegalHoldRules.PROPERTY_PREFIX + hold.name(),
+                hold.formatJson())));
   }
 
   public CompletableFuture<EditResult> startEdit(Edit edit) {

@@ -2,13 +2,9 @@ package io.purgedb.http.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.cluster.LegalHoldRules;
-import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
-import io.purgedb.rule.HoldScope;
-import io.purgedb.rule.LegalHold;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -77,7 +73,7 @@ class BatchBoundaryTest {
               hasPaused.set(true);
               cluster.purge(List.of(PURGED_ID, RECREATED_ID));
               cluster.write(List.of(UPDATED_ID, RECREATED_ID), createBody("current"));
-              blockReads(BLOCKED_ID);
+              cluster.blockReads(BLOCKED_ID);
             });
 
     String text = reply.json().toString().replace(PADDING, "");
@@ -140,7 +136,7 @@ class BatchBoundaryTest {
   @Test
   void skipCountsNoBlockedDocument() {
     cluster.write(IDS.subList(0, 6), "{\"type\":1}");
-    blockReads(IDS.get(1));
+    cluster.blockReads(IDS.get(1));
     List<String> visibleIds = IDS.stream().limit(6).filter(id -> !id.equals(IDS.get(1))).toList();
 
     for (String path :
@@ -164,19 +160,5 @@ class BatchBoundaryTest {
 
   private static String createBody(String code) {
     return "{\"type\":1,\"code\":\"" + code + "\",\"padding\":\"" + PADDING + "\"}";
-  }
-
-  private void blockReads(String id) {
-    HoldScope scope = HoldScope.createForIds(cluster.getDatabase().hashKey(), List.of(id));
-    LegalHold hold = new LegalHold("case", "case", "admin", "2027-01-01T00:00:00Z", true, 1, scope);
-    cluster.await(
-        cluster
-            .getQueries(1)
-            .getMetadata()
-            .submit(
-                new MetadataCommand.SetDatabaseProperty(
-                    cluster.getDatabase().id(),
-                    LegalHoldRules.PROPERTY_PREFIX + hold.name(),
-                    hold.formatJson())));
   }
 }

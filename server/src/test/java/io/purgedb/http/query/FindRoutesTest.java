@@ -20,7 +20,6 @@ import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -509,12 +508,13 @@ class FindRoutesTest {
     assertThat(reply.isChunked()).isFalse();
   }
 
-  /** The first batch skips 400 of 600 documents. Then 200 of the later ones move before them. */
-  @Test
-  void deepSkipOmitsExactlyThatManyDocuments() {
+  /** The first batch skips 400 of 600 documents. Then later ones move before them. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 390})
+  void deepSkipOmitsExactlyThatManyDocuments(int movedCount) {
     createIndex("{'index':{'fields':['a']}}");
     cluster.write(QueryCluster.createIds("p", 600), "{\"a\":1}");
-    List<String> movedIds = QueryCluster.createIds("q", 200);
+    List<String> movedIds = QueryCluster.createIds("q", movedCount);
     cluster.write(movedIds, "{\"a\":99}");
 
     List<Document> rows =
@@ -522,33 +522,7 @@ class FindRoutesTest {
 
     assertThat(rows)
         .extracting(row -> new String(row.id(), UTF_8))
-        .isEqualTo(QueryCluster.createIds("p", 600).subList(200, 600));
-  }
-
-  @Test
-  void shortResultFailsIfMoreDocumentsMoveBeforeSkipThanItCanRank() {
-    createIndex("{'index':{'fields':['a']}}");
-    cluster.write(QueryCluster.createIds("p", 600), "{\"a\":1}");
-    List<String> movedIds = QueryCluster.createIds("q", 300);
-    cluster.write(movedIds, "{\"a\":99}");
-    FindReader reader = openReader(true, 400, 1000);
-
-    Throwable failure =
-        catchThrowable(() -> readRows(reader, () -> cluster.write(movedIds, "{\"a\":0}")));
-
-    KnownBugs.expectFailure("N341", () -> assertThat(failure).isNull());
-    assertThat(failure).isNotNull().matches(error -> DatabaseException.hasStatus(error, 503));
-  }
-
-  @Test
-  void expectedFailureStreamedSortedResultCompletesIfADocumentMovesBeforeSentRows() {
-    FindReader reader = openStreamedReader(1000);
-
-    Throwable failure =
-        catchThrowable(() -> readStreamedRows(reader, () -> writeValue("patient", 0)));
-
-    assertThat(failure == null || DatabaseException.hasStatus(failure, 503)).isTrue();
-    KnownBugs.expectFailure("K20", () -> assertThat(failure).isNull());
+        .isEqualTo(QueryCluster.createIds("p", 600).subList(400 - movedCount, 600));
   }
 
   @ParameterizedTest
