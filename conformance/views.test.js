@@ -81,6 +81,7 @@ defineTest('collation, ranges and paging', [
 
 const REDUCED_VIEWS = {
   sum: { map: 'function (doc) { emit([doc.ward, doc.day], doc.dose); }', reduce: '_sum' },
+  commented: { map: 'function (doc) { emit([doc.ward], doc.dose); }', reduce: '_sum // total' },
   arrays: { map: 'function (doc) { emit([doc.ward], doc.day % 2 ? doc.dose : [1, doc.dose]); }', reduce: '_sum' },
   objects: { map: 'function (doc) { var value = {}; value[doc.ward] = {dose: doc.dose}; emit(doc.day, value); }', reduce: '_sum' },
   statistics: { map: 'function (doc) { emit([doc.ward, doc.day], doc.dose); }', reduce: '_stats' },

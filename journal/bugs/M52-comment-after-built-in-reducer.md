@@ -6,6 +6,9 @@
 
 **Cause.** `BuiltInReducer.findByName` compares the whole source.
 
-**Open.** A node of release 0.5.0 derives no view from such a document and would remove its definition, so the fix must wait for a feature level.
+**Fix.** It compares the name at the start. `_summary` still gets 400, although CouchDB takes it for `_sum`.
+A node of release 0.5.0 would remove such a view's definition. So below feature level 6 the edit is refused, and a replicated one gets its view only after the raise.
 
-**Test.** `OpenViewBugsTest`, expected to fail.
+**Cost.** None.
+
+**Tests.** `ViewRoutesTest.builtInReducerMayPrecedeOtherText` and `reducerWithACommentGetsItsViewOnlyAtFeatureLevel6`; `conformance/views.test.js`.

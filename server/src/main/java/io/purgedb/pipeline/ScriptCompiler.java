@@ -47,6 +47,7 @@ record ScriptCompiler(ScriptQueue scripts, MetadataService metadata) implements 
         functions =
             List.of(DesignScripts.createValidation(database.id(), definition, content.body()));
       } else if (edit instanceof Edit.Update) {
+        checks = checks.thenRun(() -> checkReducer(definition, edit));
         functions = DesignScripts.listViewScripts(database.id(), definition);
       }
       for (Script script : functions) {
@@ -67,6 +68,18 @@ record ScriptCompiler(ScriptQueue scripts, MetadataService metadata) implements 
           edit,
           "invalid_design_doc",
           "`validate_doc_update` and its modules are too large below feature level 6.");
+    }
+  }
+
+  /** A node of release 0.5.0 does not recognize a built-in reducer that other text follows. */
+  private void checkReducer(IndexDefinition definition, Edit edit) {
+    if (DesignScripts.hasReducerSuffix(definition)
+        && !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      throw createRefusal(
+          edit,
+          "invalid_design_doc",
+          "The view `%s` has text after its built-in reducer, which needs feature level 6."
+              .formatted(definition.name()));
     }
   }
 

@@ -39,7 +39,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
 
   private final DocumentService documents;
   private final MetadataService metadata;
-  private final DefinitionCache definitionCache = new DefinitionCache();
+  private final DefinitionCache definitionCache;
   private final PublishedRevisions publishedRevisions = new PublishedRevisions();
 
   private final IndexReservations reservations;
@@ -50,6 +50,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
     this.documents = documents;
     this.arbiter = arbiter;
     this.metadata = metadata;
+    definitionCache = new DefinitionCache(metadata);
     reservations = new IndexReservations(metadata);
   }
 

@@ -50,10 +50,20 @@ public enum BuiltInReducer implements Reducer {
   private static final String SUM_ERROR_REASON =
       "`_sum` needs numbers, arrays of numbers, or objects of these, and cannot add an object to a number or an array.";
 
-  public static Optional<BuiltInReducer> findByName(String name) {
-    return Arrays.stream(values())
-        .filter(reducer -> name.equals("_" + reducer.name().toLowerCase(Locale.ROOT)))
-        .findFirst();
+  /** As in CouchDB, text such as a comment may follow the name with which {@code source} starts. */
+  public static Optional<BuiltInReducer> findByName(String source) {
+    return Arrays.stream(values()).filter(reducer -> reducer.matchesStartOf(source)).findFirst();
+  }
+
+  public String getSourceName() {
+    return "_" + name().toLowerCase(Locale.ROOT);
+  }
+
+  private boolean matchesStartOf(String source) {
+    String name = getSourceName();
+    return source.startsWith(name)
+        && (source.length() == name.length()
+            || !Character.isJavaIdentifierPart(source.charAt(name.length())));
   }
 
   /** Throws status 400 if {@code reduction} is the partial result of a failed {@code _sum}. */

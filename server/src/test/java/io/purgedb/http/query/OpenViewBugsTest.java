@@ -6,7 +6,6 @@ import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.testing.KnownBugs;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The known issues of views. */
@@ -31,18 +30,5 @@ class OpenViewBugsTest {
 
     assertThat(reply.json().path("error").asString("script_error")).isEqualTo("script_error");
     KnownBugs.expectFailure("J24", () -> assertThat(reply.status()).isEqualTo(200));
-  }
-
-  @Test
-  void expectedFailureBuiltInReducerMayPrecedeAComment() {
-    String template = "{\"views\":{\"v\":{\"map\":\"function () {}\",\"reduce\":\"%s\"}}}";
-    cluster.write("_design/plain", template.formatted("_sum"));
-
-    CompletableFuture<?> write =
-        cluster.startWrite(
-            "_design/commented", QueryCluster.createContent(template.formatted("_sum // total")));
-    cluster.scheduler.runUntil(write::isDone);
-
-    KnownBugs.expectFailure("M52", () -> assertThat(write).isCompleted());
   }
 }

@@ -1,10 +1,18 @@
 package io.purgedb.http.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.FeatureLevelCommands;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -146,6 +154,50 @@ class ViewRoutesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_sum // total", "_sum;", "_sum/* total */"})
+  void builtInReducerMayPrecedeOtherText(String reduce) {
+    defineReducer(reduce);
+    cluster.write(List.of("a:1", "a:2"), "{\"key\":1,\"value\":4}");
+
+    assertThat(listNumbers(client.sendGet("/patients/_design/sums/_view/rows"), "value"))
+        .containsExactly(8);
+  }
+
+  @Test
+  void reducerWithACommentGetsItsViewOnlyAtFeatureLevel6() {
+    setFeatureLevel(5);
+    byte[] id = "_design/sums".getBytes(UTF_8);
+    Content design = QueryCluster.createContent(createDesign("_count // rows"));
+    DocumentService pipeline = cluster.createPipeline(0).bindCaller(EditCaller.UNNAMED_ADMIN);
+    String path = "/patients/_design/sums/_view/rows";
+    cluster.write("a:1", "{}");
+
+    assertThat(
+            cluster
+                .awaitFailure(
+                    pipeline.edit(cluster.getDatabase(), new Edit.Update(id, null, design)))
+                .getReason())
+        .contains("feature level 6");
+    cluster.await(
+        pipeline.edit(
+            cluster.getDatabase(),
+            new Edit.Replicate(id, List.of(Revision.parse("1-" + "a".repeat(32))), design)));
+    assertThat(client.sendGet(path).status()).isEqualTo(404);
+
+    setFeatureLevel(6);
+    assertThat(listNumbers(client.sendGet(path), "value")).containsExactly(1);
+  }
+
+  @Test
+  void valueThatCannotBeAddedFailsTheQueryBelowFeatureLevel6() {
+    setFeatureLevel(5);
+    defineReducer("_sum");
+    cluster.write("a:1", "{}");
+
+    assertThat(client.sendGet("/patients/_design/sums/_view/rows").status()).isEqualTo(400);
+  }
+
   @Test
   void valueThatCannotBeAddedFailsOnlyItsGroup() {
     defineReducer("_sum");
@@ -163,13 +215,21 @@ class ViewRoutesTest {
         .isEqualTo("builtin_reduce_error");
   }
 
+  private void setFeatureLevel(int level) {
+    MetadataService metadata = cluster.getQueries(0).getMetadata();
+    cluster.await(
+        metadata.submit(FeatureLevelCommands.createLevelChange(metadata.getCurrent(), level)));
+  }
+
   private void defineReducer(String reduce) {
-    cluster.write(
-        "_design/sums",
-        """
+    cluster.write("_design/sums", createDesign(reduce));
+  }
+
+  private static String createDesign(String reduce) {
+    return """
         {"options":{"partitioned":false},
          "views":{"rows":{"map":"function (doc) { emit(doc.key, doc.value); }","reduce":"%s"}}}"""
-            .formatted(reduce));
+        .formatted(reduce);
   }
 
   private static List<Integer> listNumbers(SimulatedClient.Reply reply, String name) {
