@@ -11,3 +11,5 @@
 **Test.** `DesignFenceTest.confirmationSubmitsOneCommandForEachRevision` and `failedConfirmationIsNotCached`.
 
 **Cost.** Up to 4,096 cache entries on each node.
+
+**What remains to try.** From feature level 6, `SetIndexes` could compare and raise one of 256 versions, selected by a hash of the design document's id, and a fence could name that bucket. No property would then hold an id.

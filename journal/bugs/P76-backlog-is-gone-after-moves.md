@@ -48,3 +48,5 @@ a new copy and advanced there. The stored cursor replaced the consumer's only if
 **Limit.** A backlog can still be lost in that time, or if a lost node had the last copy with its ids. The consumer then gets 410, and no purge is skipped.
 
 **Tests.** `lostCopyIsReplacedAtOnceAndTheBacklogSurvivesOnTheLastOriginalCopy` replaces the half of a test that expected the move of the last such copy not to wait. `consumerThatHasCaughtUpSurvivesTheLossOfEveryNodeInTurn` covers the rest.
+
+**Unverified.** A consumer's checkpoints on the other two copies advance only when it reaches the head. One that gains on a backlog for longer than the expiry policy allows may therefore be expired there.
