@@ -230,6 +230,11 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
     defineView("if (doc.year == 2010) for (var row = 0; row <= 1e4; row++) emit()");
     sendRequest("PUT", "_legal_holds/case", "{'ids':['c1:b'],'block_reads':true}", 201);
 
+    // The status must not reveal the blocked document either.
+    assertThat(sendRequest("GET", "_design/report/_view/rows", null, 200).required("rows"))
+        .isEmpty();
+
+    sendRequest("PUT", "c2:d", "{'year':2010}", 201);
     assertThat(sendRequest("GET", "_design/report/_view/rows", null, 500).toString())
         .contains("rows")
         .doesNotContain("c1:b");
