@@ -30,4 +30,4 @@ Reasoned, not measured: one more pass over the flags of each shard, which loads 
 
 ## Test
 
-`FileCommandsTest.backupHoldsThePurgeOfEachReceiptAndNamesNoOtherOrder` and `EarlierReceiptTest.orderThatWasSavedDuringTheBackupFails`
+`FileCommandsTest.backupHoldsThePurgeOfEachReceiptAndNamesNoOtherOrder` and `UnnumberedBackupTest.orderThatWasSavedDuringTheBackupFails`

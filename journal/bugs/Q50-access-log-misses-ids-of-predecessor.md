@@ -6,8 +6,8 @@
 
 **Cause.** The new database replaced the empty registry, which had the only copy of the secret that the log's hashes depend on.
 
-**Fix.** The new hash key has that secret and a new salt. A restore or standby of an unrelated database brings its own key, so after one under the name, only a search without `--id` lists the earlier entries.
+**Fix.** The new hash key has that secret and a new salt. A restore or standby of an unrelated database brings its own key, so it keeps the former one as the property `_former_log_key/`, and a search tries each. No file or standby gets that property, and `erase_registry=true` removes it.
 
-**Test.** `AccessLogRetentionTest`.
+**Tests.** `AccessLogRetentionTest` and `RestoreContentTest.accessLogFindsTheIdsOfADeletedDatabaseAfterAnUnrelatedRestore`.
 
 **Cost.** None. Empty registries exist only from feature level 6.

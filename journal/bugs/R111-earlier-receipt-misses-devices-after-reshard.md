@@ -10,4 +10,4 @@
 
 **Cost.** The count also includes the devices of other shards that have never confirmed a check.
 
-**Test.** `EarlierReceiptTest.receiptCountsTheDevicesOfItsShardsAfterAReshard`.
+**Test.** `UnnumberedBackupTest.receiptCountsTheDevicesOfItsShardsAfterAReshard`.

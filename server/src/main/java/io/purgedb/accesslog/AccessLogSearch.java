@@ -23,8 +23,17 @@ public final class AccessLogSearch {
   /** The position {@code offset} in the first file whose name is not before {@code file}. */
   public record Cursor(String file, long offset) {}
 
-  /** Selects the lines after {@code cursor} that contain all of {@code texts}, and each gap. */
-  public record Query(List<String> texts, Cursor cursor) {}
+  /**
+   * Selects the lines after {@code cursor} that contain all of {@code texts}, and each gap.
+   *
+   * @param alternatives if not null, a line must also contain one of these. It needs feature level
+   *     6
+   */
+  public record Query(List<String> texts, @Nullable List<String> alternatives, Cursor cursor) {
+    private boolean hasAlternative(String line) {
+      return alternatives == null || alternatives.stream().anyMatch(line::contains);
+    }
+  }
 
   /** {@code next} is null after the last page. */
   public record Page(List<String> lines, @Nullable Cursor next) {}
@@ -81,7 +90,8 @@ public final class AccessLogSearch {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         offset += line.length() + 1L;
         if (line.endsWith("}")
-            && (texts.stream().allMatch(line::contains) || line.endsWith(GAP_MEMBER + "}"))) {
+            && ((texts.stream().allMatch(line::contains) && query.hasAlternative(line))
+                || line.endsWith(GAP_MEMBER + "}"))) {
           lines.add(new String(line.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8));
           pageBytes += line.length();
         }

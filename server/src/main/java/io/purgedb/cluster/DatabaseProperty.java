@@ -31,6 +31,10 @@ public enum DatabaseProperty {
   PROMOTION_VERSION(LinkRules.PROMOTION_VERSION_PROPERTY),
   /** With a setting's name: the metadata version of its last write; see {@link Preconditions}. */
   SETTING_VERSION("_version/"),
+  /**
+   * With the hash key of a deleted database of this name, in hex: its access log needs that key.
+   */
+  FORMER_LOG_KEY("_former_log_key/"),
   /** Marks a retained registry that has no record, and exists only for its other properties. */
   EMPTY_REGISTRY("_empty_registry");
 

@@ -5,11 +5,14 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.FeatureLevels;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class DeletionRules {
+  private static final String LOG_KEY_PREFIX = DatabaseProperty.FORMER_LOG_KEY.getPropertyName();
+
   private DeletionRules() {}
 
   public static boolean isDeleting(DatabaseInfo database) {
@@ -65,7 +70,32 @@ public final class DeletionRules {
         merged = PropertyTransfer.DELETION.mergeProperties(merged, hidden.properties());
       }
     }
-    return merged;
+    return PropertyTransfer.DELETION.mergeProperties(merged, inheritLogKeys(state, name, hashKey));
+  }
+
+  /**
+   * Returns the properties with which a successor with {@code hashKey} can search the access log of
+   * the deleted database {@code name}.
+   */
+  static Map<String, String> inheritLogKeys(ClusterMetadata state, String name, byte[] hashKey) {
+    DatabaseInfo retained = findRetained(state, name);
+    SortedMap<String, String> properties = new TreeMap<>();
+    for (byte[] key : retained == null ? List.<byte[]>of() : listLogKeys(retained)) {
+      if (!Arrays.equals(key, hashKey)) {
+        properties.put(LOG_KEY_PREFIX + HexFormat.of().formatHex(key), "true");
+      }
+    }
+    return Collections.unmodifiableSortedMap(properties);
+  }
+
+  /** Returns the hash keys of the entries that the access log has under the database's name. */
+  public static List<byte[]> listLogKeys(DatabaseInfo database) {
+    return Stream.concat(
+            Stream.of(database.hashKey()),
+            database.properties().keySet().stream()
+                .filter(name -> name.startsWith(LOG_KEY_PREFIX))
+                .map(name -> HexFormat.of().parseHex(name.substring(LOG_KEY_PREFIX.length()))))
+        .toList();
   }
 
   /** Throws status 403 or 409 if {@code database} serves, and has a legal hold or a standby. */

@@ -140,7 +140,7 @@ public final class LinkRules {
         shardCount,
         hashKey,
         MetadataRules.DEFAULT_REVS_LIMIT,
-        Map.of(),
+        DeletionRules.inheritLogKeys(state, name, hashKey),
         new DatabaseLifecycle(
             link.linkId() + "/" + link.term(), false, 0, link, state.version() + 1));
   }

@@ -106,6 +106,12 @@ public enum PropertyTransfer {
             case REPLACEMENT, RESHARD -> Policy.SOURCE;
             case BACKUP, NEWER_FILE, LEVEL_5_REPLACEMENT, DELETION, STANDBY -> Policy.TARGET;
           };
+      // The files of the access log stay in their cluster.
+      case FORMER_LOG_KEY ->
+          switch (this) {
+            case REPLACEMENT, RESHARD, DELETION -> Policy.UNION;
+            case BACKUP, NEWER_FILE, LEVEL_5_REPLACEMENT, STANDBY -> Policy.TARGET;
+          };
       // These refer to the copies or to the metadata history of one database.
       case CONSUMER, INDEXES_VERSION, PROMOTION_VERSION, SETTING_VERSION, EMPTY_REGISTRY ->
           Policy.TARGET;

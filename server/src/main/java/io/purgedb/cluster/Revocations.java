@@ -191,6 +191,7 @@ public final class Revocations {
           INDEXES_VERSION,
           PROMOTION_VERSION,
           SETTING_VERSION,
+          FORMER_LOG_KEY,
           EMPTY_REGISTRY ->
           false;
       case null -> false;

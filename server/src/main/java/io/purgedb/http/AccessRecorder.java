@@ -7,6 +7,7 @@ import io.purgedb.accesslog.AccessLogWriter;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Routing;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -40,8 +41,8 @@ public final class AccessRecorder {
   }
 
   /** Returns the keyed hash under which the log names a document. */
-  public static String computeHash(DatabaseInfo database, byte[] id) {
-    return HexFormat.of().toHexDigits(database.computeKey(id).low());
+  public static String computeHash(byte[] hashKey, byte[] id) {
+    return HexFormat.of().toHexDigits(Routing.hashId(hashKey, id));
   }
 
   /**
@@ -121,7 +122,7 @@ public final class AccessRecorder {
     entry.writeName("method").writeString(request.getMethod().name());
     entry.writeName("route").writeString(request.route == null ? "" : request.route.pattern());
     entry.writeName("status").writeNumber(status).writeName("documents").beginArray();
-    ids.forEach(id -> entry.writeString(computeHash(database, id)));
+    ids.forEach(id -> entry.writeString(computeHash(database.hashKey(), id)));
     writer.appendLine(entry.endArray().endObject().endLine().takeBytes());
   }
 

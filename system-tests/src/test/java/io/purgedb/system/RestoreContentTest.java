@@ -12,12 +12,32 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** A restore keeps every revision that no purge reached, and none that one did. */
 class RestoreContentTest extends BackupTestBase {
   private static final String CONFLICT_REVISION = "1-" + "0".repeat(32);
+
+  @Test
+  void accessLogFindsTheIdsOfADeletedDatabaseAfterAnUnrelatedRestore() {
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    sendRequest("DELETE", "?erase_registry=true", null, 200);
+    sendRequest("PUT", "", null, 201);
+    sendRequest("PUT", "_access_log", Map.of("enabled", true), 200);
+    sendRequest("PUT", "record", Map.of(), 201);
+    Supplier<JsonNode> search =
+        () ->
+            sendRequest("POST", "_access_log/_search", Map.of("node", 0, "id", "record"), 200)
+                .path("lines");
+    JsonNode lines = Polling.waitUntil("the entry", search, found -> !found.isEmpty());
+    deleteDatabase();
+
+    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+
+    assertThat(search.get()).isEqualTo(lines);
+  }
 
   @Test
   void purgedConflictDoesNotDropALeafThatWasStemmedSinceTheBackup() {

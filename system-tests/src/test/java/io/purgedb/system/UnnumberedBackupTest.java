@@ -47,6 +47,35 @@ class UnnumberedBackupTest extends BackupTestBase {
   }
 
   @Test
+  void orderThatWasSavedDuringTheBackupFails() throws Exception {
+    restoreReceipt(/* savedAfterSeconds= */ 1);
+
+    assertThat(sendRequest("GET", "_erasures/" + ORDER_ID, null, 200).path("state").asString())
+        .isNotEqualTo("erased");
+    waitForReceipt("_erasures/" + ORDER_ID, "failed");
+  }
+
+  @Test
+  void receiptCountsTheDevicesOfItsShardsAfterAReshard() throws Exception {
+    sendRequest("DELETE", "?erase_registry=true", null, 200);
+    sendRequest("PUT", "?q=2&partitioned=true", null, 201);
+    readHeader();
+    restoreReceipt(/* savedAfterSeconds= */ -1);
+    List<String> partitions = List.of("a", "b", "c", "d", "e", "f");
+    for (String partition : partitions) {
+      sendRequest("POST", "_partition/" + partition + "/_devices/tablet/check", Map.of(), 201);
+    }
+
+    node.runCommand(0, "reshard", name, "--q=16");
+
+    assertThat(
+            waitForReceipt("_erasures/" + ORDER_ID, "erased")
+                .path("unconfirmed_device_count")
+                .intValue())
+        .isEqualTo(partitions.size());
+  }
+
+  @Test
   void orderAppliesToABackupOfTheSameSecond() throws IOException {
     JsonNode receipt = eraseId("visit");
     writeBackup(
@@ -106,6 +135,19 @@ class UnnumberedBackupTest extends BackupTestBase {
     return List.of(
         createRecord("erasure/open/" + ORDER_ID + "/order", order),
         createRecord("erasure/receipt/" + ORDER_ID, receipt));
+  }
+
+  /** Restores a backup with one erased order, which has targets in both shards. */
+  private void restoreReceipt(int savedAfterSeconds) throws IOException {
+    String receipt =
+        """
+        {"id":"%s","reference":"case 18","kind":"ids","state":"erased","created_at":"%2$s",
+         "saved_at":"%2$s","erased_at":"%2$s","target_count":2,"matched_count":2,"purged_count":2,
+         "shards":[0,1],"owed":[],"unerased_disks":[]}"""
+            .formatted(ORDER_ID, header.time().plusSeconds(savedAfterSeconds));
+    writeBackup(
+        backup, header.time(), List.of(createRecord("erasure/receipt/" + ORDER_ID, receipt)));
+    node.runCommand(0, "restore", backup, "--replace");
   }
 
   private Document createRecord(String recordName, String body) {

@@ -5,6 +5,7 @@ import io.purgedb.accesslog.AccessLogSearch;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DatabaseProperty;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
@@ -106,27 +107,32 @@ public final class AccessLogRoutes {
     if (!body.has("id")) {
       texts.add(formatMember("database", request.getDatabase().getPublicName()));
     }
+    List<String> hashes = new ArrayList<>();
     body.forEachEntry(
         (name, value) -> {
-          if (FILTER_NAMES.contains(name) && value.isString()) {
-            texts.addFirst(
-                name.equals("id")
-                    ? '"'
-                        + AccessRecorder.computeHash(
-                            request.getDatabase(),
-                            value.stringValue().getBytes(StandardCharsets.UTF_8))
-                        + '"'
-                    : formatMember(name, value.stringValue()));
+          if (name.equals("id") && value.isString()) {
+            byte[] id = value.stringValue().getBytes(StandardCharsets.UTF_8);
+            DeletionRules.listLogKeys(request.getDatabase())
+                .forEach(key -> hashes.add('"' + AccessRecorder.computeHash(key, id) + '"'));
+          } else if (FILTER_NAMES.contains(name) && value.isString()) {
+            texts.addFirst(formatMember(name, value.stringValue()));
           } else if (!name.equals("node") && !name.equals("bookmark")) {
             throw DatabaseException.createBadRequest(
                 "The filters are the strings " + FILTER_NAMES + ".");
           }
         });
+    // A node of release 0.5.0 ignores alternatives, and runs beside no database with a former key.
+    if (hashes.size() == 1) {
+      texts.addFirst(hashes.removeFirst());
+    }
+
     AccessLogSearch.Cursor cursor =
         new AccessLogSearch.Cursor(
             bookmark.group(1), Long.parseLong(Objects.requireNonNullElse(bookmark.group(2), "0")));
     return search
-        .readPage(body.get("node").intValue(), new AccessLogSearch.Query(texts, cursor))
+        .readPage(
+            body.get("node").intValue(),
+            new AccessLogSearch.Query(texts, hashes.isEmpty() ? null : hashes, cursor))
         .thenApply(AccessLogRoutes::renderPage);
   }
 
