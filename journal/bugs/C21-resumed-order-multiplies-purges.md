@@ -10,5 +10,6 @@
 
 **Remains.** An absent id still takes one purge in each child, because its cover must refuse it there. The test's order has 19,000 such ids, so it still runs for minutes, with its documents gone.
 Storing those covers during the freeze would refuse all writes for about as long.
+Not tried: letting a reshard wait for the running orders by ids before its freeze. That saves the purges, but not the covers, which the reshard copies to each child anyway.
 
-**Test.** `ReshardedOrderTest.resumedOrderPurgesOneKeyOfADocumentAndEachKeyOfAnAbsentId`.
+**Test.** `ReshardedOrderTest.resumedOrderPurgesOneKeyOfADocumentAndEachKeyOfAnAbsentId`, which has the remainder as an expected failure.

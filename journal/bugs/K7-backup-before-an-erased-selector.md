@@ -17,4 +17,4 @@ A repeated order also refuses the replicated records that were written after the
 
 **Cost** (not measured). A restore reads the receipts and the rules up to three more times.
 
-**Test.** `LaterOrderRestoreTest`.
+**Tests.** `LaterOrderRestoreTest`. The remainder is `SuppressionTest.expectedFailureErasedLeavesOnlyOrderRefusesABranchOfADocumentThatWasNoTarget`.

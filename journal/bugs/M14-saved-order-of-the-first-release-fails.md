@@ -8,3 +8,5 @@
 
 **Not fixed.** The order's request is purged at `saved`, and with one shard the receipts of both kinds are equal. Taking it for an order by ids could sign `erased` for a selector whose unacknowledged matches remain.
 The error now says that the kind is unknown, and what each kind needs.
+
+**Test.** `LegacyOrderTest.expectedFailureSavedOrderByIdsOfTheFirstReleaseIsErased`.

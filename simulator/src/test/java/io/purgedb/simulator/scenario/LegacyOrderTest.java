@@ -13,6 +13,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -172,6 +173,19 @@ class LegacyOrderTest {
 
     assertThat(readFinalReceipt(repeated.id()).state()).isEqualTo(Receipt.State.ERASED);
     assertThat(fixture.findNodesWithMarker(BODY)).isEmpty();
+  }
+
+  @Test
+  void expectedFailureSavedOrderByIdsOfTheFirstReleaseIsErased() {
+    storeOrder(
+        formatReceipt("'state':'saved','saved_at':'2027-01-06T10:00:01Z','owed':[]", 0),
+        "'targets':[],'selector':null");
+
+    Receipt receipt = readFinalReceipt();
+
+    assertThat(receipt.erasedAt()).isNotNull();
+    KnownBugs.expectFailure(
+        "M14", () -> assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED));
   }
 
   private void storeSavedSelectorOrder() {

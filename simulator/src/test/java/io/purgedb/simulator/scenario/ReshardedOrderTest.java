@@ -1,5 +1,6 @@
 package io.purgedb.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,9 +10,11 @@ import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
+import io.purgedb.model.Routing;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +116,12 @@ final class ReshardedOrderTest {
     assertThat(new ShardSplit(hashKey, 2, 8).listNewKeys(formerKey))
         .filteredOn(key -> !readState(key).covers().isEmpty())
         .containsExactly(region.readState(storedId).key());
+    List<DocumentKey> coveredAbsentKeys =
+        new ShardSplit(hashKey, 2, 8)
+            .listNewKeys(Routing.computeKey(hashKey, 2, ids.get(598).getBytes(UTF_8))).stream()
+                .filter(key -> !readState(key).covers().isEmpty())
+                .toList();
+    KnownBugs.expectFailure("C21", () -> assertThat(coveredAbsentKeys).hasSize(1));
   }
 
   private Document readState(DocumentKey key) {

@@ -316,13 +316,13 @@ class SuppressionTest {
   }
 
   @Test
-  void erasedLeavesOnlyOrderAdmitsABranchOfADocumentThatWasNoTarget() {
+  void expectedFailureErasedLeavesOnlyOrderRefusesABranchOfADocumentThatWasNoTarget() {
     Revision old = startWithSupersededMatch(1);
     fixture.waitUntilErased(fixture.saveOrder(SELECTOR, true));
 
     Revision branch = fixture.pushRevision(ID, MATCHING, old);
 
-    assertThat(branch).isNotNull();
+    KnownBugs.expectFailure("K7", () -> assertThat(branch).isNull());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
@@ -12,10 +13,12 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.RuleId;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** The chunks of a write that a rule refuses reach no disk after the order is erased. */
 class UploadRuleTest {
@@ -81,6 +84,19 @@ class UploadRuleTest {
 
     fixture.scheduler.await(write);
     assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
+  }
+
+  @Test
+  void expectedFailureSlowUploadOutlastsTheAuditOfAnUnrelatedOrder() {
+    startCluster(1);
+    Attachment stored = storeChunks(new DeferredChunks(null));
+    orders.waitUntilErased(orders.saveOrder("{\"other\":1}"));
+
+    KnownBugs.expectFailure(
+        "U12",
+        () ->
+            assertThatCode(() -> fixture.saveEdit(0, createEdit(stored)))
+                .doesNotThrowAnyException());
   }
 
   @SeededTest
