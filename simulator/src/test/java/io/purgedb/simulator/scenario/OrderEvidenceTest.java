@@ -577,10 +577,11 @@ class OrderEvidenceTest {
     cluster.scheduler.await(
         writer.call(
             () -> writer.getQueries().getDocumentService().edit(cluster.getDatabase(), design)));
+    assertThat(cluster.getDatabase().indexes()).hasSize(1);
     String orderId =
         submitOrder(coordinator, new ErasureService.IdScope(List.of("_design/search")));
     fixture.waitForState(orderId, Receipt.State.SAVED);
-    assertThat(cluster.getDatabase().indexes()).hasSize(1);
+    assertThat(cluster.getDatabase().indexes()).isEmpty();
 
     coordinator.metadata.setConnected(true);
     fixture.waitUntilErased(orderId);
