@@ -293,7 +293,7 @@ public final class ErasureService {
   public CompletableFuture<Void> resumeOrder(DatabaseInfo database, String orderId) {
     OrderRecords records = openRecords(database);
     return readRecord(records, orderId)
-        .thenCompose(_ -> records.markUnfinished(orderId))
+        .thenCompose(records::markUnfinished)
         .thenRunAsync(() -> scheduler.resumeJob(database, orderId), loop);
   }
 

@@ -4,9 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.lifecycle.DatabaseState;
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.rule.RulePreparer;
-import io.purgedb.coordinator.rule.RuleStore;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -19,7 +17,6 @@ import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -98,33 +95,40 @@ public final class LinkedOrders {
   }
 
   /**
+   * Returns the states that remove the requests of selector orders among {@code states}. Such an
+   * order would test documents that the former primary has corrected, and miss its later ones.
+   */
+  public CompletableFuture<List<Document>> createRequestRemovals(
+      DatabaseInfo database, List<Document> states) {
+    OrderRecords records = recordsFactory.apply(database);
+    return scheduler.resources.mapRecords(
+        states.stream().filter(records::isSelectorRequest).toList(),
+        state ->
+            records
+                .documents()
+                .read(database, state.id(), true)
+                .thenApply(request -> RestoreMerge.suppressLeaves(request, _ -> true)));
+  }
+
+  /**
    * Returns the states that make an order run again, unless {@code received} says that the database
-   * has all its purges. Without its request it then fails. A selector order always does, since its
-   * decision did not count the documents that were corrected on the former primary.
+   * has all its purges. Without its request it then fails.
    */
   public CompletableFuture<List<Document>> createResetStates(
       DatabaseInfo database, String orderId, @Nullable SavedOrder received) {
-    DocumentService documents = recordsFactory.apply(database).documents();
-    return documents
+    return recordsFactory
+        .apply(database)
+        .documents()
         .read(database, HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId), true)
-        .thenCombine(
-            documents.read(database, OrderRecords.createRequestId(orderId), true),
-            (receipt, request) ->
-                received == null
-                    ? resetOrder(receipt, request)
-                    : resetRetention(receipt, received));
+        .thenApply(
+            receipt -> received == null ? resetOrder(receipt) : resetRetention(receipt, received));
   }
 
-  private static List<Document> resetOrder(Document receipt, Document request) {
+  private static List<Document> resetOrder(Document receipt) {
     OrderRecord order = OrderRecords.parseRecord(receipt);
-    List<Document> states = new ArrayList<>();
-    if (order.submission().kind() != Receipt.Kind.IDS && !request.leaves().isEmpty()) {
-      states.add(RestoreMerge.suppressLeaves(request, _ -> true));
-    }
-    if (!order.isRunning() && !order.outcome().hasNoRule()) {
-      states.add(OrderRecords.replaceBodies(receipt, order.withPhase(new OrderRecord.Accepted())));
-    }
-    return states;
+    return order.isRunning() || order.outcome().hasNoRule()
+        ? List.of()
+        : List.of(OrderRecords.replaceBodies(receipt, order.withPhase(new OrderRecord.Accepted())));
   }
 
   /** The database may lack the purges that followed the release of a legal hold. */
@@ -188,6 +192,15 @@ public final class LinkedOrders {
                         stored.isPresent()
                             ? completedFuture(stored.get())
                             : records.mergeRecord(order.withShardCount(database.getShardCount()))));
+  }
+
+  /** See {@link OrderReopener}. */
+  public CompletableFuture<?> reopenOrder(
+      DatabaseInfo database,
+      RuleId orderId,
+      Function<DocumentKey, CompletableFuture<Document>> stateReader) {
+    return new OrderReopener(scheduler, recordsFactory.apply(database), stateReader)
+        .reopenOrder(orderId);
   }
 
   /** Returns the id of the order with which {@link #repeatRule} runs the rule {@code ruleId}. */
@@ -275,7 +288,9 @@ public final class LinkedOrders {
                 rule.hasPartition() ? new HashedPartition(rule.partitionHash(), shardIndex) : null);
     List<Integer> shards =
         original.map(order -> order.submission().listRuleShards()).orElse(List.of(shardIndex));
-    return readRules(records, shards, rule.id())
+    return scheduler
+        .resources
+        .readRules(records.database(), shards, rule.id())
         .thenApply(
             stored -> {
               boolean isStanding =
@@ -311,7 +326,12 @@ public final class LinkedOrders {
               boolean hasFailed = order.outcome().error() != null;
               return order.isRunning() || hasFailed || request.purgesMatches()
                   ? completedFuture(new Repetition(order.isRunning(), hasFailed, List.of()))
-                  : readRules(records, order.submission().listRuleShards(), order.getRuleId())
+                  : scheduler
+                      .resources
+                      .readRules(
+                          records.database(),
+                          order.submission().listRuleShards(),
+                          order.getRuleId())
                       .thenApply(
                           rules ->
                               new Repetition(
@@ -323,16 +343,5 @@ public final class LinkedOrders {
                                       .toList()));
             },
             loop);
-  }
-
-  private CompletableFuture<List<Rule>> readRules(
-      OrderRecords records, List<Integer> shards, RuleId ruleId) {
-    RuleStore store = scheduler.resources.rules();
-    return Futures.concatenateAll(
-        shards.stream()
-            .map(
-                index ->
-                    store.readRules(new ShardId(records.database().id(), index), List.of(ruleId)))
-            .toList());
   }
 }

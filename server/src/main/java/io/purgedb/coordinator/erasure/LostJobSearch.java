@@ -50,7 +50,6 @@ record LostJobSearch(OrderResources resources, OrderRecords records) {
   private CompletableFuture<?> markUnfinishedOrders() {
     return records
         .findOrders(null, UNERASED, Integer.MAX_VALUE, new ArrayList<>())
-        .thenCompose(
-            orders -> resources.mapRecords(orders, order -> records.markUnfinished(order.getId())));
+        .thenCompose(orders -> resources.mapRecords(orders, records::markUnfinished));
   }
 }

@@ -113,7 +113,7 @@ record LostRecordRepair(OrderResources resources, OrderRecords records, String o
                             resources.loop(), Optional.empty(), records.getLossMarker()),
                         retention)),
             resources.loop())
-        .thenCompose(order -> records.markUnfinished(orderId).thenApply(_ -> order));
+        .thenCompose(order -> records.markUnfinished(order).thenApply(_ -> order));
   }
 
   private List<Integer> listShardIndexes() {

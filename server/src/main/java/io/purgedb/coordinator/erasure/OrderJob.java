@@ -189,7 +189,7 @@ final class OrderJob
       case CLOSE_ORDER ->
           resources
               .recordSteps()
-              .submitStep(() -> records.closeOrder(orderId).thenApply(_ -> Result.CLOSED));
+              .submitStep(() -> records.closeOrder(order).thenApply(_ -> Result.CLOSED));
     };
   }
 

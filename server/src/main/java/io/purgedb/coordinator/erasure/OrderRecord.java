@@ -8,6 +8,7 @@ import io.purgedb.runtime.EventLoop;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param release null until every shard has saved the release
  * @param retention null unless a legal hold kept the order from purging a target before it was
  *     saved
+ * @param reopeningCount how often {@link #reopenOrder} was applied, or null for never. It needs
+ *     feature level 6
  */
 record OrderRecord(
     Submission submission,
     Outcome outcome,
     Phase phase,
     @Nullable Release release,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Retention retention) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Retention retention,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer reopeningCount) {
   /**
    * What never changes. {@link Receipt} describes the components.
    *
@@ -211,7 +215,8 @@ record OrderRecord(
       List.of(Accepted.class, Saved.class, Erased.class);
 
   private static final Comparator<OrderRecord> PROGRESS_ORDER =
-      Comparator.<OrderRecord>comparingInt(order -> PHASES.indexOf(order.phase.getClass()))
+      Comparator.comparingInt(OrderRecord::getReopeningCount)
+          .thenComparingInt(order -> PHASES.indexOf(order.phase.getClass()))
           .thenComparingLong(order -> order.outcome.purgedCount)
           .thenComparing(order -> order.outcome.error != null)
           .thenComparingLong(order -> -order.getRetention().retainedCount)
@@ -219,7 +224,7 @@ record OrderRecord(
 
   static OrderRecord createAccepted(Submission submission, long targetCount, long matchedCount) {
     Outcome outcome = new Outcome(targetCount, matchedCount, 0, null, null, null, false);
-    return new OrderRecord(submission, outcome, new Accepted(), null, null);
+    return new OrderRecord(submission, outcome, new Accepted(), null, null, null);
   }
 
   /** Returns the more advanced record, or else {@code first}, with the release of either. */
@@ -228,7 +233,9 @@ record OrderRecord(
         BinaryOperator.maxBy(PROGRESS_ORDER)
             .apply(first, second)
             .withRelease(first.release != null ? first.release : second.release);
-    return first.retention == null || second.retention == null
+    return first.retention == null
+            || second.retention == null
+            || first.getReopeningCount() != second.getReopeningCount()
         ? merged
         : merged.withRetention(first.retention.mergeRetention(second.retention));
   }
@@ -256,19 +263,19 @@ record OrderRecord(
 
   OrderRecord withShardCount(int shardCount) {
     return new OrderRecord(
-        submission.withShardCount(shardCount), outcome, phase, release, retention);
+        submission.withShardCount(shardCount), outcome, phase, release, retention, reopeningCount);
   }
 
   OrderRecord withPhase(Phase newPhase) {
-    return new OrderRecord(submission, outcome, newPhase, release, retention);
+    return new OrderRecord(submission, outcome, newPhase, release, retention, reopeningCount);
   }
 
   OrderRecord withOutcome(Outcome newOutcome) {
-    return new OrderRecord(submission, newOutcome, phase, release, retention);
+    return new OrderRecord(submission, newOutcome, phase, release, retention, reopeningCount);
   }
 
   OrderRecord withRelease(@Nullable Release newRelease) {
-    return new OrderRecord(submission, outcome, phase, newRelease, retention);
+    return new OrderRecord(submission, outcome, phase, newRelease, retention, reopeningCount);
   }
 
   Retention getRetention() {
@@ -291,7 +298,7 @@ record OrderRecord(
   }
 
   OrderRecord withRetention(Retention newRetention) {
-    return new OrderRecord(submission, outcome, phase, release, newRetention);
+    return new OrderRecord(submission, outcome, phase, release, newRetention, reopeningCount);
   }
 
   /** Records that all targets but the retained ones were erased at {@code time}. */
@@ -336,6 +343,28 @@ record OrderRecord(
         submission.isStanding || finalOutcome.hasNoRule
             ? null
             : new Release(submission.user, saved.savedAt),
-        retained.retainedCount > 0 ? retained : null);
+        retained.retainedCount > 0 ? retained : null,
+        reopeningCount);
+  }
+
+  int getReopeningCount() {
+    return reopeningCount == null ? 0 : reopeningCount;
+  }
+
+  /**
+   * Returns the failed record of an order that was saved without some of its {@code retainedCount}
+   * deferred targets. It supersedes every state that an earlier job may still store.
+   */
+  OrderRecord reopenOrder(Saved saved, long retainedCount) {
+    return new OrderRecord(
+        submission,
+        outcome
+            .withPurgedCount(Math.max(outcome.purgedCount, retainedCount))
+            .withError(
+                Objects.requireNonNullElse(outcome.error, OrderFailures.INCOMPLETE_FILE), false),
+        saved,
+        release,
+        new Retention(retainedCount, List.of(), null),
+        getReopeningCount() + 1);
   }
 }

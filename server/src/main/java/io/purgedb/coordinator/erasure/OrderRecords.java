@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code erasure/open/<id>/decision}: the {@link Decision}, until the order is saved.
  *   <li>{@code erasure/open/<id>/targets}: the targets of each large proposed decision, for as
  *       long.
- *   <li>{@code erasure/open/<id>/marker}: keeps a saved order unfinished until it is erased.
+ *   <li>{@code erasure/open/<id>/marker}: keeps a saved order unfinished until it is erased. A
+ *       reopened order has a marker with its {@code reopeningCount}.
  *   <li>{@code erasure/open/<id>/release}: a requested release, until it is saved.
  *   <li>{@code erasure/open/<id>/retention}: lists a {@link RetentionJob}, until it ends.
  *   <li>{@code erasure/plain/<id>}: lists an order whose request has text, until it is erased.
@@ -89,6 +91,14 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   static byte[] createRequestId(String orderId) {
     return createOpenId(orderId, REQUEST_SUFFIX);
+  }
+
+  /** Returns whether {@code state} has the {@link OrderRequest} of an order with a selector. */
+  boolean isSelectorRequest(Document state) {
+    return !state.leaves().isEmpty()
+        && HiddenIds.getName(state.id()).endsWith(REQUEST_SUFFIX)
+        && parseRequest(state.leaves().getFirst().content().body()).order().submission().kind()
+            != Receipt.Kind.IDS;
   }
 
   static byte[] createEntryId(HashedPartition partition, String orderId) {
@@ -277,7 +287,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** Purges the request and the decision of a saved order, which stays unfinished. */
   CompletableFuture<?> purgeRequest(OrderRecord order) {
     String orderId = order.getId();
-    return markUnfinished(orderId)
+    return markUnfinished(order)
         .thenCompose(_ -> purgeOpenDocument(orderId, REQUEST_SUFFIX))
         .thenCompose(
             _ ->
@@ -288,11 +298,17 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                         purgeOpenDocument(orderId, TARGETS_SUFFIX)));
   }
 
-  CompletableFuture<?> markUnfinished(String orderId) {
-    return createOpenDocument(orderId, MARKER_SUFFIX, Map.of());
+  CompletableFuture<?> markUnfinished(OrderRecord order) {
+    return createOpenDocument(
+        order.getId(), formatMarkerSuffix(order.getReopeningCount()), Map.of());
   }
 
-  CompletableFuture<?> closeOrder(String orderId) {
+  private static String formatMarkerSuffix(int reopeningCount) {
+    return reopeningCount == 0 ? MARKER_SUFFIX : MARKER_SUFFIX + reopeningCount;
+  }
+
+  CompletableFuture<?> closeOrder(OrderRecord order) {
+    String orderId = order.getId();
     byte[] entryId = HiddenIds.createId(PLAIN_PREFIX + orderId);
     return documents
         .read(database, entryId, false)
@@ -301,7 +317,11 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                 entry.leaves().isEmpty()
                     ? completedFuture(null)
                     : documents.edit(database, new Edit.PurgeAll(entryId, 0)))
-        .thenCompose(_ -> purgeOpenDocument(orderId, MARKER_SUFFIX));
+        .thenCompose(
+            _ ->
+                Futures.runInSequence(
+                    IntStream.rangeClosed(0, order.getReopeningCount()).boxed().toList(),
+                    count -> purgeOpenDocument(orderId, formatMarkerSuffix(count))));
   }
 
   CompletableFuture<?> requestRelease(String orderId, OrderRecord.Release release) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.rule.RuleStore;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.UserLease;
@@ -40,6 +41,15 @@ record OrderResources(
       List<T> values, Function<T, CompletableFuture<R>> call) {
     return Futures.collectAll(
         values.stream().map(value -> recordSteps.submitStep(() -> call.apply(value))).toList());
+  }
+
+  /** Returns the rule {@code ruleId} of each of {@code shards} that has it. */
+  CompletableFuture<List<Rule>> readRules(
+      DatabaseInfo database, List<Integer> shards, RuleId ruleId) {
+    return Futures.concatenateAll(
+        shards.stream()
+            .map(index -> rules.readRules(new ShardId(database.id(), index), List.of(ruleId)))
+            .toList());
   }
 
   /** Completes once every shard of the saved {@code order} admits the writes that it refused. */

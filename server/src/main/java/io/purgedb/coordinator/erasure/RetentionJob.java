@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LegalHoldRules;
+import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
 import io.purgedb.model.DatabaseException;
@@ -76,7 +78,7 @@ record RetentionJob(
           purgeTargets(order).whenCompleteAsync((_, _) -> updateListener.run(), resources.loop());
       case AwaitRelease release -> {
         CompletableFuture<Event> event = new CompletableFuture<>();
-        pollHolds(release, event);
+        pollHolds(release, false, event);
         yield event;
       }
       case CloseRetention _ -> records.closeRetention(orderId).thenApply(_ -> new Closed());
@@ -133,18 +135,21 @@ record RetentionJob(
     return raised.thenCompose(
         position ->
             records.updateRecord(
-                orderId, stored -> stored.withPurgedTargets(retention, position.orElse(null))));
+                orderId,
+                stored ->
+                    stored.getReopeningCount() == order.getReopeningCount()
+                        ? stored.withPurgedTargets(retention, position.orElse(null))
+                        : stored));
   }
 
-  private void pollHolds(AwaitRelease release, CompletableFuture<Event> event) {
-    HoldSet current =
-        records
-            .queries()
-            .getMetadata()
-            .getCurrent()
-            .findDatabase(records.database().id())
-            .map(DatabaseInfo::getHolds)
-            .orElse(HoldSet.NONE);
+  /** A handover may purge or add targets, so its end also completes {@code event}. */
+  private void pollHolds(
+      AwaitRelease release, boolean acceptedHandover, CompletableFuture<Event> event) {
+    Optional<DatabaseInfo> database =
+        records.queries().getMetadata().getCurrent().findDatabase(records.database().id());
+    HoldSet current = database.map(DatabaseInfo::getHolds).orElse(HoldSet.NONE);
+    boolean acceptsHandover =
+        database.filter(each -> LinkRules.hasPhase(each, LinkPhase::acceptsHandover)).isPresent();
     boolean hasRelease =
         release.names.stream()
             .map(current::findHold)
@@ -152,14 +157,15 @@ record RetentionJob(
     boolean hasPlacement =
         current.getVersion() != release.holds.getVersion()
             && !current.listHolds().stream().allMatch(release.holds::containsHold);
-    if (hasRelease || hasPlacement) {
+    if (hasRelease || hasPlacement || (acceptedHandover && !acceptsHandover)) {
       event.complete(new HoldsChanged());
       return;
     }
     resources
         .loop()
         .schedule(
-            POLL_PERIOD_NANOS, () -> pollHolds(new AwaitRelease(current, release.names), event));
+            POLL_PERIOD_NANOS,
+            () -> pollHolds(new AwaitRelease(current, release.names), acceptsHandover, event));
   }
 
   @Override

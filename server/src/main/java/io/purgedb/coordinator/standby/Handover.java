@@ -8,6 +8,7 @@ import io.purgedb.coordinator.backup.BackupContext;
 import io.purgedb.coordinator.backup.ReplicationCheckpoints;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.backup.StateReader;
+import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,7 @@ final class Handover {
   private final HandoverProtocol.Start start;
   private final NavigableMap<String, String> causesById = new ConcurrentSkipListMap<>();
   private final Map<RuleId, UnsentRule> unsentRulesById = new ConcurrentSkipListMap<>();
+  private final Map<RuleId, Rule> deferringRulesById = new ConcurrentSkipListMap<>();
   private final Set<DocumentKey> sparedKeys = new ConcurrentSkipListSet<>();
 
   private Handover(
@@ -113,6 +116,7 @@ final class Handover {
         .thenCompose(_ -> mergeStandingMatches())
         .thenCompose(_ -> repeatRules(List.copyOf(unsentRulesById.values())))
         .thenCompose(_ -> mergeMatches(sparedKeys))
+        .thenCompose(_ -> reopenOrders())
         .thenCompose(_ -> causesById.isEmpty() ? sendErasureRecords() : sendMissingReceipts())
         .thenApply(_ -> new TreeMap<>(causesById));
   }
@@ -125,6 +129,9 @@ final class Handover {
     if (rules.isEmpty()) {
       return completedFuture(null);
     }
+    rules.stream()
+        .filter(rule -> !rule.deferredTargets().isEmpty())
+        .forEach(rule -> deferringRulesById.merge(rule.id(), rule, Rule::mergeRule));
     return session
         .callPeer(HandoverProtocol.STORE_PHASES, new RuleBatch(shardIndex, rules))
         .thenAccept(
@@ -243,10 +250,7 @@ final class Handover {
    */
   private CompletableFuture<Void> mergeMatches(Collection<DocumentKey> keys) {
     int shardCount = session.database().getShardCount();
-    Set<DocumentKey> unresolvedKeys =
-        causesById.keySet().stream()
-            .map(id -> session.database().computeKey(id.getBytes(UTF_8)))
-            .collect(Collectors.toSet());
+    Set<DocumentKey> unresolvedKeys = computeUnresolvedKeys();
     Map<Integer, List<Document>> statesByShard =
         keys.stream()
             .filter(key -> !unresolvedKeys.contains(key))
@@ -264,6 +268,41 @@ final class Handover {
                     .gather(Gatherers.windowFixed(MAX_MATCH_BATCH_SIZE))
                     .toList(),
                 states -> sendStates(shard.getKey(), states)));
+  }
+
+  private Set<DocumentKey> computeUnresolvedKeys() {
+    return causesById.keySet().stream()
+        .map(id -> session.database().computeKey(id.getBytes(UTF_8)))
+        .collect(Collectors.toSet());
+  }
+
+  /** The peer may have finished an order of which it had only a part. */
+  private CompletableFuture<Void> reopenOrders() {
+    Set<DocumentKey> unresolvedKeys = computeUnresolvedKeys();
+    return Futures.runInSequence(
+        deferringRulesById.values().stream()
+            .filter(rule -> Collections.disjoint(unresolvedKeys, rule.deferredTargets().keys()))
+            .map(Rule::id)
+            .gather(Gatherers.windowFixed(MAX_CONCURRENT_REPETITION_COUNT))
+            .toList(),
+        orderIds -> Futures.awaitAll(orderIds.stream().map(this::reopenOrder).toList()));
+  }
+
+  /** The deferred targets of an order that retains none are purged, or are spared for good. */
+  private CompletableFuture<Boolean> reopenOrder(RuleId orderId) {
+    return session
+        .readReceipt(orderId)
+        .thenApply(
+            state ->
+                Optional.of(state)
+                    .filter(RegistryRecords::isReceipt)
+                    .map(ErasureService::parseReceipt)
+                    .filter(receipt -> receipt.savedAt() == null || receipt.retainedCount() > 0))
+        .thenCompose(
+            receipt ->
+                receipt.isPresent()
+                    ? session.callPeer(HandoverProtocol.REOPEN_ORDER, orderId)
+                    : completedFuture(true));
   }
 
   /** The operator may have to release an unsent order to keep an unresolved document. */

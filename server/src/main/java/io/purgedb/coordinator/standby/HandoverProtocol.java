@@ -103,6 +103,10 @@ final class HandoverProtocol {
                       buffer.readBoolean(),
                       Encoding.readList(buffer, DocumentCodec::readKey))));
 
+  /** See {@link LinkedOrders#reopenOrder}. */
+  static final PeerMethod<RuleId, Boolean> REOPEN_ORDER =
+      new PeerMethod<>(31, new Codec<>(RuleId::writeId, RuleId::readId), Codec.BOOLEAN);
+
   static final PeerMethod<List<Document>, Boolean> MERGE_RECEIPTS =
       new PeerMethod<>(22, StateScan.DOCUMENTS, Codec.BOOLEAN);
 

@@ -200,6 +200,7 @@ final class PeerProtocol {
             method.equals(DEMOTE)
                 ? LinkJob.DRAIN_TIMEOUT
                 : method.equals(HandoverProtocol.FIND_MATCHES)
+                        || method.equals(HandoverProtocol.REOPEN_ORDER)
                     ? SCAN_TIMEOUT
                     : Duration.ofSeconds(buffer.readableBytes() / MIN_BYTES_PER_SECOND));
     return peer.sendMessage(ByteBufUtil.getBytes(buffer), timeout)

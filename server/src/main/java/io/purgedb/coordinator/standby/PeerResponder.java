@@ -181,6 +181,14 @@ public final class PeerResponder {
             orders.repeatRule(
                 session.database(), request.shardIndex(), request.rule(), request.receipt()));
     addCommand(
+        HandoverProtocol.REOPEN_ORDER,
+        HANDOVER,
+        (session, orderId) ->
+            orders.reopenOrder(
+                session.database(),
+                orderId,
+                key -> context.writer().readState(session.database(), key)));
+    addCommand(
         HandoverProtocol.MERGE_RECEIPTS,
         HANDOVER,
         (session, receipts) -> orders.mergeReceipts(session.database(), receipts));

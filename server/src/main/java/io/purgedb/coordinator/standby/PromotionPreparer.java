@@ -43,6 +43,7 @@ final class PromotionPreparer {
             database.lifecycle().stateVersion())
         .thenCompose(_ -> context.reader().saveUnsavedChanges(database))
         .thenCompose(_ -> recordPromotion())
+        .thenCompose(_ -> removeSelectorRequests())
         .thenCompose(_ -> context.reader().listUnfinishedOrders(database))
         .thenCompose(orderIds -> Futures.runInSequence(orderIds, this::resetIncompleteOrder))
         .thenCompose(_ -> applyReleases())
@@ -72,6 +73,25 @@ final class PromotionPreparer {
                                   DatabaseException.createConflict(
                                       "The phase of the database has changed."));
                         }));
+  }
+
+  /** The stream may have sent a request without the receipt of its order. */
+  private CompletableFuture<?> removeSelectorRequests() {
+    LinkedOrders orders = context.erasures().getLinkedOrders();
+    return context
+        .reader()
+        .scanSources(
+            StateReader.listShards(database),
+            StateScan.Scope.ERASURE_RECORDS,
+            (_, states) ->
+                orders
+                    .createRequestRemovals(database, states)
+                    .thenCompose(
+                        removals ->
+                            context
+                                .writer()
+                                .storeStates(database, removals, RestoreProtocol.Mode.PROMOTION))
+                    .thenApply(_ -> true));
   }
 
   private CompletableFuture<?> resetIncompleteOrder(String orderId) {

@@ -61,6 +61,7 @@ final class DivergingHistory {
   final Region region;
   final List<Purge> purges = new ArrayList<>();
   final List<Order> orders = new ArrayList<>();
+  final Set<String> retainedIds = new HashSet<>();
   final Set<Write> writes = new HashSet<>();
   final List<String> log = new ArrayList<>();
   private final StandbyFixture fixture;
@@ -83,6 +84,27 @@ final class DivergingHistory {
         DatabaseException.requireStatus(refusal, 403);
         log.add("refused");
       }
+    }
+  }
+
+  /** Places a hold on a new leaf, and saves an order that retains it. */
+  void saveRetainingOrder() {
+    String id = IDS.get(random.nextInt(8));
+    String patient = "retained" + log.size();
+    try {
+      saveConflict(id, null, patient);
+    } catch (CompletionException refusal) {
+      DatabaseException.requireStatus(refusal, 403);
+    }
+    retainedIds.add(id);
+    log.add("hold and order " + patient);
+    region.placeSelectorHold(patient, patient);
+    boolean isStanding = random.nextBoolean();
+    if (random.nextBoolean()) {
+      recordWholePurge(
+          id, () -> region.saveOrder(new ErasureService.IdScope(List.of(id)), isStanding));
+    } else {
+      orders.add(new Order(region.saveOrder(selectBody(patient), isStanding), patient));
     }
   }
 

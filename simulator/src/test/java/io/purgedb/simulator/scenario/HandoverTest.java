@@ -11,9 +11,11 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.FeatureLevelCommands;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.OrderCounter;
@@ -25,9 +27,17 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.FeatureLevels;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
+import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.rule.DeferredTargets;
+import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
 import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
 import java.util.List;
@@ -286,6 +296,109 @@ final class HandoverTest {
     assertThat(west.readBodies("target")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orderThatFailedOnTheNewPrimaryPurgesItsRetainedTarget(boolean hasUnresolvedDocument) {
+    east.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
+    east.cluster.metadata.submit(new MetadataCommand.CreateDatabase(NAME, 1, false)).join();
+    east.saveBody("a", "p1");
+    east.placeHold("a");
+    cutLink();
+    String orderId = east.saveOrder(new ErasureService.IdScope(List.of("a")), true);
+    sendReceiptWithoutRule(orderId);
+    east.purgeDocument("other");
+    west.forcePromotion();
+    fixture.pollUntil(() -> west.readReceipt(orderId).erasedAt() != null);
+    if (hasUnresolvedDocument) {
+      west.saveBody("other", "p2");
+    }
+
+    assertThat(fixture.startRejoin()).hasSize(hasUnresolvedDocument ? 1 : 0);
+
+    assertThat(west.readReceipt(orderId))
+        .extracting(Receipt::erasedAt, Receipt::purgedCount, Receipt::retainedCount)
+        .containsExactly(null, 0L, 1L);
+    for (SimulatedNode node : west.cluster.nodes) {
+      node.crashProcess();
+      node.start();
+    }
+    west.releaseHold();
+    fixture.pollUntil(() -> west.readReceipt(orderId).erasedAt() != null);
+    assertThat(west.readBodies("a")).isEmpty();
+    west.releaseOrder(orderId);
+    west.saveBody("a", "p2");
+  }
+
+  @Test
+  void heldOrderOfTheNewPrimaryGainsAnUnsentTarget() {
+    east.cluster.metadata.submit(new MetadataCommand.DeleteDatabase(NAME)).join();
+    east.cluster.metadata.submit(new MetadataCommand.CreateDatabase(NAME, 1, false)).join();
+    List.of("p1", "p2").forEach(body -> east.saveBody(body, body));
+    List.of("p1", "p2").forEach(body -> east.placeSelectorHold(body, body));
+    cutLink();
+    String orderId = east.saveOrder(new ErasureService.IdScope(List.of("p1", "p2")), true);
+    sendReceiptWithoutRule(orderId);
+    DatabaseInfo standby = LinkRules.findStandby(west.cluster.metadata.getCurrent(), NAME);
+    Rule partial =
+        new Rule(RuleId.parseId(orderId), RulePhase.ENFORCED, new RuleSelector.None())
+            .withDeferredTargets(DeferredTargets.fromKeys(Stream.of(east.readState("p1").key())));
+    west.runRequest(
+        services ->
+            services
+                .backups()
+                .getContext()
+                .writer()
+                .storeShardRules(
+                    standby, new RuleBatch(0, List.of(partial)), RestoreProtocol.Mode.STREAM));
+    west.forcePromotion();
+    fixture.pollUntil(() -> west.readReceipt(orderId).heldAt() != null);
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    fixture.pollUntil(() -> west.readReceipt(orderId).heldAt() != null);
+    assertThat(west.readReceipt(orderId).legalHolds()).containsExactly("p1", "p2");
+    west.releaseHold("p2");
+    fixture.pollUntil(() -> west.readReceipt(orderId).heldAt() != null);
+    assertThat(west.readReceipt(orderId).retainedCount()).isEqualTo(1);
+    assertThat(west.readBodies("p2")).isEmpty();
+  }
+
+  @Test
+  void selectorOrderWhoseReceiptWasNotSentDoesNotRunOnTheNewPrimary() {
+    east.saveBody("misfiled", "p1");
+    cutLink();
+    east.saveBody("misfiled", "p2");
+    east.placeSelectorHold("case", "p1");
+    east.saveBody("held", "p1");
+    String orderId = east.submitOrder(selectBody("p1"));
+    byte[] requestId = HiddenIds.createId("erasure/open/" + orderId + "/order");
+    Document request =
+        east.runRequest(
+            services ->
+                services.node().getDocuments().read(services.getDatabase(), requestId, true));
+    assertThat(request.leaves()).hasSize(1);
+    DatabaseInfo standby = LinkRules.findStandby(west.cluster.metadata.getCurrent(), NAME);
+    west.runRequest(
+        services ->
+            services
+                .backups()
+                .getContext()
+                .writer()
+                .storeStates(standby, List.of(request), RestoreProtocol.Mode.STREAM));
+    east.waitForState(orderId, Receipt.State.SAVED);
+    west.forcePromotion();
+    west.cluster.metadata.submit(new MetadataCommand.TrackDatabase(standby.id())).join();
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.readBodies("misfiled")).containsExactly("p1");
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.readBodies("misfiled")).containsExactly("p2");
+    assertThat(west.waitForState(orderId, Receipt.State.HELD).retainedCount()).isEqualTo(1);
+    west.releaseHold();
+    assertThat(west.readBodies("held")).isEmpty();
+  }
+
   @Test
   void documentUnderAHoldOfTheNewPrimaryGainsNoLeaf() {
     replicateLeaf(east, "a", "purged", 1);
@@ -510,6 +623,13 @@ final class HandoverTest {
 
   private void cutLink() {
     fixture.addStandby();
+    fixture.lossRate = 1;
+  }
+
+  private void sendReceiptWithoutRule(String orderId) {
+    fixture.droppedTexts.add(formatMethodText(5));
+    fixture.lossRate = 0;
+    fixture.pollUntil(() -> west.hasText(orderId));
     fixture.lossRate = 1;
   }
 

@@ -8,6 +8,7 @@ import io.purgedb.simulator.scenario.DivergingHistory.Purge;
 import io.purgedb.simulator.scenario.DivergingHistory.Write;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,14 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks the contract of a rejoin on two random histories, while nodes and the link fail. */
 final class RandomHandoverTest {
+  private static final int STORE_RULES = 5;
   private static final int STORE_CHECKPOINT = 6;
 
   /** One cluster directly before the rejoin. */
@@ -43,10 +46,40 @@ final class RandomHandoverTest {
   @SeededTest
   void rejoinLosesNoLeafAndUndoesNoPurge(long seed) {
     fixture = new StandbyFixture(seed);
+    divergeClusters(_ -> {});
+    rejoinClusters();
+  }
+
+  @SeededTest
+  void orderOfAPartialPassPurgesItsRetainedTargetsAfterTheRejoin(long seed) {
+    fixture = new StandbyFixture(seed);
+    Region west = fixture.west;
+    divergeClusters(
+        history -> {
+          fixture.droppedTexts.add(
+              fixture.random.nextBoolean() ? formatMethodText(STORE_RULES) : "\"retained");
+          history.saveRetainingOrder();
+        });
+    rejoinClusters();
+
+    west.listHoldNames().forEach(west::releaseHold);
+
+    fixture.pollUntil(
+        () -> west.listReceipts().stream().allMatch(receipt -> receipt.erasedAt() != null));
+    assertThat(promoted.history.readAllLeaves())
+        .noneMatch(leaf -> former.standingPatients.contains(leaf.patient()) && !leaf.isLocal());
+    west.listReceipts().stream()
+        .filter(Receipt::standing)
+        .map(Receipt::id)
+        .sorted(
+            Comparator.comparing(id -> west.readReceipt(id).reference().startsWith("handover of")))
+        .forEach(west::releaseOrder);
+    DivergingHistory.IDS.forEach(id -> west.saveBody(id, "last"));
+  }
+
+  private void rejoinClusters() {
     Region east = fixture.east;
     Region west = fixture.west;
-    divergeClusters();
-
     CompletableFuture<Void> faults =
         CompletableFuture.allOf(east.injectFaults(2), west.injectFaults(2));
     fixture.lossRate = fixture.random.nextInt(3) * 0.02;
@@ -72,7 +105,8 @@ final class RandomHandoverTest {
     fixture.waitForStandby();
   }
 
-  private void divergeClusters() {
+  /** {@code lastRequests} runs on the primary while its passes still send changes. */
+  private void divergeClusters(Consumer<DivergingHistory> lastRequests) {
     Map<String, Write> writesByToken = new HashMap<>();
     DivergingHistory east = new DivergingHistory(fixture, fixture.east, writesByToken);
     DivergingHistory west = new DivergingHistory(fixture, fixture.west, writesByToken);
@@ -82,6 +116,7 @@ final class RandomHandoverTest {
     // The standby then has changes that the handover sends again.
     fixture.droppedTexts.add(formatMethodText(STORE_CHECKPOINT));
     east.runRequests(fixture.random.nextInt(8));
+    lastRequests.accept(east);
     fixture.scheduler.runFor(Duration.ofMillis(fixture.random.nextInt(6000)));
     fixture.lossRate = 1;
     east.log.add("CUT");
@@ -169,11 +204,13 @@ final class RandomHandoverTest {
     return leaves.stream().filter(leaf -> leaf.id().equals(id)).toList();
   }
 
+  /** The order purges a retained target after its hold, until which the check of holds applies. */
   private List<Write> listLostLeaves(String id, Side own, Side other, List<Write> result) {
     List<Write> writes =
         Stream.of(former, promoted).flatMap(side -> side.history.writes.stream()).toList();
     return selectLeaves(own.leaves, id).stream()
         .filter(leaf -> !result.contains(leaf) && !isSuperseded(leaf, writes))
+        .filter(_ -> !former.history.retainedIds.contains(id))
         .filter(leaf -> leaf.isLocal() || !other.standingPatients.contains(leaf.patient()))
         .filter(
             leaf -> other.history.purges.stream().noneMatch(purge -> mayCover(purge, leaf, own)))
