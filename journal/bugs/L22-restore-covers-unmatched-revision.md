@@ -15,7 +15,7 @@ The first restore closed the whole epoch of a match, and the second inherited th
 
 ## Fix
 
-The restore covers exactly the matching leaves, and the ancestors of all leaves. A device's revision that descends from them is still refused.
+The restore covers exactly the matching leaves; [their ancestors](D186-omission-covers-valid-ancestor.md) are omitted. A device's revision that descends from them is still refused.
 
 A leaf that did not match gets an omission marker: an exact cover under another hash key, which refuses a replicated revision but removes no leaf in
 a merge. So a later backup restores that leaf. An order that arrives during a restore covers every loaded leaf, as it would after the restore.

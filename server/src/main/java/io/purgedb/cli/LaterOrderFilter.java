@@ -48,6 +48,8 @@ final class LaterOrderFilter {
     } else if (included.size() < states.size()) {
       omittedOwners.add(states.getFirst().key());
     } else if (!belongsToOwner(frame, omittedOwners)) {
+      // A failed chunk read leaves an owner without its last frame, and a later state may follow.
+      states.forEach(owner -> omittedOwners.remove(owner.key()));
       consumer.acceptFrame(frame);
     }
   }

@@ -2,6 +2,7 @@ package io.purgedb.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
  *     epochs that its purges ended
  * @param removedLives the timeline and epoch of each life that a purge on another timeline found
  *     and removed, sorted and distinct. The root hash of a replicated tree stands for its unknown
- *     timeline
+ *     timeline, with the value 0. The hash of one purged revision has the value 1
  */
 public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives) {
   static final ForeignTimelines NONE = new ForeignTimelines(List.of(), List.of());
@@ -39,6 +40,20 @@ public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives
 
   static ForeignTimelines createRemovedRoot(int rootHash) {
     return new ForeignTimelines(List.of(), List.of(new Entry(Integer.toUnsignedLong(rootHash), 0)));
+  }
+
+  static ForeignTimelines createRemovedRevisions(IntStream hashes) {
+    return new ForeignTimelines(
+        List.of(),
+        hashes.mapToObj(ForeignTimelines::createRevisionEntry).sorted().distinct().toList());
+  }
+
+  boolean hasRemovedRevision(int hash) {
+    return removedLives.contains(createRevisionEntry(hash));
+  }
+
+  private static Entry createRevisionEntry(int hash) {
+    return new Entry(Integer.toUnsignedLong(hash), 1);
   }
 
   boolean hasRemovedRoot(int rootHash) {

@@ -124,8 +124,11 @@ public record HandoverMerge(Document state, byte[] id, List<Entry> entries) {
       }
     }
     Covers markers = Covers.createMarkers(omissions);
-    return covered.isEmpty()
-        ? markers
-        : markers.merge(RestoreMerge.suppressLeaves(state.withLeaves(covered), _ -> true).covers());
+    if (covered.isEmpty()) {
+      return markers;
+    }
+    Document purged = state.withLeaves(covered);
+    return markers.merge(
+        purged.applyCovers(RestoreMerge.suppressLeaves(purged, _ -> true).covers()).covers());
   }
 }

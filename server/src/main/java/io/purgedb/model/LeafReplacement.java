@@ -38,6 +38,21 @@ public final class LeafReplacement {
     return Document.create(stored.key(), id, versioned, covers, version, stemVersion);
   }
 
+  /**
+   * As {@link #replaceLeaves} with all leaves and covers of {@code source}, but the merge removes
+   * their descendants too: a leaf with an unseen fork yields to no stemmed one.
+   */
+  public static Document revertLeaves(Document stored, Document source) {
+    List<Leaf> leaves = new ArrayList<>(source.leaves());
+    leaves.replaceAll(
+        leaf ->
+            stored.findLeaf(leaf.revision()) == null
+                    && stored.findDescendant(leaf.revision()) != null
+                ? leaf.withUnseenFork()
+                : leaf);
+    return replaceLeaves(stored, source, leaves, source.covers());
+  }
+
   /** The stem version of {@code source} stays behind, and a later purge needs that fact. */
   private static Leaf markStemmedHistory(Document source, Leaf leaf) {
     ForkState stemmed = new ForkState(false, AncestryBound.isStemmed(source, leaf), 0, 0);

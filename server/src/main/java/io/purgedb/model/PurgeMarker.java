@@ -48,7 +48,7 @@ public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
     SUBTREE_INTENT(2),
     /** A purge removed the last descendant of a named revision, whose cover's hash is marked. */
     EMPTY_SUBTREE(3),
-    /** A restore omitted the leaf. It is refused from a replicator, but not from another backup. */
+    /** A restore omitted the revision. It is refused from a replicator, but not from a backup. */
     OMISSION(4),
 
     /** A restore or a deletion of the database discarded the leaf; see {@link DiscardedHistory}. */

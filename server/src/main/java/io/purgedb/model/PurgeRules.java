@@ -59,7 +59,7 @@ public final class PurgeRules {
               .merge(UnresolvedPurges.computeIntentMarkers(purge.id(), subtrees))
               .merge(UnresolvedPurges.computeMarkers(remaining))
               .merge(computeEmptySubtreeMarkers(document, remaining))
-              .addTimelines(Timelines.collectEndedLives(document, remaining));
+              .addTimelines(Timelines.collectRemovals(document, remaining, purge.revisions()));
     }
     boolean isComplete =
         includesCovers(document, covers)

@@ -1,8 +1,10 @@
 package io.purgedb.model;
 
+import io.purgedb.model.ExactCover.Kind;
 import io.purgedb.model.PurgeMarker.HistoryGap;
 import io.purgedb.model.PurgeMarker.MarkerType;
 import io.purgedb.model.PurgeMarker.Origin;
+import io.purgedb.model.PurgeMarker.RevisionMarker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -82,7 +84,7 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
         candidates.add(leaf);
       } else if (!isCovered && liveLeaf != null) {
         candidates.add(liveLeaf.lineage().fork().isUnseen() ? leaf.withUnseenFork() : leaf);
-      } else if (!backup.isLocal()) {
+      } else if (!backup.isLocal() && !Timelines.wasKeptAndRemoved(backup, leaf, covers)) {
         // A local document has one branch, so its leaf is an ancestor.
         dropped.add(leaf);
       }
@@ -166,7 +168,8 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
 
   /**
    * Returns {@link #state} with the content of each dropped leaf as a new root. The roots have the
-   * rank order of those leaves, whose own revisions remain refused.
+   * rank order of those leaves, whose own revisions remain refused. A purge of such a root counts
+   * as one of the leaf's branch, so that a repeated restore cannot keep that again.
    */
   public Document keepDroppedLeaves() {
     int generation = AncestryBound.computeRootGeneration(state);
@@ -176,9 +179,30 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
     }
     Document result = state;
     for (Leaf leaf : droppedLeaves.reversed()) {
-      result = addRoot(result, id, generation++, leaf);
+      Document next = addRoot(result, id, generation++, leaf);
+      result = assignRootHash(result, next, Timelines.hashKeptBranch(id, findBranchRoot(leaf)));
     }
     return result;
+  }
+
+  /** Returns the oldest revision of the path of {@code leaf} that no other leaf has. */
+  private Revision findBranchRoot(Leaf leaf) {
+    List<Leaf> others = new ArrayList<>(state.leaves());
+    others.addAll(droppedLeaves);
+    others.removeIf(other -> other.revision().equals(leaf.revision()));
+    List<Revision> branch = Timelines.listOwnBranch(leaf, others);
+    return branch.isEmpty() ? leaf.revision() : branch.getLast();
+  }
+
+  /** Returns {@code next} with {@code rootHash} in the leaf that {@code previous} lacks. */
+  private static Document assignRootHash(Document previous, Document next, int rootHash) {
+    List<Leaf> leaves = new ArrayList<>(next.leaves());
+    leaves.replaceAll(
+        leaf ->
+            leaf.version() > previous.version()
+                ? leaf.withLineage(leaf.lineage().withRootHash(rootHash))
+                : leaf);
+    return next.withLeaves(leaves);
   }
 
   /** Returns {@code state} with the content and the exemptions of {@code leaf} as a new root. */
@@ -206,30 +230,34 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
   }
 
   /**
-   * Returns {@code state} without leaves, and with covers of their ancestors and of each leaf that
-   * {@code isPurged}. Any other leaf gets an {@link MarkerType#OMISSION} marker. Descendants stay
-   * uncovered, because a later backup may hold one that does not match. A new root starts above the
+   * Returns {@code state} without leaves, and with a cover of each leaf that {@code isPurged}. The
+   * other leaves and all ancestors get an {@link MarkerType#OMISSION} marker, and descendants stay
+   * uncovered, because another backup may hold one that does not match. A new root starts above the
    * leaves, so that it wins on a device.
    */
   public static Document suppressLeaves(Document state, Predicate<Leaf> isPurged) {
-    List<ExactCover> exactCovers = new ArrayList<>();
+    List<ExactCover> purged = new ArrayList<>();
+    List<ExactCover> omitted = new ArrayList<>();
     List<PurgeMarker> markers = new ArrayList<>();
-    AncestorCollector ancestors = new AncestorCollector(state.id(), state.covers(), exactCovers);
+    AncestorCollector omissions = new AncestorCollector(state.id(), state.covers(), omitted);
     int generation = 0;
     for (Leaf leaf : state.leaves()) {
       generation = Math.max(generation, leaf.revision().generation());
       markers.addAll(AncestryBound.computeGap(state, leaf).markers());
       if (isPurged.test(leaf)) {
-        ancestors.addPath(leaf, 0);
+        purged.add(ExactCover.create(state.id(), leaf.revision(), leaf.epoch(), Kind.ANCESTOR));
+        omissions.addPath(leaf, 1);
       } else {
-        ancestors.addPath(leaf, 1);
-        markers.add(MarkerType.OMISSION.createMarker(state.id(), leaf.revision(), leaf.epoch()));
+        omissions.addPath(leaf, 0);
       }
+    }
+    for (ExactCover cover : omitted) {
+      markers.add(new RevisionMarker(cover.keyedHash(), cover.epoch(), MarkerType.OMISSION));
     }
     Covers covers =
         new Covers(0, 0, generation, List.of(), List.of())
-            .merge(Covers.createExact(exactCovers))
+            .merge(Covers.createExact(purged))
             .merge(Covers.createMarkers(markers));
-    return state.applyCovers(covers).withLeaves(new ArrayList<>());
+    return state.withLeaves(new ArrayList<>()).applyCovers(covers);
   }
 }

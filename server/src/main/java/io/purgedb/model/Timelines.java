@@ -1,7 +1,9 @@
 package io.purgedb.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -100,14 +102,27 @@ public final class Timelines {
   }
 
   /**
-   * Returns the lives of {@code previous} that a purge ends while their epoch stays open, because
-   * leaves of other lives remain. A later watermark replaces the exact covers, which are the only
-   * other evidence of that purge. The root stands for a life of the own timeline.
+   * Returns what the purge of {@code named} removes from {@code previous} while the epoch stays
+   * open: the lives that it ends, and the revisions that it takes from the others. A later
+   * watermark replaces the exact covers, which are the only other evidence of that purge. The root
+   * stands for a life of the own timeline.
    */
-  static ForeignTimelines collectEndedLives(Document previous, Document remaining) {
+  static ForeignTimelines collectRemovals(
+      Document previous, Document remaining, List<Revision> named) {
     Set<ForeignTimelines.Entry> remainingLives =
         remaining.leaves().stream().map(ForeignTimelines::getLife).collect(Collectors.toSet());
     ForeignTimelines endedLives = ForeignTimelines.NONE;
+    List<Revision> revisions = new ArrayList<>();
+    for (Revision revision : named) {
+      Leaf descendant = remaining.findDescendant(revision);
+      if (descendant != null) {
+        revisions.add(revision);
+        if (isKeptRoot(previous.id(), descendant, revision)) {
+          endedLives =
+              endedLives.merge(ForeignTimelines.createRemovedRoot(descendant.lineage().rootHash()));
+        }
+      }
+    }
     for (Leaf leaf : previous.leaves()) {
       long timeline = leaf.lineage().timeline();
       if (timeline != LEGACY && !remainingLives.contains(ForeignTimelines.getLife(leaf))) {
@@ -117,9 +132,29 @@ public final class Timelines {
                     ? ForeignTimelines.createRemovedRoot(
                         hashRoot(previous.id(), leaf.getOldestRevision()))
                     : ForeignTimelines.createRemovedLife(leaf));
+      } else if (remaining.findLeaf(leaf.revision()) == null) {
+        revisions.addAll(listOwnBranch(leaf, remaining.leaves()));
       }
     }
-    return endedLives;
+    return endedLives.merge(
+        ForeignTimelines.createRemovedRevisions(
+            revisions.stream().mapToInt(revision -> hashRoot(previous.id(), revision))));
+  }
+
+  /** Returns whether {@code revision}, an ancestor of {@code leaf}, replaces another branch. */
+  private static boolean isKeptRoot(byte[] id, Leaf leaf, Revision revision) {
+    int rootHash = leaf.lineage().rootHash();
+    return rootHash != 0
+        && revision.equals(leaf.getOldestRevision())
+        && leaf.getPath(Integer.MAX_VALUE).stream()
+            .noneMatch(ancestor -> hashRoot(id, ancestor) == rootHash);
+  }
+
+  /** Returns the path of {@code leaf} up to its fork from {@code others}. Needs full history. */
+  static List<Revision> listOwnBranch(Leaf leaf, List<Leaf> others) {
+    return leaf.getPath(Integer.MAX_VALUE).stream()
+        .takeWhile(revision -> others.stream().noneMatch(other -> other.contains(revision)))
+        .toList();
   }
 
   /**
@@ -128,6 +163,13 @@ public final class Timelines {
    */
   static int hashRoot(byte[] id, Revision root) {
     return (int) ExactCover.computeKeyedHash(id, root).hashHigh() | Integer.MIN_VALUE;
+  }
+
+  /**
+   * As {@link #hashRoot}, for the oldest revision of a branch that a restore kept as a new root.
+   */
+  static int hashKeptBranch(byte[] id, Revision oldest) {
+    return (int) ExactCover.computeKeyedHash(id, oldest).hashLow() | Integer.MIN_VALUE;
   }
 
   /**
@@ -154,17 +196,37 @@ public final class Timelines {
     Covers known = holder.covers();
     long timeline = leaf.lineage().timeline();
     int addedCount = merged.getRootEpoch() - known.getRootEpoch();
-    if (addedCount == 0
-        || merged.timelines().hasRemovedLife(leaf)
-        || leaf.getPath(Integer.MAX_VALUE).stream()
-            .anyMatch(
-                revision -> merged.timelines().hasRemovedRoot(hashRoot(holder.id(), revision)))) {
+    if (addedCount == 0 || wasRemoved(holder, leaf, merged)) {
       return false;
     }
     boolean hasOnlyLegacyPurges = countAddedEpochs(known, merged, LEGACY) == addedCount;
     return (timeline == LEGACY || hasOnlyLegacyPurges)
         ? LegacyCovers.isConflict(holder, leaf, merged, hasOnlyLegacyPurges)
         : countAddedEpochs(known, merged, timeline) == 0;
+  }
+
+  /** Returns whether {@code merged} proves that a purge removed {@code leaf} of {@code holder}. */
+  private static boolean wasRemoved(Document holder, Leaf leaf, Covers merged) {
+    return merged.timelines().hasRemovedLife(leaf)
+        || merged.removesRevision(holder.id(), leaf.revision())
+        || merged.timelines().hasRemovedRevision(hashRoot(holder.id(), leaf.revision()))
+        || hasNewRemovedRoot(holder, leaf, merged, revision -> hashRoot(holder.id(), revision))
+        || wasKeptAndRemoved(holder, leaf, merged);
+  }
+
+  /** Returns whether a purge removed a root under which a restore kept the branch of the leaf. */
+  static boolean wasKeptAndRemoved(Document holder, Leaf leaf, Covers merged) {
+    return hasNewRemovedRoot(
+        holder, leaf, merged, revision -> hashKeptBranch(holder.id(), revision));
+  }
+
+  /** A removal that {@code holder} already records has spared {@code leaf}. */
+  private static boolean hasNewRemovedRoot(
+      Document holder, Leaf leaf, Covers merged, ToIntFunction<Revision> hashFunction) {
+    return leaf.getPath(Integer.MAX_VALUE).stream()
+        .mapToInt(hashFunction)
+        .filter(merged.timelines()::hasRemovedRoot)
+        .anyMatch(hash -> !holder.covers().timelines().hasRemovedRoot(hash));
   }
 
   private static int countAddedEpochs(Covers known, Covers merged, long timeline) {

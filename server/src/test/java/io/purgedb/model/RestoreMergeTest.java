@@ -84,6 +84,38 @@ final class RestoreMergeTest {
     assertThat(mergeBackup(backup).state().findLeaf(leaf)).isNotNull();
   }
 
+  @Test
+  void ancestorOfAnOmittedMatchIsRefusedFromAReplicatorButNotFromABackup() {
+    Revision root = appendRevisions(null, 1);
+    Document older = state;
+    appendRevisions(root, 1);
+
+    state = RestoreMerge.suppressLeaves(state, _ -> true);
+
+    assertThat(EditRules.evaluate(state, new Edit.Replicate(ID, List.of(root), CONTENT), 10))
+        .isInstanceOf(Verdict.Refused.class);
+    state = mergeBackup(older).state();
+    assertThat(state.findLeaf(root)).isNotNull();
+    applyEdit(new Edit.Replicate(ID, List.of(new Revision(2, 0, 0), root), CONTENT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedKeepOfAnAmbiguousLeafReturnsNoRevisionThatWasPurgedSince(boolean isEdited) {
+    Revision root = appendRevisions(null, 1);
+    Document backup = state;
+    Revision child = appendRevisions(root, 1);
+    appendRevisions(child, 200);
+    purgeRevision(child);
+    state = mergeBackup(backup).keepDroppedLeaves();
+    Revision kept = state.getWinner().revision();
+    appendRevisions(kept, isEdited ? 1 : 0);
+
+    purgeRevision(kept);
+
+    assertThat(mergeBackup(backup).keepDroppedLeaves().leaves()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void repeatedPurgeAfterAnOlderRestoreSparesTheLeafOfALaterBackup(int stateIndex) {

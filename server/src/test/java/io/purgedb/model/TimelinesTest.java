@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimelinesTest {
   private static final int SEED_COUNT = Integer.getInteger("purgedb.modelSeeds", 5000);
@@ -155,6 +156,86 @@ class TimelinesTest {
 
     assertThat(merge.outcome()).isEqualTo(Outcome.CLEAN);
     assertThat(merge.keepDroppedLeaves().leaves()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void keepOmitsABranchThatWasPurgedBesideASibling(int laterEditCount) {
+    Document backup = createSiblings();
+    Document source = Documents.updateWinner(backup, laterEditCount, 1000);
+    Document purged = applyEdits(source, Documents.createPurge(source.getWinner().revision()));
+
+    RestoreMerge merge = mergeClusters(purgeIdOnAnotherTimeline(purged), backup);
+
+    assertThat(merge.droppedLeaves()).map(Leaf::revision).isEqualTo(getLeafRevisions(purged));
+  }
+
+  @Test
+  void keepOmitsAPurgedRevisionButNotItsRetainedDescendant() {
+    Document backup = applyEdits(ABSENT, CREATE);
+    Document purged =
+        applyEdits(
+            Documents.updateWinner(backup, 1, 1000),
+            Documents.createPurge(backup.getWinner().revision()));
+    Document entry = purgeIdOnAnotherTimeline(purged);
+
+    assertThat(mergeClusters(entry, backup).droppedLeaves()).isEmpty();
+    assertThat(mergeClusters(entry, purged).droppedLeaves()).hasSize(1);
+  }
+
+  @Test
+  void keepOmitsARevisionThatAnotherTimelinePurgedWithoutHoldingIt() {
+    Document backup = createSiblings();
+    Document entry =
+        applyEdits(ABSENT, Documents.createPurge(backup.getWinner().revision()), CREATE, PURGE);
+
+    assertThat(mergeClusters(entry, backup).droppedLeaves())
+        .map(Leaf::revision)
+        .containsExactly(backup.leaves().getLast().revision());
+  }
+
+  @Test
+  void repeatedKeepReturnsNoDocumentThatWasPurgedSince() {
+    Document older = applyEdits(ABSENT, CREATE);
+    Document backup = Documents.updateWinner(older, 2, 1000);
+    Document kept = mergeClusters(applyEdits(ABSENT, PURGE), backup).keepDroppedLeaves();
+    Document edited = Documents.updateWinner(kept, 1, 1000);
+
+    for (Edit purge : List.of(PURGE, Documents.createPurge(edited.getWinner().revision()))) {
+      Document entry = Timelines.exportState(applyEdits(edited, purge), 4);
+
+      assertThat(List.of(backup, older))
+          .map(state -> Documents.restoreBackup(entry, Timelines.exportState(state, 2)))
+          .allSatisfy(merge -> assertThat(merge.keepDroppedLeaves().leaves()).isEmpty());
+    }
+  }
+
+  @Test
+  void repeatedKeepReturnsOnlyTheConflictThatWasNotPurgedSince() {
+    Document backup = createSiblings();
+    Document kept = mergeClusters(applyEdits(ABSENT, PURGE), backup).keepDroppedLeaves();
+    Document purged = applyEdits(kept, Documents.createPurge(kept.getWinner().revision()));
+
+    RestoreMerge merge =
+        Documents.restoreBackup(
+            Timelines.exportState(RestoreMerge.createRegistryEntry(purged), 4),
+            Timelines.exportState(backup, 2));
+
+    assertThat(merge.keepDroppedLeaves().leaves())
+        .map(Leaf::content)
+        .containsExactly(backup.leaves().getLast().content());
+  }
+
+  private static Document createSiblings() {
+    Document created = applyEdits(ABSENT, CREATE);
+    Revision root = created.getWinner().revision();
+    return applyEdits(created, createUpdate(root, 5), createReplicate(createRevision(2, -1), root));
+  }
+
+  /** Restores a backup that lacks the document over {@code state}, then creates and purges it. */
+  private static Document purgeIdOnAnotherTimeline(Document state) {
+    return applyEdits(
+        Timelines.exportState(RestoreMerge.createRegistryEntry(state), 2), CREATE, PURGE);
   }
 
   private static RestoreMerge mergeClusters(Document purged, Document source) {

@@ -56,16 +56,14 @@ record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, Databa
         .thenApply(_ -> true);
   }
 
-  /** The backup may have a branch that the held document lacks. */
+  /** The backup may have a branch or a descendant that the held document lacks. */
   private CompletableFuture<Document> createReplacement(Document held) {
     return context
         .writer()
         .readState(staging, held.key())
         .thenApply(
             stored ->
-                stored.leaves().isEmpty()
-                    ? held
-                    : LeafReplacement.replaceLeaves(stored, held, held.leaves(), held.covers()));
+                stored.leaves().isEmpty() ? held : LeafReplacement.revertLeaves(stored, held));
   }
 
   private CompletableFuture<Void> checkLeaves(Document held) {
@@ -79,7 +77,7 @@ record HeldDocumentTransfer(BackupContext context, DatabaseInfo replaced, Databa
                       .anyMatch(leaf -> stored.findLeaf(leaf.revision()) == null)) {
                 throw DatabaseException.createConflict(
                     LegalHold.createRefusal(
-                            "The backup supersedes or purges a revision that",
+                            "The backup or the registry file purges a revision that",
                             replaced.getHolds().findHoldNames(held))
                         .getReason());
               }

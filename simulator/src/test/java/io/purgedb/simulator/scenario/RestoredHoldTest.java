@@ -5,18 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.model.Revision;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RestoredHoldTest extends RestoreTestBase {
-  @Test
-  void restoreAddsNoBranchToAHeldDocument() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreAddsNoBranchOrDescendantToAHeldDocument(boolean isEdited) {
     startCluster(1);
     Revision root = saveDocument("a", null, "{}");
     RestoreFixture.Backup earlier = restores.takeBackup();
     saveDocument("a", saveDocument("a", root, "{\"edit\":1}"), "{\"edit\":2}");
     RestoreFixture.Backup later = restores.takeBackup();
     restores.restoreBackup(earlier);
-    Revision held = saveDocument("a", root, "{\"evidence\":1}");
+    Revision held = isEdited ? saveDocument("a", root, "{\"evidence\":1}") : root;
     LegalHoldService.HoldRequest request =
         new LegalHoldService.HoldRequest("case", "", "admin", false, List.of("a"), null, null);
     fixture.callAnyNode(
