@@ -35,12 +35,12 @@ async function saveOrder(endpoint, ids, members) {
   return readReceipt;
 }
 
-/** Returns a collection, and a function that starts its replication. */
-async function createRxDbDevice(context, clinic) {
-  const device = await createRxDatabase({ name: clinic.name, storage: getRxStorageMemory(), multiInstance: false });
+/** Returns a collection, and a function that starts its replication. With `migrateDocument`, its schema has the next version. */
+async function createRxDbDevice(context, clinic, { name = clinic.name, storage = getRxStorageMemory(), migrateDocument, conflictHandler } = {}) {
+  const device = await createRxDatabase({ name, storage, multiInstance: false });
   context.after(() => device.close());
-  const schema = { version: 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } } };
-  const { records } = await device.addCollections({ records: { schema } });
+  const schema = { version: migrateDocument ? 1 : 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } } };
+  const { records } = await device.addCollections({ records: { schema, conflictHandler, ...migrateDocument && { migrationStrategies: { 1: migrateDocument } } } });
   const sendRequest = (url, init) => fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } });
   const startReplication = (options) => replicateCouchDB({
     replicationIdentifier: 'clinic', collection: records, url: `${clinic.url}/`, live: true, pull: {}, push: {}, fetch: sendRequest, ...options,

@@ -8,7 +8,8 @@ const { createLeaf, createRevision } = require('./client');
 const { defineTest, saveOrder } = require('./device-fixtures');
 
 /* global PouchDB, followPouchDbPurges */
-async function runDevice({ databasePath, source }) {
+async function runDevice({ databasePath, source, argument }) {
+  require('pouchdb/dist/pouchdb.find.min.js');
   const url = `${location.origin}${databasePath}/_partition/c1`;
   const device = new PouchDB('clinic', { adapter: 'indexeddb' });
   const page = { url, device, deniedIds: new Set(), failingPath: undefined };
@@ -16,6 +17,7 @@ async function runDevice({ databasePath, source }) {
   const follower = followPouchDbPurges(device, { url, fetch: sendRequest, deviceName: 'tablet', onDenied: ({ id }) => page.deniedIds.add(id) });
   follower.cancel();
   return eval(source)(Object.assign(page, {
+    sendRequest,
     changeServer: () => fetch('/actions/changeServer'),
     editDocument: async (id, fields) => device.put({ ...await device.get(id), ...fields }),
     listNotes: async () => (await device.allDocs({ include_docs: true })).rows.flatMap(({ doc }) => doc.note ?? []),
@@ -26,16 +28,16 @@ async function runDevice({ databasePath, source }) {
       const [{ started_at: startedAt, confirmed_at: confirmedAt }] = (await (await fetch(`${url}/_devices`)).json()).devices;
       return startedAt === confirmedAt;
     },
-  }));
+  }), argument);
 }
 
 /** Stores `docs`, and passes `runTest` a function that runs a device in the browser. */
 function defineBrowserTest(name, docs, runTest) {
   defineTest(name, async ({ context, database, clinic }) => {
     await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs });
-    const runPage = (changeServer, pageFunction) => runInBrowser(context, database, runDevice, { databasePath: `/${database.name}`, source: String(pageFunction) }, undefined,
-      { moduleNames: ['./device-model/stored-text'], actions: { changeServer } });
-    await runTest({ runPage, clinic, purge: (revsById) => () => database.fetchJson('POST', '/_purge', revsById) });
+    const runPage = (changeServer, pageFunction, argument) => runInBrowser(context, database, runDevice, { databasePath: `/${database.name}`, source: String(pageFunction), argument }, undefined,
+      { moduleNames: ['./device-model/stored-text', 'pouchdb/dist/pouchdb.find.min.js'], actions: { changeServer } });
+    await runTest({ runPage, database, clinic, purge: (revsById) => () => database.fetchJson('POST', '/_purge', revsById) });
   }, { skip: !hasChromium && 'chromium is not installed' });
 }
 
@@ -191,4 +193,130 @@ defineBrowserTest("PouchDB fetches the server's leaf after an interrupted remova
   });
 
   assert.deepEqual(result, ['the device is offline', [], true, ['valid']]);
+});
+
+for (const failure of ['a refused', 'a failed']) {
+  defineBrowserTest(`PouchDB keeps a creation over a purged tombstone after ${failure} push`, [createLeaf('c1:1', 'ba', { _deleted: true })], async ({ runPage, database, purge }) => {
+    await database.fetchJson('PUT', '/_design/rules', { validate_doc_update: 'function (doc) { if (doc.note) throw { forbidden: "no" }; }' });
+
+    const result = await runPage(purge({ 'c1:1': '*' }), async (page, isOffline) => {
+      await page.device.replicate.from(page.url);
+      await page.device.put({ _id: 'c1:1', note: 'valid' });
+      page.failingPath = isOffline ? '_bulk_docs' : undefined;
+      await page.device.replicate.to(new PouchDB(page.url, { skip_setup: true, fetch: page.sendRequest })).catch(() => {});
+      await page.changeServer();
+      return [await page.runCheck(), await page.listNotes(), [...page.deniedIds]];
+    }, failure === 'a failed');
+
+    assert.deepEqual(result, [false, ['valid'], ['c1:1']]);
+  });
+}
+
+defineBrowserTest('PouchDB removes an uploaded creation whose id has an earlier purge', [createLeaf('c1:1', 'a')], async ({ runPage, clinic, purge }) => {
+  await purge({ 'c1:1': '*' })();
+  await clinic.fetchJson('DELETE', `/c1:1?rev=${(await clinic.fetchJson('PUT', '/c1:1', {})).rev}`);
+
+  const result = await runPage(purge({ 'c1:1': '*' }), async (page) => {
+    await page.device.replicate.from(page.url);
+    await page.device.put({ _id: 'c1:1', note: 'secret' });
+    await page.device.sync(page.url);
+    await page.changeServer();
+    return [await page.runCheck(), await page.listNotes(), [...page.deniedIds]];
+  });
+
+  assert.deepEqual(result, [true, [], []]);
+});
+
+defineBrowserTest('PouchDB keeps a creation under a purged id after a crash at its write', [createLeaf('c1:1', 'a')], async ({ runPage, purge }) => {
+  const result = await runPage(purge({ 'c1:1': '*' }), async (page) => {
+    await page.changeServer();
+    const crashedDevice = new PouchDB('clinic', { adapter: 'indexeddb' });
+    const writeDocs = crashedDevice._bulkDocs;
+    await new Promise((resolve) => {
+      crashedDevice._bulkDocs = (request, options) => writeDocs.call(crashedDevice, request, options, resolve);
+      followPouchDbPurges(crashedDevice, { url: page.url }).cancel();
+      crashedDevice.put({ _id: 'c1:1', note: 'valid' });
+    });
+    return [await page.runCheck(), await page.listNotes(), [...page.deniedIds]];
+  });
+
+  assert.deepEqual(result, [false, ['valid'], ['c1:1']]);
+});
+
+defineBrowserTest('PouchDB retains no erased revision in a former view or a partial index', [createLeaf('c1:1', 'a', { note: 'secret' }), createLeaf('c1:2', 'a', { note: 'valid' })], async ({ runPage, clinic }) => {
+  async function correctAndErase() {
+    await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:1', 'ba', { note: 'corrected' })] });
+    await saveOrder(clinic, undefined, { selector: { note: 'secret' } });
+  }
+
+  const { storedText, ...result } = await runPage(correctAndErase, async (page) => {
+    const defineView = (key) => ({ views: { all: { map: `function (doc) { emit(${key}); }` } } });
+    await page.device.replicate.from(page.url);
+    await page.device.put({ _id: '_design/notes', ...defineView('doc.note') });
+    await page.device.query('notes/all');
+    await page.device.createIndex({ index: { fields: ['note'], ddoc: 'partial', partial_filter_selector: { note: { $ne: 'draft' } } } });
+    const findNotes = async () => (await page.device.find({ selector: { note: { $gt: '' } }, use_index: 'partial' })).docs.map(({ note }) => note);
+    await findNotes();
+    await page.editDocument('_design/notes', defineView('[doc.note]'));
+    await page.changeServer();
+    await page.device.replicate.from(page.url);
+    const [isConfirmed, text] = [await page.runCheck(), await page.readStoredText()];
+    await page.editDocument('_design/notes', defineView('doc.note'));
+    return { isConfirmed, storedText: text, keys: (await page.device.query('notes/all')).rows.map(({ key }) => key), notes: await findNotes() };
+  });
+
+  assert.doesNotMatch(storedText, /secret/);
+  assert.deepEqual(result, { isConfirmed: true, keys: ['corrected', 'valid'], notes: ['corrected', 'valid'] });
+});
+
+defineBrowserTest("PouchDB's indexes have the remaining winner", [createLeaf('c1:1', 'a', { isUrgent: true, '1st_visit': { ward: null, isDone: false } }), createLeaf('c1:1', 'b')], async ({ runPage, purge }) => {
+  const counts = await runPage(purge({ 'c1:1': [createRevision(1, 'b')] }), async (page) => {
+    const selectors = [{ isUrgent: true }, { '1st_visit.isDone': false }, { '1st_visit.ward': null }];
+    for (const selector of selectors) await page.device.createIndex({ index: { fields: Object.keys(selector) } });
+    await page.device.replicate.from(page.url);
+    await page.changeServer();
+    await page.runCheck();
+    return Promise.all(selectors.map(async (selector) => (await page.device.find({ selector })).docs.length));
+  });
+
+  assert.deepEqual(counts, [1, 1, 1]);
+});
+
+defineBrowserTest("PouchDB pulls a conflict with its own attachment, and not the winner's", [createLeaf('c1:1', 'a')], async ({ runPage, clinic }) => {
+  const addLeaves = () => clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:1', 'ca', withScan('winner')), createLeaf('c1:1', 'ba', withScan('conflict'))] });
+
+  const scans = await runPage(addLeaves, async (page) => {
+    await page.device.replicate.from(page.url);
+    await page.changeServer();
+    await page.device.replicate.from(page.url);
+    return Promise.all(['c', 'b'].map(async (digit) => (await page.device.getAttachment('c1:1', 'scan', { rev: `2-${digit.repeat(32)}` })).text()));
+  });
+
+  assert.deepEqual(scans, ['winner', 'conflict']);
+});
+
+defineBrowserTest('PouchDB purges a hash in upper case, beside an id and a generation that the server rejects', [createLeaf('c1:1', 'a')], async ({ runPage, purge }) => {
+  const result = await runPage(purge({ 'c1:1': '*' }), async (page) => {
+    const docs = [{ _id: 'c1:1', _rev: `1-${'A'.repeat(32)}`, note: 'secret' }, { _id: 'c1:2', _rev: `${10 ** 10}-${'a'.repeat(32)}`, note: 'valid' }];
+    await page.device.bulkDocs(docs, { new_edits: false });
+    await page.device.put({ _id: `c1:${'x'.repeat(70000)}`, note: 'valid' });
+    await page.changeServer();
+    return [await page.runCheck(), await page.listNotes()];
+  });
+
+  assert.deepEqual(result, [true, ['valid', 'valid']]);
+});
+
+defineBrowserTest('PouchDB retains no purged id in the view that a check has rebuilt', VIEW_DOCS, async ({ runPage, purge }) => {
+  const storedText = await runPage(purge({ 'c1:secret': '*' }), async (page) => {
+    await page.device.replicate.from(page.url, { doc_ids: ['c1:secret'] });
+    await page.device.put({ _id: '_design/notes', views: { all: { map: 'function (doc) { emit(doc.note); }' } } });
+    await page.device.query('notes/all');
+    await page.editDocument('_design/notes', { views: { all: { map: 'function (doc) { emit([doc.note]); }' } } });
+    await page.changeServer();
+    await page.runCheck();
+    return page.readStoredText();
+  });
+
+  assert.doesNotMatch(storedText, /secret/);
 });

@@ -3,14 +3,17 @@
 // The purge helper of RxDB after refusals, faults and restores.
 
 const assert = require('node:assert/strict');
+const { addRxPlugin, defaultConflictHandler } = require('rxdb');
+const { RxDBMigrationSchemaPlugin } = require('rxdb/plugins/migration-schema');
+const { getRxStorageLocalstorage } = require('rxdb/plugins/storage-localstorage');
 const { followRxDbPurges } = require('../clients/node/rxdb');
 const { RxDbStore } = require('../clients/node/rxdb-store');
-const { createLeaf, createRevision } = require('./client');
+const { createDatabase, createLeaf, createRevision } = require('./client');
 const { createBackupActions, createRxDbDevice, defineTest, saveOrder, waitUntil } = require('./device-fixtures');
 
 /** Returns a device whose checks run only on request. */
-async function createDevice(context, clinic) {
-  const { records, sendRequest, startReplication } = await createRxDbDevice(context, clinic);
+async function createDevice(context, clinic, settings) {
+  const { records, sendRequest, startReplication } = await createRxDbDevice(context, clinic, settings);
   const device = {
     records,
     sendRequest,
@@ -354,4 +357,216 @@ defineTest('RxDB purges without a push, also what it pulled before it had the he
   assert.equal(await device.runCheck(), true);
 
   assert.deepEqual((await device.records.find().exec()).map(({ id }) => id), ['c1:kept']);
+});
+
+for (const methodName of ['patch', 'incrementalPatch']) {
+  defineTest(`RxDB refuses ${methodName} of a document that a check has removed`, async ({ context, database, clinic }) => {
+    const device = await createDevice(context, clinic);
+    await device.startSync();
+    const doc = await device.records.insert({ id: 'c1:1', note: 'secret' });
+    await device.replication.awaitInSync();
+    await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+    await device.runCheck();
+
+    await assert.rejects(doc[methodName]({ note: 'secret edit' }));
+
+    assert.deepEqual(await device.records.storageInstance.findDocumentsById(['c1:1'], true), []);
+    await device.records.upsert({ id: 'c1:1', note: 'new' });
+    await device.replication.awaitInSync();
+    assert.deepEqual(await listNotes(clinic), ['new']);
+  });
+}
+
+defineTest('RxDB keeps a creation over its unsent deletion of a purged document, and removes one that it uploaded', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:unsent', note: 'secret' }, { _id: 'c1:uploaded', note: 'secret' }] });
+  const device = await createDevice(context, clinic);
+  const createAgain = (id, note) => device.records.bulkRemove([id]).then(() => device.records.insert({ id, note }));
+  await device.syncOnce();
+  await createAgain('c1:uploaded', 'secret 2');
+  await device.syncOnce();
+  await device.setNote('c1:uploaded', 'secret edit');
+  await createAgain('c1:unsent', 'valid');
+  await database.fetchJson('POST', '/_purge', { 'c1:unsent': '*', 'c1:uploaded': '*' });
+
+  await device.startSync();
+
+  assert.equal(await device.runCheck(), false);
+  assert.deepEqual([await device.getNote('c1:unsent'), await device.getNote('c1:uploaded'), [...device.deniedIds]], ['valid', undefined, ['c1:unsent']]);
+});
+
+defineTest('RxDB uploads an edit that reverts an upload without a response', async ({ context, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:1', 'second');
+  await device.loseResponse();
+  await device.setNote('c1:1', 'first');
+
+  await device.syncOnce();
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['first'], 'first']);
+});
+
+const SCAN = { scan: { content_type: 'text/plain', data: btoa('scan') } };
+
+defineTest('an edit of RxDB retains the attachments on the server, and a creation does not', async ({ context, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: ['c1:edited', 'c1:created'].map((_id) => ({ _id, _attachments: SCAN })) });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.records.bulkRemove(['c1:created']);
+  await device.records.bulkUpsert([{ id: 'c1:edited', note: 'edit' }, { id: 'c1:created', note: 'creation' }]);
+
+  await device.syncOnce();
+
+  const { rows } = await clinic.fetchJson('GET', '/_all_docs?include_docs=true');
+  assert.deepEqual(rows.map(({ doc }) => [doc.note, '_attachments' in doc]), [['creation', false], ['edit', true]]);
+});
+
+defineTest('two RxDB devices resend their revisions after a restore, and the server retains what they omit', async ({ context, database, clinic }) => {
+  const ids = ['c1:altered', 'c1:plain', 'c1:scan'];
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: ids.map((_id) => ({ _id, note: '1', ..._id !== 'c1:plain' && { omitted: '1', _attachments: SCAN } })) });
+  const readDocuments = () => Promise.all(ids.map((id) => clinic.fetchJson('GET', `/${id}?conflicts=true`)));
+  const editDocuments = async (note) => clinic.fetchJson('POST', '/_bulk_docs', { docs: (await readDocuments()).map((doc) => ({ ...doc, note, ...doc._id === 'c1:altered' && { omitted: note } })) });
+  const options = { pull: { modifier: ({ omitted, ...doc }) => doc } };
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await createBackup();
+  const devices = [await createDevice(context, clinic), await createDevice(context, clinic, { name: `${database.name}-2` })];
+  await editDocuments('2');
+  for (const [index, device] of devices.entries()) await editDocuments(`${index + 3}`).then(() => device.syncOnce(options));
+  const [altered, ...expected] = await readDocuments();
+  await restoreBackup();
+
+  for (const device of [...devices, devices[0]]) {
+    await device.startSync(options);
+    await device.runCheck();
+    await device.replication.awaitInSync();
+    await device.replication.cancel();
+  }
+
+  assert.deepEqual(await readDocuments(), [{ ...altered, omitted: '1', _rev: `4-00000000${altered._rev.slice(10)}` }, ...expected]);
+  for (const device of devices) assert.deepEqual([await Promise.all(ids.map(device.getNote)), device.deniedIds.size], [['4', '4', '4'], 0]);
+});
+
+defineTest('RxDB resends a document that the same database instance has lost', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'valid' });
+  const emptyClinic = (await createDatabase(context, database.serverUrl, '?partitioned=true&q=1')).getPartition('c1');
+  const device = await createDevice(context, clinic);
+  await device.startSync();
+  await device.runCheck();
+  await device.replication.cancel();
+
+  // As after `accept-loss`, the documents are gone and `instance_start_time` stays.
+  await device.startSync({ pull: undefined, fetch: (url, init) => device.sendRequest(url.includes('_ensure_full_commit') ? url : url.replace(clinic.url, emptyClinic.url), init) });
+  await device.follower.checkPurges();
+  await device.replication.awaitInSync();
+
+  assert.deepEqual(await listNotes(emptyClinic), ['valid']);
+});
+
+defineTest("RxDB retains no erased body or id in localStorage, nor in another replication's state", async ({ context, database, clinic }) => {
+  const items = new Map();
+  const localStorage = { getItem: (key) => items.get(key) ?? null, setItem: (key, value) => items.set(key, value), removeItem: (key) => items.delete(key) };
+  await clinic.fetchJson('PUT', '/c1:secret', { note: 'secret' });
+  const device = await createDevice(context, clinic, { storage: getRxStorageLocalstorage({ localStorage }) });
+  const [uploadStart, uploadEnd] = [createDeferred(), createDeferred()];
+  const otherReplication = device.startReplication({
+    replicationIdentifier: 'other',
+    url: `${database.getPartition('c2').url}/`,
+    push: { modifier: (doc) => (doc.id.startsWith('c2:') ? doc : null) },
+    async fetch(url, init) {
+      if (url.includes('_bulk_docs')) await Promise.all([uploadStart.resolve(), uploadEnd.promise]);
+      return device.sendRequest(url, init);
+    },
+  });
+  followRxDbPurges(otherReplication).cancel();
+  await device.startSync({ push: { modifier: (doc) => (doc.id.startsWith('c1:') ? doc : null) } });
+  await otherReplication.awaitInSync();
+  await device.setNote('c2:1', 'valid');
+  await uploadStart.promise;
+  await saveOrder(clinic, ['c1:secret']);
+
+  assert.equal(await device.runCheck(), true);
+
+  uploadEnd.resolve();
+  await Promise.all([otherReplication.awaitInSync(), device.replication.awaitInSync()]);
+  assert.doesNotMatch(JSON.stringify([...items]), /secret/);
+});
+
+defineTest('RxDB purges a replaced and a superseded revision from the state of a former identifier', async ({ context, database, clinic }) => {
+  const docs = [createLeaf('c1:replaced', 'ca', { note: 'secret 1' }), createLeaf('c1:replaced', 'ba', { note: 'valid' }), createLeaf('c1:superseded', 'a', { note: 'secret 2' }), createLeaf('c1:kept', 'a', { note: 'earlier' })];
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs });
+  const device = await createDevice(context, clinic);
+  await device.startSync({ replicationIdentifier: 'former' });
+  const formerStates = device.replication.metaInstance;
+  await device.replication.pause();
+  await device.startSync();
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: ['c1:superseded', 'c1:kept'].map((id) => createLeaf(id, 'ba', { note: 'corrected' })) });
+  await waitUntil(async () => await device.getNote('c1:superseded') === 'corrected' && await device.getNote('c1:kept') === 'corrected');
+  await database.fetchJson('POST', '/_purge', { 'c1:replaced': [createRevision(2, 'c')] });
+  await saveOrder(clinic, undefined, { selector: { note: 'secret 2' } });
+
+  assert.equal(await device.runCheck(), true);
+
+  const states = await formerStates.findDocumentsById(['c1:replaced|0', 'c1:superseded|0', 'c1:kept|0'], true);
+  assert.deepEqual(states.map(({ docData }) => docData.note), ['earlier']);
+});
+
+defineTest('RxDB does not upload a purged document that it created under another URL of the database', async ({ context, database, clinic }) => {
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:1', 'secret');
+  await device.syncOnce({ replicationIdentifier: 'database', url: `${database.url}/` });
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  await device.syncOnce();
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [[], ['c1:1']]);
+});
+
+defineTest('RxDB does not upload a refused match after a schema migration and the release of its order', async ({ context, clinic }) => {
+  addRxPlugin(RxDBMigrationSchemaPlugin);
+  const readReceipt = await saveOrder(clinic, undefined, { selector: { note: 'secret' } });
+  const formerDevice = await createDevice(context, clinic);
+  await formerDevice.setNote('c1:1', 'secret');
+  await formerDevice.syncOnce();
+  await formerDevice.records.database.close();
+  await clinic.fetchJson('POST', `/_erasures/${(await readReceipt()).id}/release?confirm=true`, {});
+  const device = await createDevice(context, clinic, { migrateDocument: (doc) => ({ ...doc, isMigrated: true }) });
+
+  await device.syncOnce({ replicationIdentifier: 'migrated' });
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [[], 'secret']);
+});
+
+defineTest('RxDB does not upload the edit of a purged revision that has won a conflict', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:1', 'ba', { note: 'secret' })] });
+  const device = await createDevice(context, clinic, { conflictHandler: { ...defaultConflictHandler, resolve: ({ newDocumentState }) => newDocumentState } });
+  await device.syncOnce();
+  await device.setNote('c1:1', 'secret edit');
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:1', 'ca', { note: 'valid' })] });
+  device.startSync({ fetch: async (url, init) => (url.includes('_bulk_docs') ? new Response('{}', { status: 403 }) : device.sendRequest(url, init)) });
+  await waitUntil(() => device.deniedIds.size > 0);
+  await device.replication.cancel();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': [createRevision(2, 'b')] });
+
+  await device.startSync();
+
+  assert.deepEqual([await listNotes(clinic), await device.runCheck()], [['valid'], false]);
+});
+
+defineTest('a check stores the revision that RxDB skipped for an edit that is reverted', async ({ context, clinic }) => {
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:1', 'reverted');
+  await clinic.fetchJson('PUT', '/c1:1', { _rev: rev, note: 'later' });
+  device.startSync({ fetch: (url, init) => (url.includes('_purge_diff') ? Promise.reject(new TypeError('the device is offline')) : device.sendRequest(url, init)) });
+  await waitUntil(() => device.replication.internalReplicationState?.firstSyncDone.down.getValue());
+  await device.replication.cancel();
+  await device.setNote('c1:1', 'first');
+  await device.startSync();
+
+  await device.runCheck();
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['later'], 'later']);
 });

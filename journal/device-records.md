@@ -37,4 +37,20 @@ Afterwards 300 histories of each store passed. CI runs 8 of each. The model does
 
 ## What a test of the rewrite found
 
-An independent test, run by a model, found seven more bugs. C70, C71, D70, D72, M70 and R70 are fixed, and [D71](bugs/D71-rxdb-resend-replaces-newer-edit.md) is open.
+An independent test, run by a model, found seven more bugs. They are C70, C71, D70 to D72, M70 and R70.
+
+A second one found eleven. They had three causes:
+
+| Cause | Bugs | Now |
+|---|---|---|
+| A creation, and the outcome of an upload, were still inferred | D150 to D153, D155 | Recorded with the write, and from the server's answer |
+| A resend was an update with the local form | D71, D154, M150 | A replication of the lost revision |
+| Copies were cleaned only when the helper removed the document | R70, R150 to R152 | Tested at each check |
+
+The model had excused two of them: it allowed the removal of a creation over a tombstone, and of any write that was sent before a purge of its id. It also allowed at any time what only a restore justifies.
+Those exemptions are gone, except for an upload of RxDB without a response. A whole purge leaves no cover from which the server could tell whether it had stored that upload, and the helper assumes that it had.
+A second set of histories adds reverted and stale edits, repeated creations, failed uploads and changed views.
+
+In about 1 of 150 RxDB histories outside CI's seeds, the model reports an unsent deletion as lost that met a tombstone on the server. The helper does not upload the body of such a deletion.
+
+**Lead.** In 1 of 6 loads of two live devices on four shared documents, one device ended with an older revision than its own last upload. RxDB probably stored a delayed pull after that upload, and skipped the next one for a reverted edit.

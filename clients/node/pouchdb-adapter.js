@@ -1,6 +1,6 @@
 'use strict';
 
-// Works around the defects of PouchDB 9's `indexeddb` adapter that stop a push without an error.
+// Works around the defects of PouchDB 9's `indexeddb` adapter that stop a push without an error, and one of its replicator.
 
 const { awaitRequest, indexAttachments, listLeaves, runTransaction } = require('./pouchdb-store');
 
@@ -30,4 +30,23 @@ function indexWrittenAttachments(database, onError) {
   });
 }
 
-module.exports = { indexWrittenAttachments, tolerateRemovedRevisions };
+/**
+ * A pull gives a conflict the attachment bytes of the server's winner, which would survive the purge of that winner.
+ *
+ * @param {any} database @param {(ids: string[]) => Promise<void>} refetchLeaves
+ */
+function correctPulledAttachments(database, refetchLeaves) {
+  const writeDocs = database._bulkDocs;
+  database._bulkDocs = (request, options, callback) => {
+    const attachments = options.new_edits ? [] : request.docs.flatMap(({ _id: id, _attachments = {} }) => (
+      Object.values(_attachments).filter(({ data, digest }) => data instanceof Blob && digest).map((attachment) => ({ id, attachment, serverDigest: attachment.digest }))));
+    writeDocs.call(database, request, options, (error, results) => {
+      // The adapter has replaced each digest with that of the bytes.
+      const ids = new Set(error ? [] : attachments.filter(({ attachment, serverDigest }) => attachment.digest !== serverDigest).map(({ id }) => id));
+      if (ids.size === 0) return callback(error, results);
+      refetchLeaves([...ids]).catch(() => {}).then(() => callback(null, results));
+    });
+  };
+}
+
+module.exports = { correctPulledAttachments, indexWrittenAttachments, tolerateRemovedRevisions };

@@ -79,7 +79,17 @@ function removeLeaves(record, revs) {
   }
   const isDeleted = ({ node }) => Number(Boolean(node[1].deleted));
   const [winner] = listLeaves(record).sort((a, b) => isDeleted(a) - isDeleted(b) || b.generation - a.generation || (a.rev < b.rev ? 1 : -1));
-  if (winner && winner.rev !== record.rev) Object.assign(record, { rev: winner.rev, deleted: isDeleted(winner), data: record.revs[winner.rev].data });
+  if (winner && winner.rev !== record.rev) Object.assign(record, { rev: winner.rev, deleted: isDeleted(winner), data: toIndexedValue(record.revs[winner.rev].data) });
+}
+
+/** Returns the form of `value` that the adapter's indexes read. IndexedDB has no keys for null and booleans, and restricts member names. */
+function toIndexedValue(value) {
+  const literalIndex = [null, false, true].indexOf(value);
+  if (literalIndex >= 0) return Number.MIN_SAFE_INTEGER + literalIndex;
+  if (typeof value !== 'object') return value;
+  if (Array.isArray(value)) return value.map(toIndexedValue);
+  const escapeName = (name) => name.replace(/^\d|[^A-Za-z\d$]/g, (character) => `_c${character.charCodeAt(0)}_`);
+  return Object.fromEntries(Object.entries(value).filter(([name]) => name !== '_attachments').map(([name, member]) => [escapeName(name), toIndexedValue(member)]));
 }
 
 /** Retains only the bodies and attachments of the leaves, and returns whether that changed `record`. @param {StoredRecord} record */

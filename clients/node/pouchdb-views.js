@@ -17,25 +17,30 @@ const unlockedQueries = new WeakMap();
 /** A query may write the rows of a removed document, and skips the log entries that are added while it runs. @param {any} database */
 function lockViewQueries(database) {
   unlockedQueries.set(database, database.query);
-  database.query = (...queryArguments) => {
-    const callback = queryArguments.length > 1 && typeof queryArguments.at(-1) === 'function' ? queryArguments.pop() : undefined;
-    const result = runWithLock(`views/${database.name}`, 'shared', () => unlockedQueries.get(database).apply(database, queryArguments));
-    return callback ? result.then((response) => void callback(null, response), callback) : result;
-  };
+  // pouchdb-find stores an index with `partial_filter_selector` as a view.
+  for (const methodName of ['query', 'find', 'createIndex'].filter((name) => database[name])) {
+    const runQuery = database[methodName];
+    database[methodName] = (...queryArguments) => {
+      const callback = queryArguments.length > 1 && typeof queryArguments.at(-1) === 'function' ? queryArguments.pop() : undefined;
+      const result = runWithLock(`views/${database.name}`, 'shared', () => runQuery.apply(database, queryArguments));
+      return callback ? result.then((response) => void callback(null, response), callback) : result;
+    };
+  }
 }
 
 /** Updates the views, and leaves only the rows of current winners in them. @param {any} database @param {string[]} removedIds */
 function purgeViews(database, removedIds) {
   return runWithLock(`views/${database.name}`, 'exclusive', async () => {
-    const storageNames = Object.keys((await findDocument(database, '_local/_pouch_dependentDbs'))?.dependentDbs ?? {});
+    const listStorageNames = async () => Object.keys((await findDocument(database, '_local/_pouch_dependentDbs'))?.dependentDbs ?? {});
     // A view with another adapter has no records in IndexedDB.
-    const storages = database.__opts.view_adapter ? [] : storageNames.map((name) => openViewStorage(database, name));
+    const openStorages = (names) => (database.__opts.view_adapter ? [] : names.map((name) => openViewStorage(database, name)));
+    const storageNames = await listStorageNames();
     const log = await findDocument(database, '_local/purges') ?? { _id: '_local/purges', purges: [] };
     const storedIds = new Set(await runTransaction(database, 'readonly', (docs) => awaitRequest(docs.getAllKeys())));
     // Only the entries of PouchDB's own `purge` have a revision.
     const changedIds = new Set(storageNames.length > 0 ? [...removedIds, ...log.purges.filter(({ rev }) => rev).map(({ docId }) => docId)] : []);
     // An update would retain the former rows of a document whose winner has generation 1.
-    for (const storage of storages) await deleteRows(storage, (id) => changedIds.has(id) || !storedIds.has(id));
+    for (const storage of openStorages(storageNames)) await deleteRows(storage, (id) => changedIds.has(id) || !storedIds.has(id));
     const loggedIds = [...log.purges.map(({ docId }) => docId), ...changedIds];
     await writeLog(database, log, loggedIds);
 
@@ -43,10 +48,22 @@ function purgeViews(database, removedIds) {
       // The rows of the removed documents are gone, so a deleted or invalid view must not fail the check.
       await unlockedQueries.get(database).call(database, view, { limit: 0, reduce: false }).catch(() => {});
     }
-    for (const storage of storages) await removeTombstones(storage);
+    // The update of a changed definition has created a storage.
+    for (const storage of openStorages(await listStorageNames())) {
+      // No name reaches the storage of a former definition. If one does again, its update indexes these documents anew.
+      const outdatedIds = await listUnindexedIds(database, storage);
+      await deleteRows(storage, (id) => outdatedIds.has(id));
+      await removeTombstones(storage);
+    }
     // A view identifies the entries of the log by their index, so they stay without their ids.
     await writeLog(database, log, loggedIds.map((id) => (storedIds.has(id) ? id : ERASED_ID)));
   });
+}
+
+/** Returns the documents that have changed since the last update of the view `storage`. @param {any} database @param {any} storage */
+async function listUnindexedIds(database, storage) {
+  const range = IDBKeyRange.lowerBound((await findDocument(storage, '_local/lastSeq'))?.seq ?? 0, true);
+  return new Set(await runTransaction(database, 'readonly', (docs) => awaitRequest(docs.index('seq').getAllKeys(range))));
 }
 
 /** Updates `log`, which makes each view index the new elements of `ids` again. @param {any} database @param {any} log @param {string[]} ids */

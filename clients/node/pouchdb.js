@@ -2,7 +2,7 @@
 
 // Removes purged documents from a PouchDB database; see docs/reference/devices.md.
 
-const { indexWrittenAttachments, tolerateRemovedRevisions } = require('./pouchdb-adapter');
+const { correctPulledAttachments, indexWrittenAttachments, tolerateRemovedRevisions } = require('./pouchdb-adapter');
 const { ROOT_PREFIX, readRootMarkers, trackUnsentRoots, unmarkStoredRoots } = require('./pouchdb-roots');
 const { awaitRequest, compactRecord, listDamagedLeaves, listHistories, listMarkers, removeLeaves, replaceAttachments, runTransaction } = require('./pouchdb-store');
 const { lockViewQueries, purgeViews } = require('./pouchdb-views');
@@ -35,6 +35,7 @@ function followPouchDbPurges(database, options) {
   if (!optionsByDatabase.has(database)) {
     trackUnsentRoots(database, () => optionsByDatabase.get(database));
     indexWrittenAttachments(database, (error) => (optionsByDatabase.get(database).onError ?? console.warn)(error));
+    correctPulledAttachments(database, (ids) => refetchLeaves(database, optionsByDatabase.get(database), ids));
     tolerateRemovedRevisions(database);
     lockViewQueries(database);
   }
@@ -61,7 +62,7 @@ async function purgeBatch(database, options, ids, undecidedIds) {
   const records = await compactRecords(database, ids);
   const historiesById = new Map(records.map((record) => [record.id, listHistories(record)]));
   const rows = await fetchDiff(options, historiesById);
-  const unsentRoots = new Map((await readRootMarkers(database, [...rows.keys()])).map(({ documentId, rev }) => [documentId, rev]));
+  const unsentRoots = new Map((await readRootMarkers(database, [...rows.keys()])).map((marker) => [marker.documentId, marker]));
   const changedIds = [];
   for (const record of records) {
     const { id } = record;
@@ -84,17 +85,18 @@ function compactRecords(database, ids) {
   });
 }
 
-/** @param {History[]} histories @param {DiffRow | undefined} row @param {string | undefined} unsentRoot */
+/** @param {History[]} histories @param {DiffRow | undefined} row @param {import('./pouchdb-roots').RootMarker | undefined} unsentRoot */
 function classifyLeaves(histories, row, unsentRoot) {
   const purgedRevs = [];
   const denials = [];
   for (const history of histories) {
     const rev = formatRevision(history);
     const hasContent = !history.doc._deleted || Object.keys(history.doc).length > 1;
-    if (row?.purged.includes(rev)) {
-      if (hasContent && hasRoot(history, unsentRoot)) denials.push({ rev, reason: 'The device created the document under a purged id, and never uploaded it.' });
+    if (row?.purged.includes(rev.toLowerCase())) {
+      const isUnsent = unsentRoot?.isPending || hasRoot(history, unsentRoot?.rev);
+      if (hasContent && isUnsent) denials.push({ rev, reason: 'The device created the document under a purged id, and the server is not known to have stored it.' });
       else purgedRevs.push(rev);
-    } else if (row?.refused.includes(rev) && hasContent) {
+    } else if (row?.refused.includes(rev.toLowerCase()) && hasContent) {
       denials.push({ rev, reason: 'The server refuses the revision because of a purge or an erasure order, but cannot prove that it is purged.' });
     }
   }
@@ -123,9 +125,9 @@ async function purgeLeaves(database, options, id, revs, serverLeaves) {
     compactRecord(record);
     if (record.rev_tree.length === 0) docs.delete(id);
     else docs.put(record);
-    if (!listHistories(record).some((history) => hasRoot(history, root?.rev))) meta.delete(ROOT_PREFIX + id);
+    if (!listHistories(record).some((history) => root?.isPending || hasRoot(history, root?.rev))) meta.delete(ROOT_PREFIX + id);
     // The removed ancestors may be leaves on the server, which no pull would repeat.
-    // A pull also stores a conflict with the attachments of the winner, which may be the purged leaf.
+    // Without the helper, a pull stores a conflict with the attachments of the winner, which may be the purged leaf.
     const needsFetch = serverLeaves.some((rev) => !(rev in record.revs) || record.revs[rev].data._attachments);
     meta.put({ id: REMOVAL_PREFIX + id, documentId: id, needsFetch: needsFetch || removal?.needsFetch });
     return revs.every((rev) => leafRevs.includes(rev));
@@ -139,6 +141,12 @@ async function finishRemovals(database, options) {
   for (const { id, documentId, needsFetch } of markers) {
     if (!needsFetch || await fetchLeaves(database, options, documentId)) await runTransaction(database, 'readwrite', (_, meta) => void meta.delete(id));
   }
+}
+
+/** Marks `ids` first, so that the next check repeats a failed request. @param {any} database @param {Options} options @param {string[]} ids */
+async function refetchLeaves(database, options, ids) {
+  await runTransaction(database, 'readwrite', (_, meta) => ids.forEach((id) => meta.put({ id: REMOVAL_PREFIX + id, documentId: id, needsFetch: true })));
+  for (const id of ids) await fetchLeaves(database, options, id);
 }
 
 /** Stores the server's leaves of `id`. Returns false while a legal hold blocks their reads. @param {any} database @param {Options} options @param {string} id */

@@ -18,6 +18,8 @@
 
 const MAX_BATCH_SIZE = 1000;
 const MAX_BATCH_LENGTH = 2 << 20;
+const MAX_ID_LENGTH = 2048;
+const MAX_GENERATION = 999999999;
 const REQUEST_TIMEOUT_MS = 120000;
 
 /**
@@ -27,7 +29,7 @@ const REQUEST_TIMEOUT_MS = 120000;
  */
 async function fetchDiff(endpoint, historiesById) {
   const members = [...historiesById].filter(([id]) => isStorableId(id))
-    .map(([id, histories]) => [id, histories.filter(({ ids }) => ids.every((hash) => /^[0-9a-f]{32}$/i.test(hash)))]);
+    .map(([id, histories]) => [id, histories.filter(({ start, ids }) => start <= MAX_GENERATION && ids.every((hash) => /^[0-9a-f]{32}$/i.test(hash)))]);
   const candidates = await postMembers(endpoint, mapHistories(members, ({ start, ids }) => ({ start, ids: ids.slice(0, 1), doc: null })));
   const candidateMembers = members.filter(([id]) => candidates.has(id));
   return postMembers(endpoint, mapHistories(candidateMembers, (history, id) => (
@@ -82,9 +84,9 @@ async function isolateInvalidItems(items, sendItems, handleInvalidItem) {
   }
 }
 
-/** The server refuses any request with an unpaired surrogate. @param {string} id */
+/** The server refuses any request with an unpaired surrogate or a very long name. @param {string} id */
 function isStorableId(id) {
-  return !/\p{Surrogate}/u.test(id);
+  return id.length <= MAX_ID_LENGTH && !/\p{Surrogate}/u.test(id);
 }
 
 /** @param {History} history */

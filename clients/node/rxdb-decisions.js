@@ -3,7 +3,7 @@
 // Decides what the purges of the server mean for the documents of an RxDB collection. Checks and pushes share it.
 
 const { fetchDiff, formatRevision, parseRevision } = require('./purge-diff');
-const { DELETED_DIGEST, getBody, isSynced } = require('./rxdb-store');
+const { getBody, hasOutdatedState, isSynced, isUnsentCreation } = require('./rxdb-store');
 
 /**
  * @typedef {import('./purge-diff').DiffRow} DiffRow
@@ -30,7 +30,8 @@ const UNAFFECTED_ROW = { purged: [], refused: [], leaves: [], purge_state: '' };
 /** @param {RxDbStore} store @param {import('./purge-diff').Endpoint} endpoint @param {Entry[]} entries @returns {Promise<Decision[]>} */
 async function decideActions(store, endpoint, entries) {
   const questions = await Promise.all(entries.map((entry) => createQuestion(store, entry)));
-  const rows = await fetchDiff(endpoint, new Map(questions.map(({ serverId, base, local }) => [serverId, [base, local].filter(Boolean)])));
+  const rows = await fetchDiff(endpoint, new Map(questions.map(({ serverId, base, local, merged }) => [serverId, [base, local, ...merged].filter(Boolean)])));
+  await markOtherUploads(store, questions.filter(({ entry, serverId }) => entry.doc && !isSynced(entry) && rows.has(serverId)).map(({ entry }) => entry));
   return questions.map((question) => {
     // A server before release 0.6.0 reports no state, and has a row only after a purge.
     const row = { purge_state: 'unknown', purged_generation: 0, ...rows.get(question.serverId) ?? UNAFFECTED_ROW };
@@ -44,26 +45,42 @@ async function decideActions(store, endpoint, entries) {
   });
 }
 
-/** `base` is the history of the recorded revision, and `local` that of any other content. @param {RxDbStore} store @param {Entry} entry */
+/** Another URL may name the same database, so an upload to it may have been purged. @param {RxDbStore} store @param {Entry[]} entries */
+async function markOtherUploads(store, entries) {
+  const records = entries.length > 0 ? await store.loadOtherRecords(entries.map(({ id }) => id)) : [];
+  const uploadedIds = new Set(records.filter(({ record }) => record.base || record.uploads).map(({ id }) => id));
+  entries.filter(({ id }) => uploadedIds.has(id)).forEach(({ record }) => { record.origin = 'unknown'; });
+}
+
+/** Returns `state` after the push modifier, or unchanged if that omits it. @param {RxDbStore} store @param {any} state */
+async function toServerForm(store, state) {
+  const localState = { ...getBody(state), _deleted: state._deleted };
+  return await store.replication.push?.modifier?.(structuredClone(localState)) ?? localState;
+}
+
+/** @param {RxDbStore} store @param {any} serverForm */
+function toServerBody(store, serverForm) {
+  return Object.fromEntries(Object.entries(serverForm).filter(([name]) => name !== store.primaryPath));
+}
+
+/** `base` is the history of the recorded revision, `local` that of any other content, and `merged` has those of the former bases. @param {RxDbStore} store @param {Entry} entry */
 async function createQuestion(store, entry) {
   const { id, doc, digest, assumedState, record } = entry;
-  const toServerForm = async (state) => {
-    const localState = { ...getBody(state), _deleted: state._deleted };
-    return await store.replication.push?.modifier?.(structuredClone(localState)) ?? localState;
-  };
-  const isEdited = Boolean(doc) && digest !== record.base?.digest && (assumedState ? digest !== entry.assumedDigest : Boolean(store.replication.push));
+  const differsFromState = assumedState ? digest !== entry.assumedDigest || hasOutdatedState(entry) : Boolean(store.replication.push) || isUnsentCreation(entry);
+  const isEdited = Boolean(doc) && digest !== record.base?.digest && differsFromState;
   const hasBody = (state) => state && Object.keys(getBody(state)).length > 1;
-  const [localState, baseState] = await Promise.all([[doc, assumedState].find(hasBody) ?? doc, isEdited ? assumedState : doc ?? assumedState].map((state) => state && toServerForm(state)));
-  const toBody = (state) => state && Object.fromEntries(Object.entries(state).filter(([name]) => name !== store.primaryPath));
+  const [localState, baseState] = await Promise.all([[doc, assumedState].find(hasBody) ?? doc, isEdited ? assumedState : doc ?? assumedState].map((state) => state && toServerForm(store, state)));
+  const toBody = (state) => state && toServerBody(store, state);
   const base = record.base && { ...parseRevision(record.base.rev), doc: record.base.isEmpty ? { _deleted: true } : toBody(baseState) };
   const hasOtherContent = isEdited || !base || (record.base.isEmpty && hasBody(localState));
   const local = hasOtherContent && { ...isEdited && base ? { start: base.start + 1, ids: [UNKNOWN_HASH, ...base.ids] } : { start: 1, ids: [UNKNOWN_HASH] }, doc: toBody(localState) };
-  return { entry, serverId: record.serverId ?? localState?.[store.primaryPath] ?? id, isEdited, base, local };
+  const merged = (record.mergedRevs ?? []).filter((rev) => rev !== record.base?.rev).map(parseRevision);
+  return { entry, serverId: record.serverId ?? localState?.[store.primaryPath] ?? id, isEdited, base, local, merged };
 }
 
 /** @param {Awaited<ReturnType<typeof createQuestion>>} question @param {DiffRow} row @returns {Decision['action']} */
-function selectAction({ entry, isEdited, base, local }, row) {
-  const { doc, digest, assumedState, record } = entry;
+function selectAction({ entry, isEdited, base, local, merged }, row) {
+  const { doc, assumedState, record } = entry;
   const getStatus = (history) => ['purged', 'refused'].find((status) => history && row[status].includes(formatRevision(history)));
   const [baseStatus, localStatus] = [getStatus(base), getStatus(local)];
   const hasPurges = row.purge_state !== '';
@@ -71,7 +88,8 @@ function selectAction({ entry, isEdited, base, local }, row) {
   // A write without a response may have been stored, and then purged.
   const mayHavePurgedUpload = upload && upload.purgeState !== row.purge_state && !row.leaves.includes(record.base?.rev);
   // The release of an order must not upload what it refused.
-  const wasRefusedByOrder = isEdited && record.denial?.isStanding && record.denial.digest === digest;
+  const wasRefusedByOrder = isEdited && isRefusedByOrder(entry, record.denial);
+  const isCreation = isEdited && isUnsentCreation(entry);
 
   if (!doc && !assumedState) return hasPurges && row.leaves.length === 0 ? 'remove' : 'keep';
   if (base && !isEdited) {
@@ -80,24 +98,29 @@ function selectAction({ entry, isEdited, base, local }, row) {
     return baseStatus ? 'withhold' : 'keep';
   }
   if (base) {
-    const isCreation = record.base.digest === DELETED_DIGEST;
     if (!isCreation && (localStatus === 'purged' || (localStatus && baseStatus === 'purged'))) return 'remove';
     // The server admits the update of a leaf, also where it would refuse the replicated history.
     const isRefused = row.leaves.includes(record.base.rev) ? row.standing : localStatus || baseStatus === 'refused';
-    return isRefused || mayHavePurgedUpload || wasRefusedByOrder ? 'withhold' : 'keep';
+    const hasPurgedSource = merged.some((history) => getStatus(history) === 'purged');
+    return isRefused || hasPurgedSource || mayHavePurgedUpload || wasRefusedByOrder ? 'withhold' : 'keep';
   }
   if (isSynced(entry)) {
     if (!hasPurges && !localStatus) return wasRefusedByOrder ? 'withhold' : 'keep';
-    return (row.leaves.length === 0 ? localStatus === 'purged' : !isEdited) ? 'remove' : 'withhold';
+    return !isCreation && (row.leaves.length === 0 ? localStatus === 'purged' : !isEdited) ? 'remove' : 'withhold';
   }
-  if (upload && row.purged_generation > upload.purgedGeneration) return 'remove';
+  if (record.uploads?.some(({ creationId, purgedGeneration }) => creationId === doc._meta.purgedbCreation && row.purged_generation > purgedGeneration)) return 'remove';
   const mayBePurged = mayHavePurgedUpload || (record.origin === 'unknown' && localStatus === 'purged');
   return mayBePurged || row.standing || wasRefusedByOrder ? 'withhold' : 'keep';
 }
 
-/** Records that the content of `decision` is not uploaded. @param {import('./rxdb-store').SyncRecord} record @param {Decision} decision */
-function recordDenial(record, { entry: { doc, digest }, row }) {
-  record.denial = { digest, localRev: doc._rev, isStanding: row.standing || (record.denial?.digest === digest && record.denial?.isStanding) };
+/** A schema migration changes the digest of a document, and not its revision. @param {Entry} entry @param {import('./rxdb-store').SyncRecord['denial']} denial */
+function isRefusedByOrder({ doc, digest }, denial) {
+  return Boolean(denial?.isStanding) && (denial.digest === digest || denial.localRev === doc._rev);
 }
 
-module.exports = { WITHHELD_REASON, decideActions, recordDenial };
+/** Records that the content of `decision` is not uploaded. @param {import('./rxdb-store').SyncRecord} record @param {Decision} decision */
+function recordDenial(record, { entry, row }) {
+  record.denial = { digest: entry.digest, localRev: entry.doc._rev, isStanding: row.standing || isRefusedByOrder(entry, record.denial) };
+}
+
+module.exports = { UNKNOWN_HASH, WITHHELD_REASON, decideActions, recordDenial, toServerBody, toServerForm };

@@ -13,7 +13,7 @@ const { setBase } = require('./rxdb-store');
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
  * @typedef {import('./rxdb-store').SyncRecord} SyncRecord
  * @typedef {import('./rxdb-store').Version} Version
- * @typedef {{id: string, serverId: string, state: any, version: Version, serverDigest: string}} Download `id` and `state` have the local form.
+ * @typedef {{id: string, serverId: string, state: any, version: Version}} Download `id` and `state` have the local form.
  */
 
 /** Bounds the record of a document with an unsent edit, for which RxDB stores no download. */
@@ -21,6 +21,9 @@ const MAX_DOWNLOAD_COUNT = 8;
 
 /** The ancestors with which a document can tell an earlier revision from a conflict after a restore. */
 const MAX_ANCESTOR_COUNT = 100;
+
+/** Replaces the start of the hash of a lost revision that a device resends with other content. */
+const SUBSTITUTE_PREFIX = '00000000';
 
 /** RxDB ignores design documents, and still counts their rows towards a full page. */
 const IGNORED_DOC = { _id: '_design/ignored' };
@@ -51,10 +54,19 @@ async function parseDownload(store, { _revisions, ...serverDoc }) {
   const serverState = couchDBDocToRxDocData(store.primaryPath, serverDoc);
   const isEmpty = isEmptyTombstone(serverDoc);
   const modifier = isEmpty ? undefined : store.replication.pull?.modifier;
-  const serverDigest = await store.computeDigest(serverState);
+  const digests = await computeServerDigests(store, serverDoc);
   const state = modifier ? await modifier(structuredClone(serverState)) : serverState;
-  const version = { rev: serverDoc._rev, digest: modifier ? await store.computeDigest(state) : serverDigest, ancestors: listAncestors(_revisions?.ids.slice(1)), isEmpty };
-  return { id: state[store.primaryPath], serverId: serverDoc._id, state, version, serverDigest };
+  const version = { rev: serverDoc._rev, digest: modifier ? await store.computeDigest(state) : digests.serverDigest, ...digests, ancestors: listAncestors(_revisions?.ids.slice(1)), isEmpty };
+  return { id: state[store.primaryPath], serverId: serverDoc._id, state, version };
+}
+
+/** @param {RxDbStore} store @param {any} serverDoc @returns {Promise<Pick<Version, 'serverDigest' | 'attachmentDigest'>>} */
+async function computeServerDigests(store, { _revisions, ...serverDoc }) {
+  const attachments = Object.entries(serverDoc._attachments ?? {}).map(([name, { digest, content_type: contentType }]) => [name, [digest, contentType]]);
+  return {
+    serverDigest: await store.computeDigest(couchDBDocToRxDocData(store.primaryPath, serverDoc)),
+    attachmentDigest: attachments.length > 0 ? await store.computeDigest({ attachments: Object.fromEntries(attachments) }) : undefined,
+  };
 }
 
 /** @param {any} serverDoc */
@@ -67,19 +79,24 @@ function listAncestors(hashes = []) {
   return hashes.slice(0, MAX_ANCESTOR_COUNT);
 }
 
-/** Returns whether `rev` is an ancestor of `version`, or undefined if its ancestors end above `rev`. @param {Version} version @param {string} rev */
-function hasAncestor(version, rev) {
-  const { start, ids: [hash] } = parseRevision(rev);
-  const index = parseRevision(version.rev).start - start - 1;
-  return index < version.ancestors.length ? version.ancestors[index] === hash : undefined;
+/**
+ * Returns whether `rev` is `version` or one of its ancestors, or undefined if these end above `rev`. A substitute counts as its original.
+ *
+ * @param {Version} version @param {string} rev
+ */
+function descendsFrom(version, rev) {
+  const [{ start, ids: [hash] }, leaf] = [parseRevision(rev), parseRevision(version.rev)];
+  const hashes = [...leaf.ids, ...version.ancestors];
+  const index = leaf.start - start;
+  return index < hashes.length ? hashes[index]?.slice(SUBSTITUTE_PREFIX.length) === hash.slice(SUBSTITUTE_PREFIX.length) : undefined;
 }
 
 /** Adds `download` to `record`. It may be an upload of this device whose response was lost. @param {SyncRecord} record @param {Download} download */
-function addDownload(record, { serverId, version, serverDigest }) {
+function addDownload(record, { serverId, version }) {
   record.serverId = serverId;
   if (record.base?.rev === version.rev) return;
-  const upload = record.uploads?.findLast((candidate) => candidate.serverDigest === serverDigest);
-  if (upload) return setBase(record, { ...version, digest: upload.digest });
+  const upload = record.uploads?.findLast((candidate) => candidate.serverDigest === version.serverDigest);
+  if (upload) return setBase(record, { ...version, digest: upload.digest, formerDigest: upload.formerDigest, creationId: upload.creationId });
   record.downloads = [...record.downloads?.filter(({ rev }) => rev !== version.rev) ?? [], version].slice(-MAX_DOWNLOAD_COUNT);
 }
 
@@ -105,7 +122,7 @@ async function resendLostDocuments(store, endpoint, entries) {
   const winners = await Promise.all((await fetchWinners(endpoint, missing.map(({ record }) => record.serverId))).map((winner) => parseDownload(store, winner)));
   const versionsById = new Map(winners.map(({ serverId, version }) => [serverId, version]));
   // The server also lacks the revisions that it has stemmed from a history.
-  const absent = missing.filter(({ record }) => !versionsById.has(record.serverId) || hasAncestor(versionsById.get(record.serverId), record.base.rev) === false);
+  const absent = missing.filter(({ record }) => !versionsById.has(record.serverId) || descendsFrom(versionsById.get(record.serverId), record.base.rev) === false);
   const lost = (await decideActions(store, endpoint, absent)).filter(({ action }) => action !== 'remove').map(({ entry }) => entry);
   await store.removeStates(lost);
   await store.touchDocuments(lost);
@@ -130,7 +147,7 @@ async function receiveChanges(store, endpoint, rows, unstoredDocs) {
     const descendants = downloads.filter(({ version }, index) => version.rev !== entries[index].record.base?.rev && parseRevision(version.rev).start > 1);
     const revisions = await fetchRevisions(endpoint, descendants.map(({ serverId, version }) => ({ id: serverId, rev: version.rev })));
     descendants.forEach(({ version }, index) => { version.ancestors = listAncestors(revisions[index][0]?._revisions.ids.slice(1)); });
-    const diverged = entries.filter(({ record: { base } }, index) => base && base.rev !== downloads[index].version.rev && !hasAncestor(downloads[index].version, base.rev));
+    const diverged = entries.filter(({ record: { base } }, index) => base && !descendsFrom(downloads[index].version, base.rev));
     (await resendLostDocuments(store, endpoint, diverged)).forEach((id) => lostIds.add(id));
   }
   const recorded = await recordDownloads(store, downloads.filter(({ id }) => !lostIds.has(id)));
@@ -174,4 +191,4 @@ async function recordReceipts(store, receivedDocs) {
   });
 }
 
-module.exports = { addDownload, fetchWinners, hasAncestor, isEmptyTombstone, listAncestors, parseDownload, recordDownloads, resendLostDocuments, trackDownloads };
+module.exports = { SUBSTITUTE_PREFIX, addDownload, computeServerDigests, descendsFrom, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads, resendLostDocuments, trackDownloads };

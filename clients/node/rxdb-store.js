@@ -4,15 +4,28 @@
 // the revisions, and its replication state does not survive `replication.remove()`.
 
 const { addConnectedStorageToCollection, createRevision, deepEqual, getAllCollectionDocuments, getFromMapOrCreate, normalizeMangoQuery, now, prepareQuery } = require('rxdb');
+const { runWithLock } = require('./purge-checks');
 
 /**
- * @typedef {{rev: string, digest: string, ancestors: string[], isEmpty?: boolean}} Version A server revision, the digest of its local form, and the hashes of its ancestors.
+ * @typedef {object} Version A server revision.
+ * @property {string} rev
+ * @property {string} digest That of its local form.
+ * @property {string} serverDigest That of its body on the server.
+ * @property {string} [attachmentDigest] That of its attachments, if it has any.
+ * @property {string[]} ancestors Their hashes, newest first.
+ * @property {boolean} [isEmpty] Whether it is a tombstone without members.
+ * @property {string} [formerDigest] If this device uploaded it, the digest of the replication state before that.
+ * @property {number | null} [creationId] If this device uploaded it, the creation from which it derives.
+ *
+ * @typedef {Pick<Version, 'digest' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string, purgedGeneration: number}} Upload
  *
  * @typedef {object} SyncRecord
  * @property {string} [serverId]
  * @property {Version} [base] The revision from which the local document derives.
  * @property {Version[]} [downloads] Received revisions, which RxDB may not have stored.
- * @property {{digest: string, serverDigest: string, purgeState: string, purgedGeneration: number}[]} [uploads] Writes without a response.
+ * @property {Upload[]} [uploads] Writes without a response.
+ * @property {string[]} [mergedRevs] The former bases of an unsent edit, whose content the conflict handler may have retained.
+ * @property {number} [storedCreationId] The last creation of this device that the server has stored.
  * @property {'synced' | 'unknown'} [origin] Describes a document that is older than the records.
  * @property {{digest: string, localRev: string, isStanding?: boolean}} [denial] The last content that could not be uploaded.
  *
@@ -36,9 +49,15 @@ const CLEANUP_LIMIT_MS = 1e9;
 /** No document id on the server is a lone underscore. */
 const INITIALIZATION_ID = '_';
 const DELETED_DIGEST = 'deleted';
+const HELPER_CONTEXT = 'purgedb';
+const STATE_STORAGE_PREFIX = 'rx-replication-meta-';
+const RECORD_STORAGE_PREFIX = 'purgedb-records-';
 
 /** @type {WeakMap<object, Map<string, Promise<any>>>} */
 const recordStoragesByCollection = new WeakMap();
+
+/** The last action of `runBetweenErasures`. @type {WeakMap<object, Promise<unknown>>} */
+const lastActionsByCollection = new WeakMap();
 
 class RxDbStore {
   /** @param {any} replication */
@@ -47,13 +66,14 @@ class RxDbStore {
     this.collection = replication.collection;
     this.primaryPath = this.collection.schema.primaryPath;
     this.documentStorage = this.collection.storageInstance.originalStorageInstance;
+    this.pathname = new URL(replication.url, 'http://localhost').pathname;
     this.startTimeMs = now();
   }
 
   /** Returns the ids of all documents, replication states and records. @returns {Promise<string[]>} */
   async listIds() {
     const records = await listRows(await this.#getRecordStorage());
-    const states = (await this.#useMetaStorage(listRows)).filter(({ isCheckpoint }) => isCheckpoint === '0');
+    const states = [await this.#useMetaStorage(listRows), ...await this.#useOtherStorages(STATE_STORAGE_PREFIX, listRows)].flat().filter(({ isCheckpoint }) => isCheckpoint === '0');
     const ids = new Set([...records, ...states].map(({ itemId }) => itemId));
     (await listRows(this.documentStorage)).forEach((doc) => ids.add(doc[this.primaryPath]));
     ids.delete(INITIALIZATION_ID);
@@ -63,6 +83,25 @@ class RxDbStore {
   /** @param {string[]} ids @returns {Promise<Entry[]>} */
   async loadEntries(ids) {
     return this.#readEntries(await this.#getRecordStorage(), ids);
+  }
+
+  /** Returns those of `ids` whose document exists, also as a tombstone. @param {string[]} ids */
+  async selectStoredIds(ids) {
+    return new Set((await this.documentStorage.findDocumentsById(ids, true)).filter(({ _meta }) => _meta.lwt !== ERASED_WRITE_TIME_MS).map((doc) => doc[this.primaryPath]));
+  }
+
+  /** Returns the records of `ids` for the collection's other databases and partitions. @param {string[]} ids @returns {Promise<{id: string, record: SyncRecord}[]>} */
+  async loadOtherRecords(ids) {
+    const rows = await this.#useOtherStorages(RECORD_STORAGE_PREFIX, (storage) => storage.findDocumentsById(ids.map((id) => `${id}|1`), false));
+    return rows.flat().map(({ itemId, checkpointData }) => ({ id: itemId, record: checkpointData }));
+  }
+
+  /** No document or state of the collection is erased while `runAction` runs. @template T @param {() => Promise<T>} runAction @returns {Promise<T>} */
+  runBetweenErasures(runAction) {
+    const { database, name } = this.collection;
+    const result = (lastActionsByCollection.get(this.collection) ?? Promise.resolve()).then(() => runWithLock(`erasure/${database.name}/${name}`, 'exclusive', runAction));
+    lastActionsByCollection.set(this.collection, result.catch(() => {}));
+    return result;
   }
 
   /**
@@ -86,39 +125,52 @@ class RxDbStore {
    * @param {Entry[]} entries @param {Map<string, any>} statesById The server's documents in their local form.
    */
   async replaceDocuments(entries, statesById) {
-    const changedIds = await this.#writeRows(this.documentStorage, entries.flatMap(({ id, stored: { doc: previous } }) => {
+    const rows = entries.flatMap(({ id, stored: { doc: previous } }) => {
       const state = statesById.get(id);
       const isLive = state && !state._deleted;
-      const _meta = { ...previous?._meta, lwt: isLive ? now() : ERASED_WRITE_TIME_MS };
+      const _meta = { ...previous?._meta, purgedbCreation: null, lwt: isLive ? now() : ERASED_WRITE_TIME_MS };
       return isLive || previous ? { previous, document: { ...isLive ? state : previous, _deleted: !isLive, _attachments: {}, _meta } } : [];
-    }));
+    });
+    const changedIds = await this.runBetweenErasures(() => this.#writeRows(this.documentStorage, rows));
     const replaced = entries.filter(({ id }) => !changedIds.has(id));
     return [...changedIds, ...await this.#replaceStates(await this.#getRecordStorage(), replaced, statesById)];
   }
 
   /** Removes RxDB's copies of the server's documents, so it takes those of `entries` for unsent. @param {Entry[]} entries */
   async removeStates(entries) {
-    const rows = entries.flatMap(({ id, stored }) => createMetaDeletion(id, stored.meta));
-    if (rows.length > 0) await this.#useMetaStorage((storage) => this.#writeRows(storage, rows).then(() => cleanUpStorage(storage)));
+    await this.#writeStates(entries.flatMap(({ id, stored }) => createMetaDeletion(id, stored.meta)));
   }
 
   /** Gives the documents of `entries` a new local revision, which starts a push. A conflict means that they have one. @param {Entry[]} entries */
   async touchDocuments(entries) {
-    await this.#writeRows(this.documentStorage, entries.map(({ doc }) => ({ previous: doc, document: { ...doc, _meta: { ...doc._meta, lwt: now() } } })));
+    await this.#writeRows(this.documentStorage, entries.map(({ doc }) => ({ previous: doc, document: { ...doc, _meta: { ...doc._meta, lwt: now() } } })), 'purgedb-touch');
   }
 
-  /** Runs `runAction` unless it has succeeded for `instance`, which identifies the server's database. @param {string} instance @param {() => Promise<void>} runAction */
-  async runOncePerInstance(instance, runAction) {
-    const storage = await this.#getRecordStorage();
-    const [previous] = await storage.findDocumentsById([`${INITIALIZATION_ID}|1`], false);
-    if (previous.checkpointData.instance === instance) return;
-    await runAction();
-    await this.#writeRows(storage, [createMetaRow(INITIALIZATION_ID, '1', previous, { checkpointData: { instance } })]);
+  /**
+   * Removes `ids` from the states of the collection's other replications, such as one with a former identifier.
+   *
+   * @param {string[]} ids @param {(states: any[]) => Promise<any[]>} [selectStates] Returns the rows to remove.
+   */
+  async removeOtherStates(ids, selectStates = async (states) => states) {
+    await this.#useOtherStorages(STATE_STORAGE_PREFIX, async (storage) => {
+      for (let remainingIds = ids; remainingIds.length > 0;) {
+        const states = await selectStates(await storage.findDocumentsById(remainingIds.map((id) => `${id}|0`), false));
+        remainingIds = [...await this.#writeRows(storage, states.map((state) => createMetaDeletion(state.itemId, state)))];
+      }
+      await cleanUpStorage(storage);
+    });
   }
 
   /** Removes the rows that `replaceDocuments` has erased. */
   async removeErasedRows() {
-    await this.#cleanUpStorages(await this.#getRecordStorage());
+    const recordStorage = await this.#getRecordStorage();
+    await this.#cleanUpStorages(recordStorage);
+    await this.#useMetaStorage((storage) => this.#removeCheckpointId(storage));
+    await this.#useOtherStorages(STATE_STORAGE_PREFIX, (storage) => this.#removeCheckpointId(storage));
+    if (!this.collection.database.storage.name.includes('localstorage')) return;
+    // That storage retains the documents of its last write until an instance closes.
+    await (await this.#openStorage(this.collection.name, this.collection.schema.jsonSchema)).close();
+    await (await this.#openStorage(await this.#getRecordStorageName())).close();
   }
 
   /** Returns a hash of the content of `state`. All tombstones are equal, because RxDB fills them with local fields. @param {any} state */
@@ -148,11 +200,11 @@ class RxDbStore {
 
   async #replaceStates(recordStorage, entries, statesById) {
     const erasedIds = entries.map(({ id }) => id).filter((id) => !statesById.has(id));
-    if (erasedIds.length > 0) await this.#removeOtherStates(erasedIds);
-    const changedIds = await this.#useMetaStorage((storage) => this.#writeRows(storage, entries.flatMap(({ id, stored }) => {
+    if (erasedIds.length > 0) await this.removeOtherStates(erasedIds);
+    const changedIds = await this.#writeStates(entries.flatMap(({ id, stored }) => {
       const docData = statesById.get(id);
       return docData && !docData._deleted && this.replication.push ? createMetaRow(id, '0', stored.meta, { docData }) : createMetaDeletion(id, stored.meta);
-    })));
+    }));
     // A record must not outlive its document, whatever a push has added, or it would describe the next one with that id.
     for (let ids = erasedIds; ids.length > 0;) {
       const records = await recordStorage.findDocumentsById(ids.map((id) => `${id}|1`), false);
@@ -161,34 +213,31 @@ class RxDbStore {
     return [...changedIds];
   }
 
-  /** Removes `ids` from the states of the collection's other replications, such as one with a former identifier. @param {string[]} ids */
-  async #removeOtherStates(ids) {
-    const { collectionName: ownName } = await this.replication.metaInfoPromise;
-    const { name, schema, database } = this.collection;
-    const { data } = (await getAllCollectionDocuments(database.internalStore)).find((doc) => doc.data.name === name && doc.data.version === schema.version);
-    for (const { collectionName } of data.connectedStorages.filter((each) => each.collectionName.startsWith('rx-replication-meta-') && each.collectionName !== ownName)) {
-      const storage = await this.#openStorage(collectionName);
-      try {
-        const states = await storage.findDocumentsById(ids.map((id) => `${id}|0`), false);
-        await this.#writeRows(storage, states.map((state) => createMetaDeletion(state.itemId, state)));
-        await cleanUpStorage(storage);
-      } finally {
-        await storage.close();
-      }
-    }
+  /** RxDB must not see a deleted state, because its next state would be deleted too. Returns the ids that changed meanwhile. */
+  async #writeStates(rows) {
+    if (rows.length === 0) return new Set();
+    return this.runBetweenErasures(() => this.#useMetaStorage((storage) => this.#writeRows(storage, rows).finally(() => cleanUpStorage(storage))));
+  }
+
+  /** A replication without the helper writes the id of a document into its push checkpoint. */
+  async #removeCheckpointId(storage) {
+    const [previous] = await storage.findDocumentsById(['up|1'], false);
+    if (previous?.checkpointData.id) await this.#writeRows(storage, [createMetaRow('up', '1', previous, { checkpointData: { ...previous.checkpointData, id: '' } })]);
   }
 
   async #cleanUpStorages(recordStorage) {
     await this.#useMetaStorage(cleanUpStorage);
     await cleanUpStorage(recordStorage);
+    // A running edit must get 409 from the tombstone. Without that row, it would be stored.
+    await Promise.allSettled(this.collection.storageInstance.pendingWrites ?? []);
     await cleanUpStorage(this.documentStorage, () => Date.now() - CLEANUP_LIMIT_MS);
   }
 
   /** Returns the ids of the `rows` whose `previous` is outdated. @returns {Promise<Set<string>>} */
-  async #writeRows(storage, rows) {
+  async #writeRows(storage, rows, context = HELPER_CONTEXT) {
     if (rows.length === 0) return new Set();
     const writes = rows.map(({ previous, document }) => ({ previous, document: { ...document, _rev: createRevision(this.collection.database.token, previous) } }));
-    const { error: errors } = await storage.bulkWrite(writes, 'purgedb');
+    const { error: errors } = await storage.bulkWrite(writes, context);
     const failure = errors.find(({ status }) => status !== 409);
     if (failure) throw new Error(`RxDB failed to write to ${storage.collectionName} with status ${failure.status}.`, { cause: failure });
     const path = storage === this.documentStorage ? this.primaryPath : 'itemId';
@@ -197,7 +246,23 @@ class RxDbStore {
 
   /** Opens RxDB's replication state separately, because a replication closes its own instance when it ends. */
   async #useMetaStorage(useStorage) {
-    const storage = await this.#openStorage((await this.replication.metaInfoPromise).collectionName);
+    return this.#useStorage((await this.replication.metaInfoPromise).collectionName, useStorage);
+  }
+
+  /** Returns the result of `useStorage` for each storage of another replication whose name has `prefix`. */
+  async #useOtherStorages(prefix, useStorage) {
+    const ownNames = [(await this.replication.metaInfoPromise).collectionName, await this.#getRecordStorageName()];
+    const { name, schema, database } = this.collection;
+    const { data } = (await getAllCollectionDocuments(database.internalStore)).find((doc) => doc.data.name === name && doc.data.version === schema.version);
+    const results = [];
+    for (const { collectionName } of data.connectedStorages) {
+      if (collectionName.startsWith(prefix) && !ownNames.includes(collectionName)) results.push(await this.#useStorage(collectionName, useStorage));
+    }
+    return results;
+  }
+
+  async #useStorage(collectionName, useStorage) {
+    const storage = await this.#openStorage(collectionName);
     try {
       return await useStorage(storage);
     } finally {
@@ -205,25 +270,28 @@ class RxDbStore {
     }
   }
 
-  async #openStorage(collectionName) {
+  async #openStorage(collectionName, documentSchema) {
     const { storage, name: databaseName, token: databaseInstanceToken, multiInstance, password } = this.collection.database;
-    const { schema } = await this.replication.metaInfoPromise;
+    const schema = documentSchema ?? (await this.replication.metaInfoPromise).schema;
     return storage.createStorageInstance({ databaseName, collectionName, databaseInstanceToken, multiInstance, password, schema, options: {}, devMode: false });
   }
 
   /** All replications of a collection with one database or partition share the records, whatever their identifier or host. */
   #getRecordStorage() {
     const storages = getFromMapOrCreate(recordStoragesByCollection, this.collection, () => new Map());
-    const { pathname } = new URL(this.replication.url, 'http://localhost');
-    return getFromMapOrCreate(storages, pathname, () => this.#openRecordStorage(pathname).catch((error) => {
-      storages.delete(pathname);
+    return getFromMapOrCreate(storages, this.pathname, () => this.#openRecordStorage().catch((error) => {
+      storages.delete(this.pathname);
       throw error;
     }));
   }
 
+  async #getRecordStorageName() {
+    return RECORD_STORAGE_PREFIX + await this.collection.database.hashFunction(this.collection.name + this.pathname);
+  }
+
   /** The records have the form of checkpoints, so RxDB migrates and removes them with the collection. */
-  async #openRecordStorage(pathname) {
-    const name = `purgedb-records-${await this.collection.database.hashFunction(this.collection.name + pathname)}`;
+  async #openRecordStorage() {
+    const name = await this.#getRecordStorageName();
     const storage = await this.#openStorage(name);
     this.collection.onClose.push(() => storage.close());
     await addConnectedStorageToCollection(this.collection, name, (await this.replication.metaInfoPromise).schema);
@@ -247,12 +315,34 @@ function setBase(record, version) {
   const laterDownloads = record.downloads?.slice(record.downloads.indexOf(version) + 1 || Infinity);
   const uploads = record.base?.rev === version.rev ? record.uploads : undefined;
   Object.assign(record, { base: version, downloads: laterDownloads?.length > 0 ? laterDownloads : undefined, uploads, origin: undefined });
+  record.storedCreationId = version.creationId ?? record.storedCreationId;
 }
 
 /** Makes the latest download whose content RxDB holds the base. @param {Entry} entry */
-function acceptStoredDownload({ digest, assumedDigest, record }) {
+function acceptStoredDownload({ doc, digest, assumedDigest, record }) {
   const download = record.downloads?.findLast((version) => [digest, assumedDigest].includes(version.digest));
   if (download) setBase(record, download);
+  if (!doc || digest !== record.base?.digest) return;
+  record.mergedRevs = undefined;
+  // RxDB writes no pulled document that equals the local one.
+  if (!doc._deleted) record.storedCreationId = doc._meta.purgedbCreation ?? undefined;
+}
+
+/** Returns whether the document derives from a creation that the server is not known to have stored. @param {Entry} entry */
+function isUnsentCreation({ doc, record }) {
+  const creationId = doc?._meta.purgedbCreation;
+  // A document from before the helper has no such member.
+  return creationId === undefined ? record.base?.digest === DELETED_DIGEST && doc?._deleted === false : creationId !== null && creationId !== record.storedCreationId;
+}
+
+/** Returns whether the replication state of `entry` precedes the upload `version`, as after a lost response. @param {Entry} entry @param {Version | Upload | undefined} version */
+function precedesUpload({ assumedDigest }, version) {
+  return assumedDigest !== undefined && assumedDigest === version?.formerDigest && assumedDigest !== version.digest;
+}
+
+/** Returns whether an edit has reverted the document to a replication state that precedes an upload. RxDB would take it for synced. @param {Entry} entry */
+function hasOutdatedState(entry) {
+  return entry.digest === entry.assumedDigest && [entry.record.base, ...entry.record.uploads ?? []].some((version) => precedesUpload(entry, version));
 }
 
 /** Returns whether the server has held the document. RxDB sets `_meta.o` in a pulled one. @param {Entry} entry */
@@ -289,4 +379,4 @@ function copyJson(value) {
   return JSON.parse(JSON.stringify(value));
 }
 
-module.exports = { DELETED_DIGEST, RxDbStore, acceptStoredDownload, getBody, isSynced, setBase };
+module.exports = { HELPER_CONTEXT, RxDbStore, acceptStoredDownload, getBody, hasOutdatedState, isSynced, isUnsentCreation, precedesUpload, setBase };

@@ -7,13 +7,15 @@ const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/re
 const { reportDenial, retryChangedDocuments } = require('./purge-checks');
 const { isolateInvalidItems, postJson } = require('./purge-diff');
 const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
-const { addDownload, fetchWinners, hasAncestor, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
-const { acceptStoredDownload, setBase } = require('./rxdb-store');
+const { addDownload, computeServerDigests, descendsFrom, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
+const { createResend, hasLostBase } = require('./rxdb-resends');
+const { acceptStoredDownload, isUnsentCreation, setBase } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-decisions').Decision} Decision
  * @typedef {{newDocumentState: any, assumedMasterState?: any}} PushRow The states have passed the push modifier.
  * @typedef {Decision & {pushRow: PushRow, winner?: any}} Write
+ * @typedef {Write & {serverDoc: any, version: Omit<import('./rxdb-store').Version, 'rev' | 'ancestors'>}} EncodedWrite
  */
 
 /** The errors of a row of `_bulk_docs` that a repetition cannot cure. */
@@ -67,10 +69,14 @@ class RxDbUploader {
       const writes = await this.#prepareWrites(ids, rowsById);
       const conflicting = writes.filter((write) => this.#isConflict(write));
       await recordDownloads(this.store, await Promise.all(conflicting.map(({ winner }) => parseDownload(this.store, winner))));
+      await this.#updateRecords(conflicting.map((write) => [write]), (record, { entry: { record: { base } } }) => {
+        if (base) record.mergedRevs = [...new Set([...record.mergedRevs ?? [], base.rev])];
+      });
       conflicts.push(...conflicting.map((write) => this.#getServerState(write)));
-      const sendable = writes.filter((write) => !conflicting.includes(write));
+      const sendable = await Promise.all(writes.filter((write) => !conflicting.includes(write)).map((write) => this.#encodeWrite(write)));
       const denyInvalidWrite = async (write, error) => this.#denyWrites([[write, { reason: error.message }]]).then(() => []);
-      return sendable.length === 0 ? [] : isolateInvalidItems(sendable, (batch) => this.#sendWrites(batch), denyInvalidWrite);
+      const sendGroup = (group) => (group.length === 0 ? [] : isolateInvalidItems(group, (batch) => this.#sendWrites(batch), denyInvalidWrite));
+      return [...await sendGroup(sendable.filter(hasLostBase)), ...await sendGroup(sendable.filter((write) => !hasLostBase(write)))];
     });
     return conflicts;
   }
@@ -109,7 +115,7 @@ class RxDbUploader {
     const { entry, winner, pushRow: { assumedMasterState } } = write;
     const { base } = entry.record;
     // After a restore, the winner may precede the local revision.
-    if (!winner || (base && (winner._rev === base.rev || hasAncestor(base, winner._rev)))) return false;
+    if (!winner || (base && descendsFrom(base, winner._rev))) return false;
     return !assumedMasterState || !this.store.collection.conflictHandler.isEqual(this.#getServerState(write), assumedMasterState, 'couchdb-push-1');
   }
 
@@ -119,18 +125,32 @@ class RxDbUploader {
     return isEmptyTombstone(winner) ? { ...pushRow.newDocumentState, ...pushRow.assumedMasterState, ...state } : state;
   }
 
-  /** Returns the ids whose winner has changed. @param {Write[]} writes */
+  /** @param {Write} write @returns {Promise<EncodedWrite>} */
+  async #encodeWrite(write) {
+    const { entry, winner, pushRow: { newDocumentState } } = write;
+    // RxDB does not download attachments, so its edit must not delete them.
+    const inheritsAttachments = winner && !winner._deleted && !newDocumentState._deleted && !isUnsentCreation(entry);
+    const _attachments = { ...inheritsAttachments && winner._attachments, ...newDocumentState._attachments };
+    const update = couchSwapPrimaryToId(this.store.primaryPath, {
+      ...newDocumentState, _rev: winner?._deleted ? undefined : winner?._rev, ...Object.keys(_attachments).length > 0 && { _attachments },
+    });
+    const serverDoc = hasLostBase(write) ? await createResend(this.store, write, update) : update;
+    const origin = { formerDigest: entry.assumedDigest, creationId: entry.doc._meta.purgedbCreation };
+    return { ...write, serverDoc, version: { digest: entry.digest, ...await computeServerDigests(this.store, serverDoc), ...origin } };
+  }
+
+  /** Returns the ids whose winner has changed. @param {EncodedWrite[]} writes Either all or none have lost their base. */
   async #sendWrites(writes) {
-    const isStored = ({ entry, winner }) => winner && (winner._deleted ? entry.doc._deleted : winner._rev === entry.record.base?.rev && entry.digest === entry.record.base.digest);
+    const isBase = ({ entry: { digest, record: { base } }, winner }) => digest === base?.digest && descendsFrom(base, winner._rev);
+    const isStored = (write) => write.winner && !hasLostBase(write) && (write.winner._deleted ? write.entry.doc._deleted : isBase(write));
     const sent = writes.filter((write) => !isStored(write));
     const rows = sent.length > 0 ? await this.#postWrites(sent) : [];
     const results = [...sent.map((write, index) => [write, rows[index]]), ...writes.filter(isStored).map((write) => [write, { ok: true, rev: write.winner._rev }])];
 
     const stored = results.filter(([, row]) => row.ok);
-    await this.#updateRecords(stored, (record, { entry, serverId, winner }, { rev }) => {
-      const ancestors = listAncestors(winner?._revisions.ids.slice(rev === winner._rev ? 1 : 0));
-      setBase(record, { rev, digest: entry.digest, ancestors, isEmpty: rev === winner?._rev && winner._deleted });
-      Object.assign(record, { serverId, uploads: undefined, denial: undefined });
+    await this.#updateRecords(await Promise.all(stored.map(async ([write, { rev }]) => [write, await this.#describeVersion(write, rev)])), (record, { serverId }, version) => {
+      setBase(record, version);
+      Object.assign(record, { serverId, uploads: undefined, mergedRevs: undefined, denial: undefined });
     });
     stored.forEach(([{ entry }]) => this.#unsentIds.delete(entry.id));
     const conflicting = results.filter(([, row]) => row.error === 'conflict');
@@ -142,19 +162,27 @@ class RxDbUploader {
     return conflicting.map(([{ entry }]) => entry.id);
   }
 
-  /** Records `writes` before it sends them, because the response may be lost. @param {Write[]} writes */
+  /** @param {EncodedWrite} write @param {string} rev Its revision on the server. */
+  async #describeVersion({ serverDoc, version, winner }, rev) {
+    if (rev === winner?._rev) return { ...version, ...await computeServerDigests(this.store, winner), rev, ancestors: listAncestors(winner._revisions.ids.slice(1)), isEmpty: winner._deleted };
+    const isResend = '_revisions' in serverDoc;
+    return { ...version, rev, ancestors: listAncestors(isResend ? serverDoc._revisions.ids.slice(1) : winner?._revisions.ids), isEmpty: isResend && isEmptyTombstone(serverDoc) };
+  }
+
+  /** Records `writes` before it sends them, because the response may be lost. @param {EncodedWrite[]} writes */
   async #postWrites(writes) {
     const { store } = this;
-    const serverDigests = await Promise.all(writes.map(({ pushRow }) => store.computeDigest(pushRow.newDocumentState)));
-    await this.#updateRecords(writes.map((write, index) => [write, serverDigests[index]]), (record, { entry, serverId, row }, serverDigest) => {
+    await this.#updateRecords(writes.map((write) => [write]), (record, { entry, serverId, row, version }) => {
       // A record without `serverId` may have been erased since it was loaded.
       if (entry.record.base && record.serverId) setBase(record, entry.record.base);
-      const upload = { digest: entry.digest, serverDigest, purgeState: row.purge_state, purgedGeneration: row.purged_generation };
+      const upload = { ...version, purgeState: row.purge_state, purgedGeneration: row.purged_generation };
       Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
     });
-    const docs = writes.map(({ pushRow, winner }) => couchSwapPrimaryToId(store.primaryPath, { ...pushRow.newDocumentState, _rev: winner?._deleted ? undefined : winner?._rev }));
+    const docs = writes.map(({ serverDoc }) => serverDoc);
     try {
-      return await postJson(store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
+      if (!docs[0]._revisions) return await postJson(store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
+      const errors = await postJson(store.replication, '_bulk_docs', { docs, new_edits: false }, UPLOAD_INIT);
+      return docs.map(({ _id, _rev }) => errors.find(({ id, error }) => id === _id && error) ?? { ok: true, rev: _rev });
     } catch (error) {
       if (error.status < 500) await this.#forgetUploads(writes);
       // RxDB repeats the request until the user may write again.

@@ -4,16 +4,19 @@
 
 const { batchArray, promiseWait } = require('rxdb');
 const { reportDenial, retryChangedDocuments, scheduleChecks } = require('./purge-checks');
-const { MAX_BATCH_SIZE, postJson } = require('./purge-diff');
+const { MAX_BATCH_SIZE } = require('./purge-diff');
 const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
-const { fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
-const { RxDbStore, getBody, isSynced, setBase } = require('./rxdb-store');
+const { descendsFrom, fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
+const { guardStates, purgeOtherStates } = require('./rxdb-states');
+const { RxDbStore, getBody, isSynced, precedesUpload, setBase } = require('./rxdb-store');
 const { RxDbUploader } = require('./rxdb-uploads');
+const { guardWrites } = require('./rxdb-writes');
 
 /**
  * @typedef {import('./purge-checks').Options} Options
  * @typedef {import('./purge-checks').Follower} Follower
  * @typedef {import('./rxdb-decisions').Decision} Decision
+ * @typedef {import('./rxdb-store').Entry} Entry
  */
 
 const PULL_TIMEOUT_MS = 10000;
@@ -30,7 +33,11 @@ function followRxDbPurges(replication, overrides) {
   const onError = (error) => replication.collection.closed || (overrides?.onError ?? console.warn)(error);
   const options = { url: replication.url, fetch: replication.fetch, ...overrides, onError };
   const store = new RxDbStore(replication);
-  const start = observeStart(replication, (internalState) => replication.push && uploader.attachTo(internalState));
+  guardWrites(store);
+  const start = observeStart(replication, (internalState) => {
+    guardStates(store, internalState.input.metaInstance);
+    if (replication.push) uploader.attachTo(internalState);
+  });
   const { checkPurges, cancel, requestCheck, finishChecks } = scheduleChecks(options, async () => {
     const isPulled = await waitForPull(replication, start);
     return await purgeDocuments(store, options) && isPulled;
@@ -79,20 +86,41 @@ async function waitForPull(replication, start) {
 async function purgeDocuments(store, options) {
   const undecidedIds = new Set();
   try {
-    for (const batch of batchArray(await store.listIds(), MAX_BATCH_SIZE)) await retryChangedDocuments(batch, (ids) => purgeBatch(store, options, ids, undecidedIds));
+    for (const batch of batchArray(await store.listIds(), MAX_BATCH_SIZE)) {
+      await retryChangedDocuments(batch, (ids) => purgeBatch(store, options, ids, undecidedIds));
+      const entries = await store.loadEntries(batch);
+      await purgeOtherStates(store, options, entries);
+      if (!store.replication.push) continue;
+      await storeSkippedDownloads(store, options, entries);
+      // No pull reveals the documents that the server has lost altogether.
+      await resendLostDocuments(store, options, await selectSendable(store, entries));
+    }
   } finally {
     await store.removeErasedRows();
   }
-  if (store.replication.push) await resendAfterRestore(store, options);
   return undecidedIds.size === 0;
 }
 
-/** No pull reveals the documents that a restored database lacks altogether. @param {RxDbStore} store @param {Options} options */
-async function resendAfterRestore(store, options) {
-  const { instance_start_time: instance } = await postJson(options, '_ensure_full_commit', {});
-  await store.runOncePerInstance(instance, async () => {
-    for (const ids of batchArray(await store.listIds(), MAX_BATCH_SIZE)) await resendLostDocuments(store, options, await store.loadEntries(ids));
+/**
+ * RxDB skips the pull of a document with an unsent edit. If another edit reverts that one, no push fetches the revision either.
+ *
+ * @param {RxDbStore} store @param {Options} options @param {Entry[]} entries
+ */
+async function storeSkippedDownloads(store, options, entries) {
+  const skipped = entries.filter(({ digest, assumedDigest, record: { base, downloads, uploads } }) => downloads && !uploads && base && digest === base.digest && digest === (assumedDigest ?? digest));
+  const downloadsById = new Map((await downloadWinners(store, options, skipped.map(({ record }) => record.serverId))).map((download) => [download.id, download]));
+  const outdated = skipped.filter(({ id, digest, record }) => {
+    const version = downloadsById.get(id)?.version;
+    return version && version.digest !== digest && descendsFrom(version, record.base.rev);
   });
+  if (outdated.length > 0) await storeDownloads(store, outdated, outdated.map(({ id }) => downloadsById.get(id)));
+}
+
+/** Omits the `entries` that the server or the push modifier refuses, which each check would push again. @param {RxDbStore} store @param {Entry[]} entries */
+async function selectSendable({ replication: { push: { modifier } } }, entries) {
+  const candidates = entries.filter(({ doc, digest, record }) => doc && record.base && record.denial?.digest !== digest);
+  const states = await Promise.all(candidates.map(({ doc }) => modifier?.(structuredClone({ ...getBody(doc), _deleted: doc._deleted }))));
+  return candidates.filter((_, index) => states[index] !== null);
 }
 
 /** Adds to `undecidedIds`, and returns the ids that changed meanwhile. @param {RxDbStore} store @param {Options} options @param {string[]} ids @param {Set<string>} undecidedIds */
@@ -104,7 +132,9 @@ async function purgeBatch(store, options, ids, undecidedIds) {
 
   const withheld = new Map(decisions.filter(({ action }) => action === 'withhold').map((decision) => [decision.entry.id, decision]));
   withheld.forEach((_, id) => undecidedIds.add(id));
-  await store.removeStates(decisions.filter(({ hasPurgedState }) => hasPurgedState).map(({ entry }) => entry));
+  // No question has covered the content of a state that precedes the base.
+  const hasInvalidState = ({ entry, action, hasPurgedState }) => hasPurgedState || (action !== 'remove' && precedesUpload(entry, entry.record.base));
+  await store.removeStates(decisions.filter(hasInvalidState).map(({ entry }) => entry));
   await store.updateRecords([...withheld.keys()], ({ id, record }) => recordDenial(record, withheld.get(id)));
   decisions.filter(({ isDenied }) => isDenied).forEach(({ entry }) => reportDenial(options, { id: entry.id, reason: WITHHELD_REASON }));
   return removeDocuments(store, options, decisions.filter(({ action }) => action === 'remove'));
@@ -116,7 +146,12 @@ async function removeDocuments(store, options, decisions) {
   for (const { entry: { doc } } of decisions) if (doc && !doc._deleted) await options.beforePurge?.(getBody(doc));
   // The pull has skipped the remaining winner of a document with an unsent edit, and does not repeat it.
   const downloads = await downloadWinners(store, options, store.replication.pull ? decisions.map(({ serverId }) => serverId) : []);
-  const changedIds = await store.replaceDocuments(decisions.map(({ entry }) => entry), new Map(downloads.map(({ id, state }) => [id, state])));
+  return storeDownloads(store, decisions.map(({ entry }) => entry), downloads);
+}
+
+/** Erases those `entries` that have no download. Returns the ids that changed meanwhile. @param {RxDbStore} store @param {Entry[]} entries @param {import('./rxdb-downloads').Download[]} downloads */
+async function storeDownloads(store, entries, downloads) {
+  const changedIds = await store.replaceDocuments(entries, new Map(downloads.map(({ id, state }) => [id, state])));
   const versionsById = new Map(downloads.filter(({ id }) => !changedIds.includes(id)).map(({ id, version }) => [id, version]));
   await store.updateRecords([...versionsById.keys()], ({ id, record }) => {
     const download = record.downloads?.find(({ rev }) => rev === versionsById.get(id).rev);

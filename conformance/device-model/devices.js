@@ -27,6 +27,11 @@ async function createPouchDbDevice(name, helperOptions, { variant }) {
       await database.put({ ...parent, ...fields, ...scan, _id: id });
       await queryView();
     },
+    writeStaleDocument: (id, parent, fields) => database.put({ ...parent, ...fields }).then(() => true, (error) => ([409, 412].includes(error.status) ? false : Promise.reject(error))),
+    async changeView() {
+      const design = await database.get('_design/notes');
+      await database.put({ ...design, views: { last: { map: `function (doc) { emit(doc.notes.at(-1), '${design._rev}'); }` } } });
+    },
     async sync() {
       const server = new PouchDB(helperOptions.url, { skip_setup: true, fetch: helperOptions.fetch });
       const push = database.replicate.to(server, { checkpoint, filter: ({ _id }) => !_id.startsWith('_design/') });
@@ -81,6 +86,10 @@ async function createRxDbDevice(name, helperOptions, { variant, onConflict }) {
       const { error } = await records.storageInstance.bulkWrite([{ previous, document: { id, ...fields, _deleted: Boolean(_deleted), _attachments: {}, _meta: previous?._meta } }], 'test');
       if (error.length > 0) throw new Error(`the write of ${id} returned status ${error[0].status}`);
     },
+    async writeStaleDocument(id, previous, fields) {
+      return (await records.storageInstance.bulkWrite([{ previous, document: { ...previous, ...fields } }], 'test')).error.length === 0;
+    },
+    changeView: async () => {},
     async sync() {
       await replication.cancel();
       createReplication(true);

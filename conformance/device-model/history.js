@@ -12,9 +12,9 @@ class History {
   steps = [];
   violations = [];
 
-  /** For each id, the notes that the server has stored, and those that the device has sent. */
+  /** For each id, the notes that the server has stored, and those that the device has sent without a response. */
   storedNotes = new Map();
-  sentNotes = new Map();
+  unansweredNotes = new Map();
   notesByRev = new Map();
 
   /** The notes that must never return, and those of the revisions that the helper may remove. */
@@ -24,20 +24,24 @@ class History {
 
   /** The device's writes that no later write of the device, and no conflict, has superseded. */
   deviceWrites = new Map();
-  recreatedNotes = new Set();
+
+  /** For each id, a revision that the application has retained, as an open form does. */
+  openDocuments = new Map();
   conflicts = [];
   deniedIds = new Set();
 
   /** Whether a restore or a lost response may have deprived the server of a proof. */
   mayLackProof = false;
+  isRestored = false;
   losesResponse = false;
+  losesUpload = false;
   remainingRequestCount = Infinity;
 
-  constructor(databaseUrl, storeName, seed) {
-    Object.assign(this, { databaseUrl, storeName, seed, name: `${storeName}-${seed}-x`, randomState: Math.imul(seed, 2654435761) });
+  constructor(databaseUrl, storeName, seed, hasCompoundSteps) {
+    Object.assign(this, { databaseUrl, storeName, seed, hasCompoundSteps, name: `${storeName}-${seed}-x`, randomState: Math.imul(seed, 2654435761) });
     this.url = `${databaseUrl}/_partition/${this.name}`;
     this.ids = Array.from({ length: DOCUMENT_COUNT }, (_, index) => `${this.name}:${index}`);
-    for (const id of this.ids) [this.storedNotes, this.sentNotes].forEach((notesById) => notesById.set(id, new Set()));
+    for (const id of this.ids) [this.storedNotes, this.unansweredNotes].forEach((notesById) => notesById.set(id, new Set()));
   }
 
   /** RxDB limits the number of open collections, so the device restarts for each phase. */
@@ -63,6 +67,7 @@ class History {
     const actions = [
       ...Array(5).fill('editOnDevice'), ...Array(3).fill('editOnServer'), ...Array(3).fill('syncDevice'), ...Array(2).fill('checkDevice'), ...Array(2).fill('purgeLeaf'),
       'addConflict', 'addConflict', 'loseResponse', 'interruptCheck', 'resetCheckpoint', 'purgeId', 'orderErasure',
+      ...this.hasCompoundSteps ? ['createAgain', 'createAgain', 'editStaleDocument', 'editStaleDocument', 'revertLostEdit', 'loseUpload', 'changeView', 'purgeId', 'checkDevice'] : [],
     ];
     for (let stepIndex = 0; stepIndex < stepCount; stepIndex++) {
       const [action, id] = [this.pickElement(actions), this.pickElement(this.ids)];
@@ -103,12 +108,50 @@ class History {
     const parent = this.pickElement((await this.device.listLeaves(id)).filter(({ _deleted }) => !_deleted));
     const fields = { ...this.createFields(parent), isInvalid: this.nextInteger(8) === 0, ...this.nextInteger(6) === 0 && parent && { _deleted: true } };
     this.steps.push(`${this.steps.pop()}${fields.isInvalid ? ' invalid' : ''}${fields._deleted ? ' deleted' : ''}`);
+    await this.writeOnDevice(id, parent, fields);
+  }
+
+  async writeOnDevice(id, parent, fields) {
+    this.recordDeviceWrite(id, parent, fields);
+    await this.device.writeDocument(id, parent, fields, this.nextInteger(2) === 0);
+    const doc = (await this.device.listLeaves(id)).find(({ notes, _deleted }) => !_deleted && notes.at(-1) === fields.notes.at(-1));
+    if (doc) this.openDocuments.set(id, doc);
+  }
+
+  recordDeviceWrite(id, parent, fields) {
     // A creation replaces an unsent deletion.
     for (const [note, write] of this.deviceWrites) if (parent ? parent.notes.includes(note) : write.id === id) this.deviceWrites.delete(note);
-    const [tombstone] = parent ? [] : await this.device.listLeaves(id);
     this.deviceWrites.set(fields.notes.at(-1), { id, doc: fields });
-    await this.device.writeDocument(id, parent, fields, this.nextInteger(2) === 0);
-    if (tombstone) this.recreatedNotes.add(fields.notes[0]);
+  }
+
+  async createAgain(id) {
+    for (const leaf of (await this.device.listLeaves(id)).filter(({ _deleted }) => !_deleted)) await this.writeOnDevice(id, leaf, { notes: leaf.notes, patient: leaf.patient, _deleted: true });
+    await this.writeOnDevice(id, undefined, this.createFields());
+  }
+
+  async editStaleDocument(id) {
+    const parent = this.openDocuments.get(id);
+    const fields = parent && this.createFields(parent);
+    if (parent && await this.device.writeStaleDocument(id, parent, fields)) this.recordDeviceWrite(id, parent, fields);
+  }
+
+  /** The second edit repeats the content from before the first, so no note shows whether it was uploaded. */
+  async revertLostEdit(id) {
+    await this.syncDevice();
+    const [[parent, ...deviceConflicts], [serverLeaf, ...serverConflicts]] = [await this.device.listLeaves(id), await this.listServerLeaves(id)];
+    const isSynced = parent && !parent._deleted && !serverLeaf?._deleted && String(parent.notes) === String(serverLeaf?.notes);
+    if (!isSynced || deviceConflicts.length + serverConflicts.length > 0) return;
+    const fields = { ...this.createFields(parent), patient: parent.patient };
+    await this.device.writeDocument(id, parent, fields);
+    await this.loseResponse();
+    const { notes, patient, isInvalid } = parent;
+    await this.device.writeDocument(id, (await this.device.listLeaves(id))[0], { notes, patient, ...isInvalid !== undefined && { isInvalid } });
+    await this.syncDevice();
+    if ((await this.listServerLeaves(id)).some((leaf) => leaf.notes?.includes(fields.notes.at(-1)))) this.violations.push(`the reversal of ${fields.notes.at(-1)} is lost`);
+  }
+
+  changeView() {
+    return this.device.changeView();
   }
 
   async editOnServer(id) {
@@ -159,7 +202,8 @@ class History {
 
   recordWholePurge(id) {
     this.storedNotes.get(id).forEach((note) => this.purgedNotes.add(note));
-    [...this.storedNotes.get(id), ...this.sentNotes.get(id)].forEach((note) => this.removableNotes.add(note));
+    // RxDB takes a tree that was purged after its unanswered upload for its own.
+    [...this.storedNotes.get(id), ...this.storeName === 'rxdb' ? this.unansweredNotes.get(id) : []].forEach((note) => this.removableNotes.add(note));
   }
 
   async syncDevice() {
@@ -173,6 +217,12 @@ class History {
     await this.runWithFault(() => this.device.sync());
   }
 
+  /** The device goes offline before the server has received its upload. */
+  async loseUpload() {
+    this.losesUpload = true;
+    await this.runWithFault(() => this.device.sync());
+  }
+
   async interruptCheck() {
     this.remainingRequestCount = 1 + this.nextInteger(5);
     await this.runWithFault(() => this.device.checkPurges());
@@ -180,7 +230,7 @@ class History {
 
   async runWithFault(runAction) {
     await runAction().catch((error) => this.remainingRequestCount < 0 || Promise.reject(error));
-    Object.assign(this, { losesResponse: false, remainingRequestCount: Infinity });
+    Object.assign(this, { losesResponse: false, losesUpload: false, remainingRequestCount: Infinity });
   }
 
   resetCheckpoint() {
@@ -209,10 +259,8 @@ class History {
   isRemovable(id, { notes, patient }) {
     if (this.conflicts.some(([note, serverNote]) => notes.includes(note) && this.removableNotes.has(serverNote))) return true;
     // After a restore, a purge can name an ancestor of a revision that only the device holds.
-    if (notes.some((note) => this.purgedNotes.has(note))) return true;
+    if (this.isRestored && notes.some((note) => this.purgedNotes.has(note))) return true;
     const lastStoredIndex = notes.findLastIndex((note) => this.storedNotes.get(id).has(note));
-    // A creation extends a tombstone, whose purge includes it.
-    if (lastStoredIndex < 0 && this.recreatedNotes.has(notes[0])) return [...this.storedNotes.get(id), ...this.sentNotes.get(id)].some((note) => this.removableNotes.has(note));
     return notes.slice(Math.max(lastStoredIndex, 0)).some((note) => this.removableNotes.has(note)) || (lastStoredIndex >= 0 && this.erasedPatients.has(patient));
   }
 
@@ -241,13 +289,17 @@ class History {
 
   async sendDeviceRequest(url, init) {
     if (--this.remainingRequestCount < 0) throw new TypeError('the device is offline');
-    const response = await fetch(url, init);
-    if (!url.includes('_bulk_docs')) return response;
-    const rows = await response.clone().json();
+    if (!url.includes('_bulk_docs')) return fetch(url, init);
     const { docs, new_edits: isNewEdit = true } = JSON.parse(init.body);
+    if (this.losesResponse || this.losesUpload) docs.forEach(({ _id, notes }) => notes?.forEach((note) => this.unansweredNotes.get(_id).add(note)));
+    if (this.losesUpload) {
+      Object.assign(this, { remainingRequestCount: -1, mayLackProof: true });
+      throw new TypeError('the upload is lost');
+    }
+    const response = await fetch(url, init);
+    const rows = await response.clone().json();
     for (const [index, { _id, _rev, notes }] of docs.entries()) {
       const row = isNewEdit ? rows[index] : rows.find(({ id, rev }) => id === _id && rev === _rev) ?? { rev: _rev };
-      notes?.forEach((note) => this.sentNotes.get(_id).add(note));
       if (notes && !row.error) this.recordRevision(_id, row.rev, notes);
     }
     if (!this.losesResponse) return response;
@@ -263,9 +315,9 @@ class History {
 }
 
 /** Runs a history for each store and seed, with a backup and a restore of their database. Returns the violations. */
-async function runHistories({ databasePath, firstSeed, seedCount }) {
+async function runHistories({ databasePath, firstSeed, seedCount, hasCompoundSteps }) {
   const histories = Object.keys(deviceFactories).flatMap((storeName) => (
-    Array.from({ length: seedCount }, (_, index) => new History(location.origin + databasePath, storeName, firstSeed + index))));
+    Array.from({ length: seedCount }, (_, index) => new History(location.origin + databasePath, storeName, firstSeed + index, hasCompoundSteps))));
 
   /** A live RxDB replication takes two of the browser's six connections. */
   async function runPhase(runActions) {
@@ -281,7 +333,7 @@ async function runHistories({ databasePath, firstSeed, seedCount }) {
   await fetch('/actions/restoreBackup');
   await runPhase((history) => {
     history.steps.push('restore');
-    history.mayLackProof = true;
+    Object.assign(history, { isRestored: true, mayLackProof: true });
     return history.runSteps(10).then(() => history.finish());
   });
   return histories.filter(({ violations }) => violations.length > 0).map(({ name, violations, steps }) => `${name}: ${[...new Set(violations)].join('; ')}\n  ${steps.join(', ')}`);

@@ -2,8 +2,12 @@
 
 **Found by** an independent test of an earlier fix, run by a model.
 
-**Symptom.** The backup has revision 1, one device revision 3, and another revision 4. If the first device syncs first, RxDB's default conflict handler drops revision 4 on the second.
+**Symptom.** The backup has revision 1, one device revision 3, and another revision 4. If the first device synced first, RxDB's default conflict handler dropped revision 4 on the second.
 
-**Cause.** A resend is an ordinary update of the restored winner, so it gets a new revision id, which is no ancestor of revision 4.
+**Cause.** A resend was an ordinary update of the restored winner, so it got a new revision id, which is no ancestor of revision 4.
 
-**Open, without a test.** A fix must resend with `new_edits=false`, which needs the unmodified body and the whole history.
+**Fix.** The helper resends with `new_edits=false` and the recorded ancestors. It uses the original revision id only if the digests of the body and the attachments match those recorded. Otherwise it replaces the first eight digits of the hash with zeros. Other helpers count that substitute as the original, and an original that PouchDB resends wins against it.
+
+**Test.** `conformance/rxdb-purges.test.js`.
+
+**Cost.** None.

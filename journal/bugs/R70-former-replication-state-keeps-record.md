@@ -8,6 +8,7 @@
 
 **Fix.** An erasure covers all replication states of the collection.
 
-**Limit.** The replacement of a purged revision by the remaining winner covers only the current state.
+A second independent test found that a busy replication with a filtering modifier wrote the body again after that erasure. The helper now drops the state writes of erased documents, under a lock with the erasure.
+Each check also tests the differing contents of the other states against purges and orders, which covers replaced and superseded revisions.
 
 **Test.** `conformance/rxdb-purges.test.js`.

@@ -20,4 +20,21 @@ final class BlockedRevsDiffTest extends SingleNodeTestBase {
         .as("a replicator that has the revision must not send it again")
         .isEmpty();
   }
+
+  @Test
+  void purgeDiffListsOnlyTheNamedLeavesOfABlockedDocument() throws Exception {
+    putDocument("/a:blocked", "{'code':1}");
+    sendJson("POST", "/_purge", "{'a:blocked':'*'}", 201);
+    String revision = putDocument("/a:blocked", "{'code':2}");
+    sendJson("PUT", "/_legal_holds/case", "{'ids':['a:blocked'],'block_reads':true}", 201);
+    String history = "{'start':%s,'ids':['%s']}".formatted((Object[]) revision.split("-"));
+
+    assertThat(sendJson("POST", "/_purge_diff", "{'a:blocked':[]}", 200).findValue("leaves"))
+        .as("a device would remove a document without leaves")
+        .hasToString("[\"1-" + "f".repeat(32) + "\"]");
+    assertThat(
+            sendJson("POST", "/_purge_diff", "{'a:blocked':[" + history + "]}", 200)
+                .findValue("leaves"))
+        .hasToString("[\"" + revision + "\"]");
+  }
 }

@@ -26,6 +26,7 @@ import io.purgedb.model.ExternalLeafStatus;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
+import io.purgedb.rule.HoldSet;
 import io.purgedb.shard.RuleMatchEvaluator.Match;
 import io.purgedb.shard.RuleMatchEvaluator.Outcome;
 import io.purgedb.shard.RuleMatchEvaluator.Probe;
@@ -50,6 +51,9 @@ final class PurgeDiffHandler implements Handler {
 
   private static final Content EMPTY_CONTENT =
       new Content(false, Content.TOMBSTONE.body(), Content.TOMBSTONE.attachments());
+
+  /** Stands for the leaves that a hold conceals. Devices remove a document without leaves. */
+  private static final Revision BLOCKED_LEAF = Revision.parse(1, "f".repeat(32));
 
   /** A document of the device. {@code probes} has those {@code leaves} that have {@code doc}. */
   private record Item(
@@ -99,7 +103,7 @@ final class PurgeDiffHandler implements Handler {
             database,
             candidates.stream().map(Item::id).toList(),
             true,
-            new DiffFormat(candidates, matches, database.revsLimit())));
+            new DiffFormat(candidates, matches, database.revsLimit(), database.getHolds())));
   }
 
   /** Omits the ids outside the partition of the path, like any id without a purge. */
@@ -163,7 +167,7 @@ final class PurgeDiffHandler implements Handler {
   }
 
   private record DiffFormat(
-      List<Item> items, Map<DocumentKey, List<Match>> matchesByKey, int revsLimit)
+      List<Item> items, Map<DocumentKey, List<Match>> matchesByKey, int revsLimit, HoldSet holds)
       implements ReadBatch.Format {
     @Override
     public void writeHeader(JsonWriter writer) {
@@ -190,9 +194,7 @@ final class PurgeDiffHandler implements Handler {
       writer
           .writeName("refused")
           .writeRevisions(revisions.getOrDefault(ExternalLeafStatus.REFUSED, List.of()));
-      writer
-          .writeName("leaves")
-          .writeRevisions(document.leaves().stream().map(Leaf::revision).toList());
+      writer.writeName("leaves").writeRevisions(listVisibleLeaves(document, item));
       if (ExternalLeafStatus.isLost(document)) {
         writer.writeName("lost").writeBoolean(true);
       }
@@ -204,6 +206,20 @@ final class PurgeDiffHandler implements Handler {
             .writeNumber(ExternalLeafStatus.getPurgedGeneration(document));
       }
       writer.endObject();
+    }
+
+    /** Under {@code block_reads}, the caller learns no revision that it has not named. */
+    private List<Revision> listVisibleLeaves(Document document, Item item) {
+      List<Revision> leaves = document.leaves().stream().map(Leaf::revision).toList();
+      if (holds.findBlockingHoldNames(document).isEmpty()) {
+        return leaves;
+      }
+      Set<Revision> named =
+          item.leaves.stream().flatMap(leaf -> leaf.path().stream()).collect(Collectors.toSet());
+      return leaves.stream()
+          .map(revision -> named.contains(revision) ? revision : BLOCKED_LEAF)
+          .distinct()
+          .toList();
     }
 
     private ExternalLeafStatus classifyLeaf(

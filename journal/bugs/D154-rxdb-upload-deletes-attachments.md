@@ -1,0 +1,13 @@
+# D154: an upload of RxDB deletes attachments on the server
+
+**Found by** an independent test, run by a model.
+
+**Symptom.** After a restore, the resend of an unedited document removed its attachments, and the members that a pull modifier drops. An edit by the user removed the attachments too, as without the helper.
+
+**Cause.** The upload replaced the winner with the local form.
+
+**Fix.** An edit carries the stubs of the winner. A resend also takes from the winner what the local form omits; see [D71](D71-rxdb-resend-replaces-newer-edit.md).
+
+**Test.** `conformance/rxdb-purges.test.js`.
+
+**Cost.** RxDB removes an attachment only with its document.
