@@ -26,5 +26,5 @@ The new primary serves meanwhile. Its copies refuse a result that would change a
 
 ## Limits
 
-- A former primary cannot be promoted again. If its successor is lost before the rejoin, only a backup returns the database to service.
+- If the new primary is lost between the end of the handover and that of the first copy, only a backup returns the database to service.
 - A forced promotion waits up to 5 s for a primary that does not answer, and up to 20 s for one that answers but cannot send.

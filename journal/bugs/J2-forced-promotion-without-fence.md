@@ -11,3 +11,14 @@
 **Test.** `StandbyLinkTest.forcedPromotionFirstStopsAPrimaryThatAnswersAndTakesItsChanges`, and the tests of unsent holds and settings in `HandoverTest`
 
 **Cost.** A forced promotion waits up to 5 s for a primary that does not answer, and up to 20 s for its changes.
+
+## A lost successor
+
+A former primary whose successor was lost could only be erased. `promote --force` now returns it to the phase `primary` of its own term, which is the state of a primary that has not learned of the promotion.
+A successor that returns thus stops it again, and receives a further handover. A new term was rejected: it would reverse the direction of a handover that has partly run.
+The test is `HandoverTest.formerPrimaryServesAgainWhileItsSuccessorIsUnreachable`.
+
+## What has no fix
+
+A standby cannot know a purge that was never sent, and an unreachable primary cannot know that it was replaced. Either needs each write to wait for the other region, so that the loss of that region or of the link would stop the primary.
+`HandoverTest.forcedPromotionWithoutThePrimaryServesNoPurgedDocument` is expected to fail.

@@ -72,8 +72,12 @@ final class RepositoryBackup {
         backups.subList(Math.max(0, backups.size() - (options.keptCount - 1)), backups.size());
   }
 
-  /** Returns the committed manifest. {@code sourceId} is that of {@link Manifest#sourceId}. */
-  Manifest writeBackup(RepositoryRoutes.Listing source, String sourceId)
+  /**
+   * Returns the committed manifest. {@code sourceId} is that of {@link Manifest#sourceId}, and
+   * {@code previousPurgedThrough} remains if a version is unresolved.
+   */
+  Manifest writeBackup(
+      RepositoryRoutes.Listing source, String sourceId, Instant previousPurgedThrough)
       throws IOException, InterruptedException {
     int version = repository.beginVersion();
     mapShards(previous.shards().size(), this::readPackNames).forEach(usedPackNames::addAll);
@@ -90,7 +94,7 @@ final class RepositoryBackup {
     Set<String> nextPackNames = new HashSet<>();
     Manifest next;
     try {
-      next = writeObjects(version, source, sourceId, isFull, nextPackNames);
+      next = writeObjects(version, source, sourceId, previousPurgedThrough, isFull, nextPackNames);
     } catch (IOException failure) {
       if (damagedShards.isEmpty()) {
         deleteUnusedObjects();
@@ -134,6 +138,7 @@ final class RepositoryBackup {
       int version,
       RepositoryRoutes.Listing source,
       String sourceId,
+      Instant previousPurgedThrough,
       boolean isFull,
       Set<String> packNames)
       throws IOException, InterruptedException {
@@ -186,9 +191,7 @@ final class RepositoryBackup {
     }
     boolean isUnresolved = options.report.hasUnresolvedVersions();
     Instant purgedThrough =
-        isUnresolved && !previous.backups().isEmpty()
-            ? RepositoryRegistration.getPurgedThrough(previous)
-            : header.time();
+        isUnresolved && !previous.backups().isEmpty() ? previousPurgedThrough : header.time();
     return new Manifest(
         version,
         repository.getKeyDirectoryCount(),

@@ -1,6 +1,7 @@
 package io.purgedb.cli;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.http.erasure.RepositoryRoutes;
 import io.purgedb.model.ShardSplit;
@@ -12,6 +13,7 @@ import io.purgedb.repository.PurgeReport;
 import io.purgedb.repository.Repository;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -98,19 +100,21 @@ final class RepositoryBackupCommand implements Callable<Integer> {
               + scanner.getHeader().databaseId()
               + (source.lossMarker() == null ? "" : "/" + source.lossMarker());
       Manifest previous = repository.getManifest();
+      Instant purgedThrough;
       if (previous.backups().isEmpty()) {
-        registration.saveEntry(scanner.getHeader().time());
+        purgedThrough = scanner.getHeader().time();
       } else {
         checkDatabase(previous, scanner.getHeader());
         checkCluster(previous, source, sourceId, registration);
-        registration.saveEntry(RepositoryRegistration.getPurgedThrough(previous));
+        purgedThrough = registration.computePurgedThrough(previous, source);
       }
+      registration.saveEntry(purgedThrough);
       Manifest next =
           new RepositoryBackup(
                   repository,
                   scanner,
                   new RepositoryBackup.Options(keptCount, isFull, dropsUnresolved, report))
-              .writeBackup(source, sourceId);
+              .writeBackup(source, sourceId, purgedThrough);
       printResult(previous, next, report);
       scanner.reportCompletion(false);
       registration.saveEntry(RepositoryRegistration.getPurgedThrough(next));
@@ -156,10 +160,12 @@ final class RepositoryBackupCommand implements Callable<Integer> {
   /** A former primary has the link too, and may still serve without the later purges. */
   private static boolean isPromotedStandby(
       Manifest.Status status, RepositoryRoutes.Listing source) {
+    long term = Objects.requireNonNullElse(status.linkTerm(), 0L);
+    LinkRules.FormerLink former = source.formerLink();
     return status.linkId() != null
-        && status.linkId().equals(source.linkId())
-        && Objects.requireNonNullElse(source.linkTerm(), 0L)
-            >= Objects.requireNonNullElse(status.linkTerm(), 0L);
+        && ((status.linkId().equals(source.linkId())
+                && Objects.requireNonNullElse(source.linkTerm(), 0L) >= term)
+            || (former != null && status.linkId().equals(former.id()) && former.term() >= term));
   }
 
   private void printResult(Manifest previous, Manifest next, PurgeReport report) {

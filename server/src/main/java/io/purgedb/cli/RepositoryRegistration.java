@@ -6,6 +6,8 @@ import io.purgedb.http.erasure.RepositoryRoutes;
 import io.purgedb.repository.Manifest;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.Objects;
 
 /** The entry by which the receipts of {@code database} list the repository {@code id}. */
 record RepositoryRegistration(ApiClient client, String database, String location, String id) {
@@ -15,6 +17,29 @@ record RepositoryRegistration(ApiClient client, String database, String location
     return status == null
         ? RepositoryCommand.decodeHeader(manifest.backups().getLast()).time()
         : Instant.ofEpochSecond(status.purgedThrough());
+  }
+
+  /**
+   * Returns the time before which {@code manifest} has the purges of the database of {@code
+   * listing}. A backup from another cluster or term may lack some, as that of a former primary
+   * does.
+   */
+  Instant computePurgedThrough(Manifest manifest, RepositoryRoutes.Listing listing) {
+    Instant time = getPurgedThrough(manifest);
+    Manifest.Status status = manifest.status();
+    if (status == null
+        || (status.clusterId().equals(listing.clusterId())
+            && Objects.equals(status.linkTerm(), listing.linkTerm()))) {
+      return time;
+    }
+    RepositoryProperties.Repository own = new RepositoryProperties.Repository(location, id, "");
+    Instant listedTime =
+        listing.repositories().stream()
+            .filter(own::isSameRepository)
+            .map(entry -> Instant.parse(entry.purgedThrough()))
+            .min(Comparator.naturalOrder())
+            .orElse(Instant.EPOCH);
+    return listedTime.isBefore(time) ? listedTime : time;
   }
 
   RepositoryRoutes.Listing readListing() throws IOException, InterruptedException {

@@ -92,8 +92,11 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
         NodeVersion.checkVersion(client);
         if (Arrays.equals(
             new DatabaseScanner(client, name).getHeader().hashKey(), header.hashKey())) {
-          new RepositoryRegistration(client, name, location, repository.getId())
-              .saveEntry(purgedThrough);
+          RepositoryRegistration registration =
+              new RepositoryRegistration(client, name, location, repository.getId());
+          registration.saveEntry(
+              registration.computePurgedThrough(
+                  repository.getManifest(), registration.readListing()));
         }
       } catch (ApiException error) {
         // The restore explains why it cannot replace a database that does not exist.

@@ -28,6 +28,7 @@ public enum DatabaseProperty {
   CONSUMER(MetadataCommand.SetConsumer.PROPERTY_PREFIX),
   /** The metadata version of the last {@link MetadataCommand.SetIndexes}. */
   INDEXES_VERSION("_indexes_version"),
+  FORMER_LINK(LinkRules.FORMER_LINK_PROPERTY),
   PROMOTION_VERSION(LinkRules.PROMOTION_VERSION_PROPERTY),
   /** With a setting's name: the metadata version of its last write; see {@link Preconditions}. */
   SETTING_VERSION("_version/"),

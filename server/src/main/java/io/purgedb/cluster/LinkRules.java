@@ -24,7 +24,22 @@ public final class LinkRules {
   /** The property that holds the metadata version of a database's last promotion. */
   static final String PROMOTION_VERSION_PROPERTY = "_promotion_version";
 
+  /** The property that holds the term and the id of a {@link FormerLink}. */
+  static final String FORMER_LINK_PROPERTY = "_former_link";
+
+  /** The last link that a serving database has left at feature level 6 or above. */
+  public record FormerLink(String id, long term) {}
+
   private LinkRules() {}
+
+  public static @Nullable FormerLink findFormerLink(DatabaseInfo database) {
+    String value = database.properties().get(FORMER_LINK_PROPERTY);
+    if (value == null) {
+      return null;
+    }
+    String[] parts = value.split(" ", 2);
+    return new FormerLink(parts[1], Long.parseLong(parts[0]));
+  }
 
   /** Returns whether a standby follows its primary's property {@code name}. */
   public static boolean isMirrored(String name) {
@@ -103,6 +118,11 @@ public final class LinkRules {
     Map<String, String> properties = new TreeMap<>(database.properties());
     if (command.state().isServing() && !current.isServing()) {
       properties.put(PROMOTION_VERSION_PROPERTY, Long.toString(state.version() + 1));
+    }
+    if (current instanceof Linked link
+        && !(command.state() instanceof Linked next && next.linkId().equals(link.linkId()))
+        && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      properties.put(FORMER_LINK_PROPERTY, link.term() + " " + link.linkId());
     }
     // A consumer cannot read a standby, and would miss the purges of the other cluster.
     if (command.state().isServing() != current.isServing()

@@ -189,6 +189,7 @@ public final class Revocations {
           REGISTRY_EXPORT_TIME,
           CONSUMER,
           INDEXES_VERSION,
+          FORMER_LINK,
           PROMOTION_VERSION,
           SETTING_VERSION,
           FORMER_LOG_KEY,

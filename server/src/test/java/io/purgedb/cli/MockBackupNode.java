@@ -56,6 +56,8 @@ final class MockBackupNode implements AutoCloseable {
   volatile Long linkTerm;
   volatile boolean isRestored;
 
+  volatile Long formerLinkTerm;
+
   /** The JSON entries of the listing. */
   volatile String repositoryEntries = "";
 
@@ -229,13 +231,16 @@ final class MockBackupNode implements AutoCloseable {
       case "repository" ->
           """
           {"cluster_id":"%s","link_id":%s,"link_term":%s,"is_restored":%b,"loss_marker":%s,
-           "repositories":[%s]}"""
+           "former_link":%s,"repositories":[%s]}"""
               .formatted(
                   clusterId,
                   linkTerm == null ? null : "\"link\"",
                   linkTerm,
                   isRestored,
                   lossMarker,
+                  formerLinkTerm == null
+                      ? null
+                      : "{\"id\":\"link\",\"term\":" + formerLinkTerm + "}",
                   repositoryEntries)
               .getBytes(UTF_8);
       default ->

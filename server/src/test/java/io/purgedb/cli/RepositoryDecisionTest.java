@@ -68,6 +68,42 @@ final class RepositoryDecisionTest extends RepositoryTestBase {
   }
 
   @Test
+  void promotedStandbyIsAcceptedAfterTheRemovalOfItsLink() throws Exception {
+    selectCluster("east", 2);
+    runBackup();
+    node.clusterId = "west";
+    node.linkTerm = null;
+
+    node.formerLinkTerm = 1L;
+    assertThatThrownBy(this::runBackup).hasMessageContaining("--confirm-cluster west");
+    node.formerLinkTerm = 3L;
+    assertThat(runBackup()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void unresolvedBackupDoesNotAdoptTheTimeOfAFormerPrimary(boolean isListed, long expectedSecond)
+      throws Exception {
+    node.revsLimit = 2;
+    node.saveDocument("a", "first");
+    selectCluster("east", 0);
+    runBackup();
+    selectCluster("west", 1);
+    if (isListed) {
+      node.repositoryEntries =
+          "{\"location\":\"%s\",\"purged_through\":\"1970-01-01T00:00:01Z\"}"
+              .formatted(options.formatAbsoluteLocation());
+    }
+    purgeLaterRevision("a");
+
+    assertThat(runBackup()).isEqualTo(1);
+
+    try (Repository repository = openRepository()) {
+      assertThat(repository.getManifest().status().purgedThrough()).isEqualTo(expectedSecond);
+    }
+  }
+
+  @Test
   void entryOfAnEarlierReleaseIdentifiesNoRestoredCopy() throws Exception {
     runBackup();
     try (Repository repository = openRepository()) {

@@ -12,15 +12,16 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the checkpoints of the linked databases on request. Its state is used on the loop. */
 final class LagMonitor {
-  /** {@code millis} is the time of a complete pass, or else that of the first request. */
-  private record Observation(long term, boolean isComplete, long millis) {}
+  private record Observation(String linkId, long term, LagOrigin origin) {}
 
   /** A scrape of the metrics must not wait for an unreachable peer. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -48,16 +49,29 @@ final class LagMonitor {
   }
 
   private CompletableFuture<LinkStatus> readStatus(LinkSession session) {
-    CompletableFuture<Checkpoint> read = readCheckpoint(session).copy();
+    CompletableFuture<Checkpoint> read = addTimeout(readCheckpoint(session));
+    CompletableFuture<Optional<LagOrigin>> stored =
+        session.getLink().isServing()
+            ? addTimeout(LagOrigin.openDocument(session).readValue())
+                .exceptionally(_ -> Optional.empty())
+            : completedFuture(Optional.empty());
+    return stored.thenCompose(
+        origin ->
+            read.handleAsync(
+                (checkpoint, failure) -> createStatus(session, origin, checkpoint, failure),
+                context.loop()));
+  }
+
+  private <T> CompletableFuture<T> addTimeout(CompletableFuture<T> future) {
+    CompletableFuture<T> copy = future.copy();
     context
         .loop()
         .schedule(
             TIMEOUT_NANOS,
             () ->
-                read.completeExceptionally(
+                copy.completeExceptionally(
                     DatabaseException.createUnavailable("The standby did not answer within 1 s.")));
-    return read.handleAsync(
-        (checkpoint, failure) -> createStatus(session, checkpoint, failure), context.loop());
+    return copy;
   }
 
   private static CompletableFuture<Checkpoint> readCheckpoint(LinkSession session) {
@@ -71,16 +85,26 @@ final class LagMonitor {
   }
 
   private LinkStatus createStatus(
-      LinkSession session, @Nullable Checkpoint checkpoint, @Nullable Throwable failure) {
+      LinkSession session,
+      Optional<LagOrigin> stored,
+      @Nullable Checkpoint checkpoint,
+      @Nullable Throwable failure) {
     DatabaseState.Linked link = session.getLink();
     long nowMillis = context.loop().getEpochMillis();
-    Observation observation = observationsByDatabase.get(session.database().id());
+    LagOrigin origin;
     if (checkpoint != null && checkpoint.hasFirstCopy()) {
-      observation = new Observation(link.term(), true, checkpoint.completeThroughMillis());
-    } else if (observation == null || observation.term() != link.term()) {
-      observation = new Observation(link.term(), false, nowMillis);
+      origin = new LagOrigin(true, checkpoint.completeThroughMillis());
+    } else {
+      Stream<LagOrigin> observed =
+          Stream.ofNullable(observationsByDatabase.get(session.database().id()))
+              .filter(each -> each.linkId().equals(link.linkId()) && each.term() == link.term())
+              .map(Observation::origin);
+      origin =
+          Stream.concat(observed, stored.stream())
+              .reduce(new LagOrigin(false, nowMillis), LagOrigin::mergeOrigin);
     }
-    observationsByDatabase.put(session.database().id(), observation);
+    observationsByDatabase.put(
+        session.database().id(), new Observation(link.linkId(), link.term(), origin));
     LinkStatus.Role role =
         link.isServing()
             ? LinkStatus.Role.PRIMARY
@@ -91,8 +115,8 @@ final class LagMonitor {
         session.database().getPublicName(),
         role,
         link.phase(),
-        Math.max(0, nowMillis - observation.millis()) / 1000.0,
-        observation.isComplete() ? Instant.ofEpochMilli(observation.millis()).toString() : null,
+        Math.max(0, nowMillis - origin.millis()) / 1000.0,
+        origin.isComplete() ? Instant.ofEpochMilli(origin.millis()).toString() : null,
         failure == null ? null : DatabaseException.unwrap(failure).getMessage());
   }
 }

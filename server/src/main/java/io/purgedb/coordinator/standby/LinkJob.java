@@ -44,6 +44,7 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
   private final BackupContext context;
   private final Linked link;
   private final long stateVersion;
+  private final LagRecorder lag;
   private final CompletableFuture<Linked> nextState = new CompletableFuture<>();
   private volatile String lastError = "";
 
@@ -52,6 +53,7 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
     context = session.context();
     link = session.getLink();
     stateVersion = session.database().lifecycle().stateVersion();
+    lag = new LagRecorder(session);
   }
 
   static boolean hasWork(LinkPhase phase) {
@@ -110,6 +112,9 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
               } else {
                 nextState.complete(next);
               }
+              if (link.phase().acceptsEdits() && !nextState.isDone()) {
+                lag.storeOrigin(failure != null);
+              }
               context
                   .loop()
                   .schedule(
@@ -138,7 +143,10 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
 
   private CompletableFuture<Linked> runPhase(DatabaseInfo database) {
     return switch (link.phase()) {
-      case PRIMARY -> StreamPass.runPass(session).thenApply(_ -> link);
+      case PRIMARY ->
+          StreamPass.runPass(session)
+              .thenAcceptAsync(lag::recordPass, context.loop())
+              .thenApply(_ -> link);
       case DRAINING -> drainChanges(database).thenApply(_ -> link.withNextTerm(LinkPhase.DEMOTED));
       case DEMOTED -> activatePeer().thenApply(_ -> link.withPhase(LinkPhase.STANDBY));
       case PROMOTING ->

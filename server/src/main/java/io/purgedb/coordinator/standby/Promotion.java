@@ -3,7 +3,9 @@ package io.purgedb.coordinator.standby;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.rule.LegalHold;
 import io.purgedb.shard.ShardPosition;
 import java.util.Collections;
 import java.util.List;
@@ -34,11 +36,20 @@ record Promotion(List<ShardPosition> heads, Set<Long> propertyDigests) {
         Collections.nCopies(database.getShardCount(), ShardPosition.INITIAL), Set.of());
   }
 
+  boolean isUnknown() {
+    return propertyDigests.isEmpty();
+  }
+
   static long digestRevsLimit(DatabaseInfo database, int revsLimit) {
     return digestProperty(database, "_revs_limit", Integer.toString(revsLimit));
   }
 
+  /** Omits the count of a legal hold, which may change after its placement. */
   static long digestProperty(DatabaseInfo database, String name, String value) {
-    return DocumentKey.compute(database.hashKey(), (name + "=" + value).getBytes(UTF_8)).low();
+    String text =
+        name.startsWith(LegalHoldRules.PROPERTY_PREFIX)
+            ? LegalHold.parseJson(value).withMatchedCount(0).formatJson()
+            : value;
+    return DocumentKey.compute(database.hashKey(), (name + "=" + text).getBytes(UTF_8)).low();
   }
 }

@@ -3,8 +3,10 @@ package io.purgedb.coordinator.standby;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseProperty;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.job.MonotonicDocument;
 import io.purgedb.model.LeafOutcome;
@@ -17,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 
 /**
@@ -25,6 +29,7 @@ import tools.jackson.databind.JavaType;
  */
 final class SettingsMerge {
   private static final String SECURITY_ID = "_security";
+  private static final String HOLD_ID_PREFIX = "_legal_holds/";
   private static final int MAX_RENAMED_PREFIX_LENGTH = 32;
 
   private static final JavaType DIGESTS_TYPE =
@@ -37,18 +42,25 @@ final class SettingsMerge {
 
   private final DatabaseInfo database;
   private final Promotion promotion;
+  private final Checkpoint checkpoint;
   private final Set<Long> mergedDigests;
   private final Resolution resolution;
   private final List<MetadataCommand> commands = new ArrayList<>();
   private final Set<Long> newDigests = new TreeSet<>();
+  private final Set<Long> uncertainDigests = new TreeSet<>();
   private final Set<String> holdNames = new TreeSet<>();
   private final Set<String> unsentHoldNames = new TreeSet<>();
   private final Map<String, String> causesById = new TreeMap<>();
 
   private SettingsMerge(
-      DatabaseInfo database, Promotion promotion, Set<Long> mergedDigests, Resolution resolution) {
+      DatabaseInfo database,
+      Promotion promotion,
+      Checkpoint checkpoint,
+      Set<Long> mergedDigests,
+      Resolution resolution) {
     this.database = database;
     this.promotion = promotion;
+    this.checkpoint = checkpoint;
     this.mergedDigests = mergedDigests;
     this.resolution = resolution;
   }
@@ -80,6 +92,7 @@ final class SettingsMerge {
                                         new SettingsMerge(
                                             cluster.getDatabase(session.database().id()),
                                             promotion,
+                                            checkpoint,
                                             digests.orElse(Set.of()),
                                             opening.resolution()))))
         .thenCompose(
@@ -90,14 +103,12 @@ final class SettingsMerge {
                   .forEach(
                       (name, value) -> merge.addProperty(name, value, session.getLink().term()));
               merge.addRevsLimit(opening.settings().revsLimit());
-              return Futures.runInSequence(merge.commands, session.context().metadata()::submit)
+              return storeDigests(merged, merge.uncertainDigests)
                   .thenCompose(
                       _ ->
-                          merge.newDigests.isEmpty()
-                              ? completedFuture(merge.newDigests)
-                              : merged.updateValue(
-                                  stored ->
-                                      uniteDigests(stored.orElse(Set.of()), merge.newDigests)))
+                          Futures.runInSequence(
+                              merge.commands, session.context().metadata()::submit))
+                  .thenCompose(_ -> storeDigests(merged, merge.newDigests))
                   .thenApply(
                       _ ->
                           new HandoverProtocol.Start(
@@ -106,6 +117,13 @@ final class SettingsMerge {
                               merge.unsentHoldNames,
                               merge.causesById));
             });
+  }
+
+  private static CompletableFuture<Set<Long>> storeDigests(
+      MonotonicDocument<Set<Long>> document, Set<Long> digests) {
+    return digests.isEmpty()
+        ? completedFuture(digests)
+        : document.updateValue(stored -> uniteDigests(stored.orElse(Set.of()), digests));
   }
 
   private static Set<Long> uniteDigests(Set<Long> first, Set<Long> second) {
@@ -119,13 +137,49 @@ final class SettingsMerge {
     boolean isUnsent = !promotion.propertyDigests().contains(digest);
     boolean isNew = isUnsent && !mergedDigests.contains(digest);
     if (name.startsWith(LegalHoldRules.PROPERTY_PREFIX)) {
-      addHold(LegalHold.parseJson(value), value, term, isUnsent, isNew);
-    } else if (isNew && !addSetting(name, value)) {
+      LegalHold hold = LegalHold.parseJson(value);
+      if (isNew && mayBeReleased(hold)) {
+        uncertainDigests.add(digestUncertainty(hold));
+      }
+      addHold(hold, value, term, isUnsent, isNew);
+    } else if (isNew && !addSetting(name, limitValue(name, value))) {
       return;
     }
     if (isNew) {
       newDigests.add(digest);
     }
+  }
+
+  /**
+   * A backup that the former primary made after the promotion lacks the purges of this database.
+   */
+  private String limitValue(String name, String value) {
+    return name.startsWith(RepositoryProperties.PREFIX)
+        ? Long.toString(
+            Math.min(
+                Long.parseLong(value),
+                TimeUnit.MILLISECONDS.toSeconds(checkpoint.completeThroughMillis())))
+        : value;
+  }
+
+  /** Returns whether nothing tells if this database has released {@code hold}, or never had it. */
+  private boolean mayBeReleased(LegalHold hold) {
+    String promotionVersion =
+        database
+            .properties()
+            .getOrDefault(DatabaseProperty.PROMOTION_VERSION.getPropertyName(), "0");
+    return promotion.isUnknown()
+        && !isSameHold(hold, database.getHolds().findHold(hold.name()))
+        && database.getHolds().getVersion() > Long.parseLong(promotionVersion);
+  }
+
+  /** Returns the digest that records {@link #mayBeReleased}, which the placement makes false. */
+  private long digestUncertainty(LegalHold hold) {
+    return Promotion.digestProperty(database, HOLD_ID_PREFIX + hold.name(), hold.createdAt());
+  }
+
+  private static boolean isSameHold(LegalHold hold, @Nullable LegalHold other) {
+    return other != null && other.equals(hold.withMatchedCount(other.matchedCount()));
   }
 
   private void addRevsLimit(int revsLimit) {
@@ -146,10 +200,10 @@ final class SettingsMerge {
         hold.name().substring(0, Math.min(hold.name().length(), MAX_RENAMED_PREFIX_LENGTH))
             + "-handover-"
             + Integer.toHexString((hold.name() + term).hashCode());
-    String presentJson = database.properties().get(LegalHoldRules.PROPERTY_PREFIX + hold.name());
+    LegalHold present = database.getHolds().findHold(hold.name());
     boolean isRenamed =
         database.getHolds().findHold(otherName) != null
-            || (presentJson != null && !json.equals(presentJson));
+            || (present != null && !isSameHold(hold, present));
     String name = isRenamed ? otherName : hold.name();
     String value =
         isRenamed
@@ -162,7 +216,7 @@ final class SettingsMerge {
                     hold.matchedCount(),
                     hold.scope())
                 .formatJson()
-            : json;
+            : present == null ? json : present.formatJson();
     if (isNew) {
       // The command also waits until a hold of an interrupted attempt is in effect.
       commands.add(
@@ -173,6 +227,22 @@ final class SettingsMerge {
       holdNames.add(name);
       if (isUnsent) {
         unsentHoldNames.add(hold.name());
+      }
+      awaitHoldDecision(hold, name);
+    }
+  }
+
+  /** An uncertain hold applies under {@code name} until the operator keeps or releases it. */
+  private void awaitHoldDecision(LegalHold hold, String name) {
+    long uncertainty = digestUncertainty(hold);
+    long decision = Promotion.digestProperty(database, "kept", Long.toString(uncertainty));
+    if ((mergedDigests.contains(uncertainty) || uncertainDigests.contains(uncertainty))
+        && !mergedDigests.contains(decision)) {
+      if (resolution.keepIds().contains(HOLD_ID_PREFIX + name)) {
+        newDigests.add(decision);
+      } else {
+        causesById.put(
+            HOLD_ID_PREFIX + name, AdminJson.formatConstant(LeafOutcome.Unresolved.LEGAL_HOLD));
       }
     }
   }

@@ -187,9 +187,51 @@ public final class StandbyService {
 
   /**
    * On the standby: serves without the primary. Fails with status 409 unless the standby is
-   * complete through {@code confirmedTime}.
+   * complete through {@code confirmedTime}. On a former primary: serves without its successor.
    */
   public CompletableFuture<?> forcePromotion(String name, @Nullable Instant confirmedTime) {
+    return readDatabase(name)
+        .thenCompose(
+            database ->
+                LinkRules.hasPhase(database, LinkPhase::isFormerPrimary)
+                    ? resumeServing(jobs.openSession(database), confirmedTime)
+                    : forceStandbyPromotion(name, confirmedTime));
+  }
+
+  /**
+   * Returns to the state of a primary that has not learned of the promotion, so a successor that
+   * answers again receives a further handover.
+   */
+  private CompletableFuture<Void> resumeServing(
+      LinkSession session, @Nullable Instant confirmedTime) {
+    String name = session.database().getPublicName();
+    return session
+        .callPeer(PeerProtocol.READ_CHECKPOINT, true)
+        .handle(
+            (_, failure) ->
+                failure != null && PeerProtocol.hasError(failure, PeerProtocol.PROMOTED_ERROR))
+        .thenCompose(
+            hasSuccessor -> {
+              if (hasSuccessor) {
+                throw DatabaseException.createConflict(
+                    "`%s` is a former primary whose successor answers. Finish the rejoin with `purgedb standby rejoin`."
+                        .formatted(name));
+              }
+              if (!Instant.EPOCH.equals(confirmedTime)) {
+                throw DatabaseException.createConflict(
+                    ("`%s` is a former primary, and lacks every write, purge and erasure order of its"
+                            + " successor. Keep all clients from the successor, and confirm with --confirm-time %s.")
+                        .formatted(name, Instant.EPOCH));
+              }
+              return jobs.startPhase(
+                  session.database(), session.getLink().withPhase(LinkPhase.PRIMARY));
+            })
+        .thenCompose(database -> metadata.submit(new MetadataCommand.TrackDatabase(database.id())))
+        .thenRun(() -> {});
+  }
+
+  private CompletableFuture<Void> forceStandbyPromotion(
+      String name, @Nullable Instant confirmedTime) {
     return runPromotion(
         name,
         (session, checkpoint) -> {
@@ -255,7 +297,7 @@ public final class StandbyService {
             });
   }
 
-  private CompletableFuture<?> runPromotion(
+  private CompletableFuture<Void> runPromotion(
       String name, BiFunction<LinkSession, Checkpoint, CompletableFuture<?>> start) {
     return readDatabase(name)
         .thenCompose(

@@ -49,7 +49,7 @@ final class StreamPass implements ChangeStream.Target {
   /**
    * The start time precedes the read of the settings, because the operator relies on it for both.
    */
-  static CompletableFuture<?> runPass(LinkSession session) {
+  static CompletableFuture<Checkpoint> runPass(LinkSession session) {
     EventLoop loop = session.context().loop();
     return CompletableFuture.supplyAsync(loop::getEpochMillis, loop)
         .thenCompose(
@@ -61,7 +61,7 @@ final class StreamPass implements ChangeStream.Target {
                     .thenCompose(_ -> beginPass(session, startMillis)));
   }
 
-  private static CompletableFuture<Boolean> beginPass(LinkSession session, long startMillis) {
+  private static CompletableFuture<Checkpoint> beginPass(LinkSession session, long startMillis) {
     long holdVersion = getHoldVersion(session);
     return session
         .callPeer(PeerProtocol.BEGIN_PASS, session.getSettings())
@@ -70,7 +70,7 @@ final class StreamPass implements ChangeStream.Target {
             task -> session.context().loop().execute(WorkClass.BULK, task));
   }
 
-  private CompletableFuture<Boolean> sendChanges(long startMillis) {
+  private CompletableFuture<Checkpoint> sendChanges(long startMillis) {
     List<SavedOrder> earlierOrders = checkpoint.sentOrders();
     return new ChangeStream(session.context(), session.database(), this)
         .runPass(checkpoint.positions())
@@ -81,10 +81,10 @@ final class StreamPass implements ChangeStream.Target {
                     : session.callPeer(
                         PeerProtocol.MARK_RECEIVED, new PeerProtocol.SavedOrders(earlierOrders)))
         .thenComposeAsync(
-            _ ->
-                session.callPeer(
-                    PeerProtocol.STORE_CHECKPOINT,
-                    checkpoint.finishPass(startMillis).withOrders(savedOrders)),
+            _ -> {
+              Checkpoint next = checkpoint.finishPass(startMillis).withOrders(savedOrders);
+              return session.callPeer(PeerProtocol.STORE_CHECKPOINT, next).thenApply(_ -> next);
+            },
             loop);
   }
 

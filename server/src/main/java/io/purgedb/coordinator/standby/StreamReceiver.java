@@ -15,12 +15,12 @@ import io.purgedb.model.StreamVersions;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.runtime.Futures;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Stores what a {@link StreamPass} sends. */
 record StreamReceiver(LinkSession session) {
@@ -80,14 +80,20 @@ record StreamReceiver(LinkSession session) {
   /** Changes one setting at a time, until all are equal. It ignores delayed {@code settings}. */
   CompletableFuture<Void> applySettings(PeerProtocol.Settings settings) {
     DatabaseState.Linked link = session.getLink();
-    MetadataCommand change =
-        settings.version() < link.settingsVersion() ? null : findChange(settings);
-    if (change == null) {
+    List<MetadataCommand> changes =
+        settings.version() < link.settingsVersion() ? List.of() : listChanges(settings);
+    if (changes.isEmpty()) {
       return completedFuture(null);
     }
     DatabaseState.Linked next = link.withSettingsVersion(settings.version());
     return session
-        .changeState(next, change)
+        .changeState(next, changes.getFirst())
+        .exceptionallyCompose(
+            failure -> {
+              // At the limit of the legal holds, only a removal can succeed.
+              DatabaseException.requireStatus(failure, 413);
+              return session.changeState(next, changes.getLast());
+            })
         .thenCompose(
             database ->
                 database.getState().equals(next)
@@ -99,15 +105,15 @@ record StreamReceiver(LinkSession session) {
                             "The phase of the standby has changed.")));
   }
 
-  private @Nullable MetadataCommand findChange(PeerProtocol.Settings expected) {
+  /** Removals come last, because a promotion must find a legal hold or its replacement. */
+  private List<MetadataCommand> listChanges(PeerProtocol.Settings expected) {
     DatabaseInfo database = session.database();
     if (database.revsLimit() != expected.revsLimit()) {
-      return new MetadataCommand.SetRevsLimit(database.id(), expected.revsLimit());
+      return List.of(new MetadataCommand.SetRevsLimit(database.id(), expected.revsLimit()));
     }
     Map<String, String> actual = PeerProtocol.Settings.selectFrom(database, 0).properties();
     return Stream.concat(actual.keySet().stream(), expected.properties().keySet().stream())
         .filter(name -> !Objects.equals(actual.get(name), expected.properties().get(name)))
-        .findFirst()
         .map(
             name ->
                 new MetadataCommand.SetDatabaseProperty(
@@ -117,6 +123,8 @@ record StreamReceiver(LinkSession session) {
                     name.startsWith(LegalHoldRules.PROPERTY_PREFIX) && actual.containsKey(name)
                         ? null
                         : expected.properties().get(name)))
-        .orElse(null);
+        .sorted(Comparator.comparing(change -> change.value() == null))
+        .map(MetadataCommand.class::cast)
+        .toList();
   }
 }

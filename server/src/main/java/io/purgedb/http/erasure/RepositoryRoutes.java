@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RepositoryProperties;
@@ -42,6 +43,7 @@ public final class RepositoryRoutes {
       String clusterId,
       @Nullable String linkId,
       @Nullable Long linkTerm,
+      LinkRules.@Nullable FormerLink formerLink,
       boolean isRestored,
       @Nullable String lossMarker,
       List<Repository> repositories) {}
@@ -87,6 +89,7 @@ public final class RepositoryRoutes {
                           ? link.linkId()
                           : null,
                       database.getState() instanceof DatabaseState.Linked link ? link.term() : null,
+                      LinkRules.findFormerLink(database),
                       database.lifecycle().isRestored(),
                       AcceptedLosses.getMarker(database),
                       RepositoryProperties.listRepositories(database));

@@ -11,8 +11,11 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.FeatureLevelCommands;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.RepositoryProperties;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.coordinator.backup.RuleBatch;
@@ -34,12 +37,15 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.rule.DeferredTargets;
+import io.purgedb.rule.LegalHold;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -601,6 +607,124 @@ final class HandoverTest {
     assertThat(west.getDatabase().revsLimit()).isEqualTo(77);
     assertThat(west.getDatabase().properties().get(DatabaseInfo.SECURITY_PROPERTY))
         .contains(changesBoth ? "west" : "east");
+  }
+
+  @Test
+  void backupOfTheFormerPrimaryCoversNoOrderOfTheNewOne() {
+    east.saveBody("a", "p1");
+    setProperty(east, RepositoryProperties.formatName("/known", null), "1");
+    cutLink();
+    west.forcePromotion();
+    Instant erasedAt =
+        Instant.parse(
+            west.waitForState(west.saveOrder(selectBody("p1"), true), Receipt.State.ERASED)
+                .erasedAt());
+    for (String location : List.of("/known", "/new")) {
+      setProperty(
+          east,
+          RepositoryProperties.formatName(location, null),
+          Long.toString(erasedAt.getEpochSecond() + 2));
+    }
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(RepositoryProperties.listRepositories(west.getDatabase()))
+        .hasSize(2)
+        .allMatch(entry -> Instant.parse(entry.purgedThrough()).isBefore(erasedAt));
+  }
+
+  @Test
+  void holdWithALowerCountIsNotUnsent() {
+    east.saveBody("a", "p1");
+    List.of("released", "remaining").forEach(name -> east.placeSelectorHold(name, "p1"));
+    cutLink();
+    for (LegalHold hold : east.getDatabase().getHolds().listHolds()) {
+      setProperty(
+          east,
+          LegalHoldRules.PROPERTY_PREFIX + hold.name(),
+          hold.withMatchedCount(0).formatJson());
+    }
+    west.forcePromotion();
+    west.releaseHold("released");
+
+    assertThat(fixture.startRejoin()).isEmpty();
+
+    assertThat(west.listHoldNames()).containsExactly("remaining");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdThatMayBeReleasedWaitsForTheOperatorAfterAPromotionOfRelease050(boolean isReleased) {
+    List.of("released", "remaining").forEach(name -> east.placeSelectorHold(name, "p1"));
+    cutLink();
+    east.placeSelectorHold("unsent", "p2");
+    // That release stores no record of the promotion.
+    DatabaseInfo standby = LinkRules.findStandby(west.cluster.metadata.getCurrent(), NAME);
+    DatabaseState.Linked link = (DatabaseState.Linked) standby.getState();
+    west.cluster
+        .metadata
+        .submit(
+            new MetadataCommand.ChangeLink(
+                standby, link.withNextTerm(LinkPhase.AWAITING_HANDOVER), null))
+        .join();
+
+    if (isReleased) {
+      west.releaseHold("released");
+      assertThat(fixture.startRejoin())
+          .containsOnlyKeys("_legal_holds/released", "_legal_holds/unsent");
+      assertThat(east.resolveHandover(Set.of("_legal_holds/unsent"), true))
+          .containsExactly(entry("_legal_holds/released", "legal_hold"));
+      west.releaseHold("released");
+    }
+
+    assertThat(fixture.startRejoin()).isEmpty();
+    assertThat(west.listHoldNames()).contains("remaining", "unsent").hasSize(isReleased ? 2 : 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerPrimaryServesAgainWhileItsSuccessorIsUnreachable(boolean doesSuccessorReturn) {
+    east.saveBody("held", "p1");
+    cutLink();
+    east.placeHold("held");
+    String orderId = east.saveOrder(new ErasureService.IdScope(List.of("held")), true);
+    east.purgeDocument("conflict");
+    east.saveBody("edited", "first");
+    west.forcePromotion();
+    List.of("conflict", "promoted").forEach(id -> west.saveBody(id, "west"));
+    assertThat(fixture.startRejoin()).containsOnlyKeys("conflict");
+    assertThatThrownBy(east::forcePromotion).hasMessageContaining("successor answers");
+    fixture.lossRate = 1;
+    assertThatThrownBy(() -> east.runCommand(standbys -> standbys.forcePromotion(NAME, null)))
+        .hasMessageContaining("--confirm-time 1970-01-01T00:00:00Z");
+
+    east.forcePromotion();
+
+    east.saveBody("edited", "second");
+    Region primary = doesSuccessorReturn ? west : east;
+    if (doesSuccessorReturn) {
+      assertThat(fixture.startRejoin()).containsOnlyKeys("conflict");
+      assertThat(east.resolveHandover(Set.of("conflict"), false)).isEmpty();
+      assertThat(west.readBodies("promoted")).containsExactly("west");
+    } else {
+      east.runCommand(standbys -> standbys.detachDatabase(NAME));
+    }
+    assertThat(primary.readBodies("edited")).containsExactly("second");
+    primary.waitForState(orderId, Receipt.State.HELD);
+    primary.releaseHold();
+    primary.waitForState(orderId, Receipt.State.ERASED);
+  }
+
+  @Test
+  void forcedPromotionWithoutThePrimaryServesNoPurgedDocument() {
+    east.saveBody("a", "p1");
+    cutLink();
+    east.purgeDocument("a");
+
+    west.forcePromotion();
+
+    List<String> bodies = west.readBodies("a");
+    KnownBugs.expectFailure("J2", () -> assertThat(bodies).isEmpty());
   }
 
   @Test

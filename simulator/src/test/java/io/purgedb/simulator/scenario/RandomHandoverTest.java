@@ -60,6 +60,10 @@ final class RandomHandoverTest {
               fixture.random.nextBoolean() ? formatMethodText(STORE_RULES) : "\"retained");
           history.saveRetainingOrder();
         });
+    // A match of a standing order exists only while a hold retains it.
+    DivergingHistory.IDS.stream()
+        .filter(id -> !id.startsWith("_local/") && former.hasMatch(id, former.standingPatients))
+        .forEach(former.history.retainedIds::add);
     rejoinClusters();
 
     west.listHoldNames().forEach(west::releaseHold);

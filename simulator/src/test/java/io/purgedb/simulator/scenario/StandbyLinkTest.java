@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.lifecycle.DatabaseState;
@@ -14,15 +15,21 @@ import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.UnerasedDisk;
+import io.purgedb.coordinator.standby.LinkStatus;
 import io.purgedb.coordinator.standby.Resolution;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import io.purgedb.rule.LegalHold;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -330,6 +337,97 @@ final class StandbyLinkTest {
     assertThat(east.waitForState(orderId, Receipt.State.ERASED).unerasedDisks())
         .extracting(UnerasedDisk::cause)
         .isEqualTo(isReplaced ? List.of(UnerasedDisk.Cause.PEER_DETACHED) : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lagOfAnUnreachableStandbySurvivesARestart(boolean hasFirstCopy) {
+    if (hasFirstCopy) {
+      fixture.addStandby();
+    } else {
+      fixture.droppedTexts.add(formatMethodText(STORE_CHECKPOINT));
+      east.runCommand(standbys -> standbys.addStandby(NAME));
+    }
+    fixture.lossRate = 1;
+    fixture.scheduler.runFor(Duration.ofSeconds(100));
+
+    for (SimulatedNode node : east.cluster.nodes) {
+      node.crashProcess();
+      node.start();
+    }
+    east.readState("a");
+    fixture.scheduler.runFor(Duration.ofSeconds(5));
+
+    LinkStatus status = east.readStatus();
+    assertThat(status.lagSeconds()).isBetween(100.0, 130.0);
+    assertThat(status.completeThrough() != null).isEqualTo(hasFirstCopy);
+  }
+
+  @Test
+  void standbyPlacesAHoldBeforeItReleasesTheOneThatItReplaces() {
+    east.placeSelectorHold("first", "p1");
+    fixture.addStandby();
+    fixture.lossRate = 1;
+    east.placeSelectorHold("second", "p1");
+    east.releaseHold("first");
+    List<Integer> holdCounts = new ArrayList<>();
+    west.cluster.metadata.addListener(
+        state -> holdCounts.add(LinkRules.findStandby(state, NAME).getHolds().listHolds().size()));
+
+    fixture.healLink();
+
+    assertThat(holdCounts).contains(2).doesNotContain(0).endsWith(1);
+  }
+
+  @Test
+  void standbyReplacesAHoldAtTheSizeLimit() {
+    east.placeSelectorHold("case", "p1");
+    LegalHold hold = east.getDatabase().getHolds().findHold("case");
+    IntConsumer placeLargeHold =
+        index -> {
+          LegalHold large =
+              new LegalHold(
+                  "large" + index,
+                  "x".repeat(60_000),
+                  hold.user(),
+                  hold.createdAt(),
+                  false,
+                  0,
+                  hold.scope());
+          east.cluster
+              .metadata
+              .submit(
+                  new MetadataCommand.SetDatabaseProperty(
+                      east.getDatabase().id(),
+                      LegalHoldRules.PROPERTY_PREFIX + large.name(),
+                      large.formatJson()))
+              .join();
+        };
+    IntStream.range(0, 34).forEach(placeLargeHold);
+    assertThatThrownBy(() -> placeLargeHold.accept(34)).hasMessageContaining("at most");
+    fixture.addStandby();
+    fixture.lossRate = 1;
+    east.releaseHold("large0");
+    placeLargeHold.accept(34);
+
+    fixture.healLink();
+
+    assertThat(
+            LinkRules.findStandby(west.cluster.metadata.getCurrent(), NAME).getHolds().listHolds())
+        .extracting(LegalHold::name)
+        .isEqualTo(east.listHoldNames());
+  }
+
+  @Test
+  void removalRecordsTheTermOfTheLink() {
+    fixture.addStandby();
+    fixture.lossRate = 1;
+    west.forcePromotion();
+    String linkId = ((DatabaseState.Linked) west.getDatabase().getState()).linkId();
+
+    west.runCommand(standbys -> standbys.detachDatabase(NAME));
+
+    assertThat(west.getDatabase().properties()).containsEntry("_former_link", "1 " + linkId);
   }
 
   /** Sends one request, and returns the text of its failure. */
