@@ -12,4 +12,6 @@
 
 **Cost.** A large aggregation can wait for two others.
 
-**Still open.** This bounds the memory only. On a saturated machine, where one such request took 10 s, the 23 admitted ones still all ended after 60 s with a 503 that names other causes. Each worker grants its permits in its own order, and the first batches need none.
+**Second fix.** On a saturated machine, where one such request took 10 s, the 23 admitted ones still all ended after 60 s with a 503 that named other causes.
+A run that has waited 25 s for its permit is now refused as an overload, instead of starting too late to finish. The first failure of a worker cancels the others, and a timeout of a call is named in its error.
+`ConcurrentAggregationTest.aggregationsThatWaitTooLongAreRefusedAsAnOverload` shows it. The first batches still need no permit.

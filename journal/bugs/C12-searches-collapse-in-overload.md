@@ -43,6 +43,22 @@ The three clusters ran at once on separate cores of an otherwise idle 32-core AM
 "Without the index's queue" has all fixes except that the index neither drops cancelled searches nor prefers continuations. The other fixes were not measured separately.
 The closed loop did not saturate 18 nodes, hence the ratios above 1. Read p99 in the overload rose from 62 to 82 ms to 64 to 115 ms.
 
+The final build ran later, without the former one beside it, and the 18 nodes got three times their peak:
+
+| Cluster | Peak, searches/s | Goodput, searches/s | Ratio | p99 of `query`, s |
+|---|---|---|---|---|
+| 12 nodes | 272, 310, 212 | 328, 242, 287 | 1.21, 0.78, 1.35 | 3.2, 5.1, 3.2 |
+| 12 nodes, 3 zones | 286, 312, 220 | 318, 260, 294 | 1.11, 0.83, 1.33 | 3.1, 5.6, 2.6 |
+| 18 nodes, 3 zones | 327, 328, 256 | 877, 731, 677 | 2.68, 2.23, 2.64 | 3.0, 2.7, 2.9 |
+
+One run missed the goal of 0.8. The peak itself varied by 46% between runs, so these figures show no gain from the index's queue, which matters for data outside the page cache.
+One closed loop on 18 nodes had 11 failures, whose cause was not recorded.
+
+On [sixty nodes](../where-the-time-goes.md), goodput was 395/s at 800 offered and 473/s at 1,600, where 5% and 1% had succeeded before.
+
+**Open.** There, 12% were refused at 400/s, below that peak. In the 24 s after the heal of a zone, goodput fell to 143/s, with 90% refused. The cause is not established, and there is no test.
+A copy that catches up may report a backlog for calls that wait for its barrier, and its declines count as answers. Counting only calls that have passed the barrier remains to try.
+
 **Tests.** `QueryOverloadTest` runs the real router and `Rpc` on up to sixty simulated nodes in front of FIFO servers, and has a case for each cause. `QueryQueueTest` tests the queue of the indexes, and `RunningQueriesTest` the exemptions.
 
 **Cost.** On more than three nodes, a query gets 503 once all copies of a shard have a queue of a second and 64 calls, even if its clients have fewer than 64 connections to each node.

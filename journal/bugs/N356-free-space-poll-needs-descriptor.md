@@ -8,8 +8,10 @@
 
 **Fix.** The lookup happens once for each directory. `File.getUsableSpace` was rejected, because it reports every error as a full disk.
 
-**Limit.** A node that needs a new log or registry file at that moment [still stops](H12-many-indexes-stop-all-nodes.md).
+**Second fix.** A node that needed a new log or registry file at that moment still stopped. A store or index that cannot open a file or sync a directory now closes half of its idle descriptors, and repeats the call.
+
+**Limit.** The node still stops if that store has no idle descriptor, or if a directory listing or a file of the metadata needs one. A reserve of descriptors for the whole process remains to try.
 
 **Cost.** None.
 
-**Test.** `FreeSpaceTest`.
+**Test.** `FreeSpaceTest`, and `OpenStoreFileTest.exhaustedDescriptorsAreTakenFromIdleFiles`.

@@ -23,11 +23,14 @@ A large object now indexes its names at the first access, and a section with ove
 
 **Fix of the selectors.** A query or feed gets 400 beyond 100 million steps for one document, as for `$regex`. An order has no such limit, so that it completes.
 
+**Fix of the cancellation.** A copy [learns of a cancellation](C12-searches-collapse-in-overload.md), and a query's selector tests for it every 1,024 steps and before each `$regex`.
+`SelectorCostTest.cancellationEndsAMatchWithinOneDocument` shows it.
+
 **Shorter tasks of a purge.** Each copy hashes a history of over 4,000 revisions on another thread, and computes a state's digest once. On a busy machine, the slowest read beside four such purges
 was 578, 488, 346 and 386 ms before, and 169, 511, 61 and 264 ms after. The second and fourth documents kept a conflict. Encoding and merging still run on the loop.
 
 **Open.** A purge of 100,000 revisions still runs in long tasks. Below its limit, a selector's
-work is still the product of two sizes, and is [cancelled](../fair-shares.md) only between documents. A linear limit would refuse queries that take under 100 ms.
+work is still the product of two sizes. A linear limit would refuse queries that take under 100 ms.
 
 **Failed attempt.** Without the collector's set of visited revisions, the largest task of that purge allocated 84 MB instead of 94 MB, against the test's 8 MiB.
 A profile shows no single cause: hashing, encoding and decoding each handle all 100,000 covers, which are one message and one record. Short tasks need a purge that is stored in parts.

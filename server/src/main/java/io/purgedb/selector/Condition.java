@@ -204,6 +204,8 @@ public sealed interface Condition {
   record Regex(BoundedRegex regex) implements Condition {
     @Override
     public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
+      // One search of a long string takes as long as millions of steps.
+      budget.checkCancellation();
       return value.isString() && regex.occursIn(value.stringValue());
     }
   }

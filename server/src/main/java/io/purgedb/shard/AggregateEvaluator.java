@@ -17,6 +17,7 @@ import io.purgedb.selector.Selector;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -52,10 +53,14 @@ public final class AggregateEvaluator
                       new Parameters(
                           FindEvaluator.Parameters.read(buffer), Encoding.readBytes(buffer))),
               new Codec<>(Encoding::writeBytes, Encoding::readBytes))
+          .withResultSize(rows -> rows.length)
           .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(55));
 
   /** It ends the work before the call's own timeout. */
   private static final int TIMEOUT_SECONDS = 50;
+
+  /** After a longer wait, a run would take a permit only to exceed its timeout. */
+  private static final long MAX_PERMIT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS / 2);
 
   private static final int BATCH_SIZE = 2048;
 
@@ -94,6 +99,7 @@ public final class AggregateEvaluator
     private final BitSet readShards = new BitSet();
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private boolean isLarge;
+    private boolean isShed;
 
     Run(Evaluation evaluation, Parameters parameters) {
       this.evaluation = evaluation;
@@ -113,6 +119,7 @@ public final class AggregateEvaluator
                   copy -> listOrdinals(copy).thenCompose(this::addOrdinals));
       return added.thenApply(
           _ -> {
+            checkNotShed();
             readShards.andNot(evaluation.getAnsweredShards());
             // The rows include documents of a copy that has declined since.
             if (!readShards.isEmpty()) {
@@ -191,17 +198,26 @@ public final class AggregateEvaluator
     }
 
     private CompletableFuture<Void> awaitPermitIfLarge() {
+      checkNotShed();
       if (isLarge || aggregation.getSizeBytes() <= MAX_SMALL_RESULT_BYTES) {
         return CompletableFuture.completedFuture(null);
       }
       isLarge = true;
       CompletableFuture<Void> permit = new CompletableFuture<>();
+      long waitStartNanos = evaluation.getLoop().getNanos();
       largeRuns.submitTask(
           () -> {
+            isShed = evaluation.getLoop().getNanos() - waitStartNanos > MAX_PERMIT_WAIT_NANOS;
             permit.complete(null);
             return completion;
           });
-      return permit;
+      return permit.thenRun(this::checkNotShed);
+    }
+
+    private void checkNotShed() {
+      if (isShed) {
+        throw Rpc.createShedError("Too many large aggregations are waiting.");
+      }
     }
 
     private CompletableFuture<Void> addDocuments(List<Target> targets) {

@@ -87,6 +87,14 @@ public final class ChangesEvaluator
       int scannedCount,
       boolean isComplete,
       @Nullable Sweep sweep) {
+    long computeSizeBytes() {
+      long sizeBytes = 0;
+      for (Change change : changes) {
+        sizeBytes += change.document.getContentSizeBytes();
+      }
+      return sizeBytes;
+    }
+
     ShardChanges withEnd(ShardPosition position) {
       return new ShardChanges(
           shard, changes, position, pendingCount, scannedCount, isComplete, sweep);
@@ -133,6 +141,8 @@ public final class ChangesEvaluator
                           ChangeFilter.read(buffer),
                           buffer.readBoolean())),
               Codec.createForList(ShardChanges::write, ShardChanges::read))
+          .withResultSize(
+              results -> results.stream().mapToLong(ShardChanges::computeSizeBytes).sum())
           .withAffinity(ShardMethod.CopyAffinity.WEAK);
 
   /** For a reader with a position in one copy only, all of whose rows another copy would repeat. */

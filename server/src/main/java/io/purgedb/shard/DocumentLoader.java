@@ -14,6 +14,7 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.selector.Selector;
+import io.purgedb.selector.StepBudget;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -269,7 +270,7 @@ public final class DocumentLoader {
         return loop.offload(
             () -> {
               while (!isStopped && !loadedDocuments.isEmpty()) {
-                visitDocument();
+                StepBudget.runCancellable(ticket::checkNotCancelled, this::visitDocument);
                 isStopped |= isTimeLimited && loop.getNanos() - startNanos >= MAX_SELECTOR_NANOS;
               }
               return isStopped;

@@ -135,9 +135,14 @@ public final class FindEvaluator
 
   public static final ShardMethod<Parameters, Page> METHOD =
       ShardMethod.create(
-          56,
-          new Codec<>(Parameters::write, Parameters::read),
-          new Codec<>(Page::write, Page::read));
+              56,
+              new Codec<>(Parameters::write, Parameters::read),
+              new Codec<>(Page::write, Page::read))
+          .withResultSize(
+              page ->
+                  page.matches.stream()
+                      .mapToLong(match -> match.entry.length + match.document.getContentSizeBytes())
+                      .sum());
 
   /** Bounds the duration of one message. */
   private static final int MAX_EXAMINED_BYTES = 2 << 20;

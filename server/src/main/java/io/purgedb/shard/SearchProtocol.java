@@ -67,7 +67,13 @@ public final class SearchProtocol {
       ScoreWeights weights,
       List<Row> rows,
       boolean hasMoreRows,
-      FacetCounts facets) {}
+      FacetCounts facets) {
+    private static final int ESTIMATED_ROW_BYTES = 256;
+
+    long estimateSizeBytes() {
+      return (long) rows.size() * ESTIMATED_ROW_BYTES + facets.estimateSizeBytes();
+    }
+  }
 
   /** Another copy must first index what it has deferred, so a search is hedged late. */
   public static final ShardMethod<Parameters, List<Page>> METHOD =
@@ -75,6 +81,7 @@ public final class SearchProtocol {
               36,
               new Codec<>(SearchProtocol::writeParameters, SearchProtocol::readParameters),
               Codec.createForList(SearchProtocol::writePage, SearchProtocol::readPage))
+          .withResultSize(pages -> pages.stream().mapToLong(Page::estimateSizeBytes).sum())
           .withContinuations(Parameters::isLaterRound)
           .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(3));
 

@@ -11,15 +11,20 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * A remote procedure that evaluates parameters {@code Q} on several shards of one database. Any
  * worker of a node accepts it, and returns one result {@code R} for each worker that owns a shard.
  *
  * @param hedgeDelayNanos the longest time that a responsive node gets before other copies are asked
+ * @param estimateResultBytes the heap size of a result, or 0 if it is not estimated
  */
 public record ShardMethod<Q, R>(
-    Method<Request<Q>, Response<R>> method, long hedgeDelayNanos, CopyAffinity affinity) {
+    Method<Request<Q>, Response<R>> method,
+    long hedgeDelayNanos,
+    CopyAffinity affinity,
+    ToLongFunction<R> estimateResultBytes) {
   /** What it costs if a copy other than the preferred one answers. */
   public enum CopyAffinity {
     /** Nothing, so a late call is hedged. */
@@ -112,11 +117,16 @@ public record ShardMethod<Q, R>(
             .asCancellable()
             .withRouting(WorkerRouting.toAnyWorker()),
         DEFAULT_HEDGE_DELAY_NANOS,
-        CopyAffinity.NONE);
+        CopyAffinity.NONE,
+        _ -> 0);
   }
 
   ShardMethod<Q, R> withHedgeDelayNanos(long delayNanos) {
-    return new ShardMethod<>(method, delayNanos, affinity);
+    return new ShardMethod<>(method, delayNanos, affinity, estimateResultBytes);
+  }
+
+  ShardMethod<Q, R> withResultSize(ToLongFunction<R> estimateBytes) {
+    return new ShardMethod<>(method, hedgeDelayNanos, affinity, estimateBytes);
   }
 
   /** The calls that satisfy {@code isContinuation} are not shed, and precede new queries. */
@@ -124,7 +134,8 @@ public record ShardMethod<Q, R>(
     return new ShardMethod<>(
         method.asSheddableIf(request -> !isContinuation.test(request.parameters())),
         hedgeDelayNanos,
-        affinity);
+        affinity,
+        estimateResultBytes);
   }
 
   boolean isContinuation(Request<Q> request) {
@@ -132,7 +143,7 @@ public record ShardMethod<Q, R>(
   }
 
   public ShardMethod<Q, R> withAffinity(CopyAffinity newAffinity) {
-    return new ShardMethod<>(method, hedgeDelayNanos, newAffinity);
+    return new ShardMethod<>(method, hedgeDelayNanos, newAffinity, estimateResultBytes);
   }
 
   private static void writeShards(ByteBuf buffer, BitSet shards) {

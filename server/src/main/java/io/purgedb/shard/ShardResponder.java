@@ -11,6 +11,7 @@ import io.purgedb.replication.sync.ChangeConfirmation;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.QueryTicket;
 import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
@@ -40,11 +41,12 @@ import org.jspecify.annotations.Nullable;
 public final class ShardResponder {
   private record Registration<Q, R>(ShardEvaluator<Q, R> evaluator, Barrier barrier) {}
 
-  /** The answer of one worker, or null if it declines, and a bound of its documents' size. */
-  private record WorkerResult<R>(@Nullable Answer<R> answer, long sizeBytes) {}
+  /** What the workers of one call share. */
+  private record Call<Q, R>(
+      ShardMethod<Q, R> method, Request<Q> request, QueryTicket ticket, ResponseBudget budget) {}
 
-  /** A response exceeds this by the answer of one worker at most. */
-  private static final long MAX_MESSAGE_BYTES = 16 << 20;
+  /** The answer of one worker, or null if it declines its shards or defers some. */
+  private record WorkerResult<R>(@Nullable Answer<R> answer, @Nullable BitSet deferredShards) {}
 
   private final EventLoop loop;
   private final Rpc rpc;
@@ -85,11 +87,14 @@ public final class ShardResponder {
   public <Q, R> void register(
       ShardMethod<Q, R> method, ShardEvaluator<Q, R> evaluator, Barrier methodBarrier) {
     registrationsByMethodId.put(method.method().id(), new Registration<>(evaluator, methodBarrier));
-    rpc.register(method.method(), request -> dispatchRequest(method, request));
+    rpc.register(
+        method.method(),
+        (sourceNodeId, request, _) ->
+            dispatchRequest(method, request, sourceNodeId == rpc.getLocalNodeId()));
   }
 
   private <Q, R> CompletableFuture<Response<R>> dispatchRequest(
-      ShardMethod<Q, R> method, Request<Q> request) {
+      ShardMethod<Q, R> method, Request<Q> request, boolean isLocal) {
     DatabaseInfo database = metadata.getCurrent().databases().get(request.databaseName());
     List<ShardResponder> owners = responders;
     if (database == null
@@ -111,6 +116,14 @@ public final class ShardResponder {
     // Rpc completes the response early if the caller cancels the call.
     CompletableFuture<Response<R>> response = new CompletableFuture<>();
     QueryTicket ticket = new QueryTicket(method.isContinuation(request), response::isDone);
+    ResponseBudget budget =
+        new ResponseBudget(
+            loop.getMemoryBudget()
+                .getShare(MemoryPool.TRANSFER, loop.getWorkClass())
+                .createReservation(),
+            isLocal);
+    response.whenComplete((_, _) -> budget.releaseReservation());
+    Call<Q, R> call = new Call<>(method, request, ticket, budget);
     List<CompletableFuture<WorkerResult<R>>> results = new ArrayList<>(owners.size());
     for (int workerIndex = 0; workerIndex < owners.size(); workerIndex++) {
       ShardResponder owner = owners.get(workerIndex);
@@ -119,68 +132,61 @@ public final class ShardResponder {
         results.add(
             CompletableFuture.completedFuture(shards)
                 .thenComposeAsync(
-                    _ -> owner.serveShards(method, request, ticket, database, shards),
-                    owner.loop::executeHandoff));
+                    _ -> owner.serveShards(call, database, shards), owner.loop::executeHandoff));
       }
     }
+    // The first failure cancels the other workers.
+    results.forEach(
+        result ->
+            result.whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    loop.executeHandoff(() -> response.completeExceptionally(failure));
+                  }
+                }));
     Futures.collectAll(results)
         .thenApply(ShardResponder::createResponse)
-        .whenCompleteAsync(
-            (value, failure) -> {
-              if (failure == null) {
-                response.complete(value);
-              } else {
-                response.completeExceptionally(failure);
-              }
-            },
-            loop::executeHandoff);
+        .thenAcceptAsync(response::complete, loop::executeHandoff);
     return response;
   }
 
   private static <R> Response<R> createResponse(List<WorkerResult<R>> results) {
     Response<R> response = new Response<>(new ArrayList<>(results.size()));
-    long sizeBytes = 0;
     for (WorkerResult<R> result : results) {
-      Answer<R> answer = result.answer;
-      if (answer != null && sizeBytes < MAX_MESSAGE_BYTES) {
-        response.answers().add(answer);
-        sizeBytes += result.sizeBytes;
-      } else if (answer != null) {
-        response.deferredShards().or(answer.shards());
+      if (result.answer != null) {
+        response.answers().add(result.answer);
+      } else if (result.deferredShards != null) {
+        response.deferredShards().or(result.deferredShards);
       }
     }
     return response;
   }
 
   private <Q, R> CompletableFuture<WorkerResult<R>> serveShards(
-      ShardMethod<Q, R> method,
-      Request<Q> request,
-      QueryTicket ticket,
-      DatabaseInfo database,
-      List<ShardId> shards) {
+      Call<Q, R> call, DatabaseInfo database, List<ShardId> shards) {
     @SuppressWarnings("unchecked") // A method id has one pair of types.
     Registration<Q, R> registration =
         (Registration<Q, R>)
-            Objects.requireNonNull(registrationsByMethodId.get(method.method().id()));
-    boolean isChecked = registration.evaluator.readsSelectableLeaves(request.parameters());
+            Objects.requireNonNull(registrationsByMethodId.get(call.method.method().id()));
+    boolean isChecked = registration.evaluator.readsSelectableLeaves(call.request.parameters());
     PendingLeafCheck check = new PendingLeafCheck(findRules, isChecked ? shards : List.of());
     CompletableFuture<List<ShardId>> passed = registration.barrier.await(shards);
     // A barrier that waits completes in the queue of the work class. No evaluation bypasses that.
     return (passed.isDone() ? passed.whenCompleteAsync((_, _) -> {}, loop) : passed)
         .thenCompose(
             currentShards ->
-                evaluateShards(
-                    database, currentShards, registration.evaluator, request, ticket, check))
-        .thenApply(result -> check.hasFilteredChange() ? new WorkerResult<R>(null, 0) : result);
+                evaluateShards(database, currentShards, registration.evaluator, call, check))
+        .thenApply(result -> check.hasFilteredChange() ? new WorkerResult<R>(null, null) : result);
   }
 
   private <Q, R> CompletableFuture<WorkerResult<R>> evaluateShards(
       DatabaseInfo database,
       List<ShardId> shards,
       ShardEvaluator<Q, R> evaluator,
-      Request<Q> request,
-      QueryTicket ticket,
+      Call<Q, R> call,
       PendingLeafCheck check) {
+    Request<Q> request = call.request;
+    QueryTicket ticket = call.ticket;
     ticket.checkNotCancelled();
     List<ShardStore> copies = new ArrayList<>(shards.size());
     Predicate<DocumentKey> isRead = key -> evaluator.readsKey(request.parameters(), key);
@@ -206,19 +212,25 @@ public final class ShardResponder {
     return evaluator
         .evaluate(evaluation, request.parameters())
         .thenCompose(
-            result ->
-                evaluation.getAnsweredShards().isEmpty()
-                    ? declineShards()
-                    : awaitDurability(
-                            evaluation, evaluator.requiresSavedState(request.parameters()))
-                        .thenApply(
-                            isDurable ->
-                                new WorkerResult<>(
-                                    !isDurable
-                                            || !Arrays.equals(integrityIds, getIntegrityIds(copies))
-                                        ? null
-                                        : new Answer<>(evaluation.getAnsweredShards(), result),
-                                    loader.getVisitedBytes())));
+            result -> {
+              BitSet answeredShards = evaluation.getAnsweredShards();
+              if (answeredShards.isEmpty()) {
+                return declineShards();
+              }
+              long resultBytes = call.method.estimateResultBytes().applyAsLong(result);
+              if (!call.budget.tryAddResult(
+                  resultBytes > 0 ? resultBytes : loader.getVisitedBytes())) {
+                return CompletableFuture.completedFuture(new WorkerResult<R>(null, answeredShards));
+              }
+              return awaitDurability(evaluation, evaluator.requiresSavedState(request.parameters()))
+                  .thenApply(
+                      isDurable ->
+                          new WorkerResult<>(
+                              !isDurable || !Arrays.equals(integrityIds, getIntegrityIds(copies))
+                                  ? null
+                                  : new Answer<>(answeredShards, result),
+                              null));
+            });
   }
 
   /** Returns whether all that {@code evaluation} can have read is synced, or saved if required. */
@@ -244,6 +256,6 @@ public final class ShardResponder {
   }
 
   private static <R> CompletableFuture<WorkerResult<R>> declineShards() {
-    return CompletableFuture.completedFuture(new WorkerResult<>(null, 0));
+    return CompletableFuture.completedFuture(new WorkerResult<>(null, null));
   }
 }

@@ -112,7 +112,12 @@ public final class Rpc implements Network.Listener {
     workers.forEach(worker -> worker.relay.workers = workers);
   }
 
-  /** Returns whether {@code error} proves that an overloaded node did not run the handler. */
+  /** Returns the error for a call that an overloaded node refuses before it has any effect. */
+  public static DatabaseException createShedError(String reason) {
+    return new DatabaseException(503, SHED_ERROR, reason);
+  }
+
+  /** Returns whether {@code error} proves that the call had no effect on an overloaded node. */
   public static boolean isShed(DatabaseException error) {
     return error.getError().equals(SHED_ERROR);
   }
@@ -616,7 +621,7 @@ public final class Rpc implements Network.Listener {
       if (monitor != null) {
         monitor.sendNotices();
       }
-      onFailure(new DatabaseException(503, SHED_ERROR, "Node " + localNodeId + " is overloaded."));
+      onFailure(createShedError("Node " + localNodeId + " is overloaded."));
     }
 
     private void sendInterimResponse(R response) {

@@ -46,6 +46,26 @@ class SelectorCostTest {
   }
 
   @Test
+  void cancellationEndsAMatchWithinOneDocument() {
+    ReadCountingList samples = new ReadCountingList();
+    ObjectNode document = JsonNodeFactory.instance.objectNode();
+    document.set("samples", new ArrayNode(JsonNodeFactory.instance, samples));
+    Selector selector =
+        Selector.parse("{\"samples\":{\"$elemMatch\":{\"$gt\":1}}}".getBytes(UTF_8));
+    Runnable checkNotCancelled =
+        () -> {
+          if (samples.readCount > 5_000) {
+            throw DatabaseException.createUnavailable("cancelled");
+          }
+        };
+
+    assertThatThrownBy(
+            () -> StepBudget.runCancellable(checkNotCancelled, () -> selector.matches(document)))
+        .hasMessageContaining("cancelled");
+    assertThat(samples.readCount).isLessThan(7_000);
+  }
+
+  @Test
   void matchIsRefusedBeyondTheStepLimit() {
     Selector selector =
         Selector.parse(

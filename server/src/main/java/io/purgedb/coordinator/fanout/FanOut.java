@@ -40,9 +40,16 @@ public final class FanOut {
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
   public <Q, R> CompletableFuture<List<Answer<R>>> run(ShardQuery<Q, R> query) {
+    AnswerMemory memory = new AnswerMemory();
+    return run(query, memory).whenComplete((_, _) -> memory.releaseReservation());
+  }
+
+  /** As the other overload, for a caller that retains the answers, and releases {@code memory}. */
+  public <Q, R> CompletableFuture<List<Answer<R>>> run(
+      ShardQuery<Q, R> query, AnswerMemory memory) {
     return workers
         .get(Math.floorMod(queryCount.getAndIncrement(), workers.size()))
-        .route(query, context);
+        .route(query, context, memory);
   }
 
   /** Runs a long {@code task} off the event loops. */

@@ -162,9 +162,10 @@ public final class QueryWorker {
     return localNodeId;
   }
 
-  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, QueryContext context) {
+  <Q, R> CompletableFuture<List<Answer<R>>> route(
+      ShardQuery<Q, R> query, QueryContext context, AnswerMemory memory) {
     return CompletableFuture.completedFuture(query)
-        .thenComposeAsync(_ -> router.route(query, context), loop::executeHandoff);
+        .thenComposeAsync(_ -> router.route(query, context, memory), loop::executeHandoff);
   }
 
   /** See {@link ChangeNotifier#awaitChange}. */

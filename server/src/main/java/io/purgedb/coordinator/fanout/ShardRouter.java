@@ -102,7 +102,29 @@ public final class ShardRouter {
   /** As the other overload. It also fails once {@code context} is cancelled, with that error. */
   public <Q, R> CompletableFuture<List<Answer<R>>> route(
       ShardQuery<Q, R> query, QueryContext context) {
-    return new Execution<>(query, context).startCalls();
+    AnswerMemory memory = new AnswerMemory();
+    return route(query, context, memory).whenComplete((_, _) -> memory.releaseReservation());
+  }
+
+  /** As the other overloads. The caller releases {@code memory}. */
+  <Q, R> CompletableFuture<List<Answer<R>>> route(
+      ShardQuery<Q, R> query, QueryContext context, AnswerMemory memory) {
+    Execution<Q, R> execution = new Execution<>(query, context, memory);
+    return execution
+        .startCalls()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                memory.retainAnswers();
+              }
+            })
+        .exceptionallyCompose(
+            failure ->
+                execution.missingBytes == 0
+                    ? CompletableFuture.failedFuture(failure)
+                    : memory
+                        .awaitReservation(loop, execution.missingBytes)
+                        .thenCompose(_ -> route(query, context, memory)));
   }
 
   /** Returns whether a query failed for a lack of capacity, which a costlier one would worsen. */
@@ -123,7 +145,15 @@ public final class ShardRouter {
     boolean isShed;
     boolean isTimedOut;
 
-    Execution(ShardQuery<Q, R> query, QueryContext context) {
+    /** If positive, the query has discarded its answers, and needs a reservation of this size. */
+    long missingBytes;
+
+    private final AnswerMemory memory;
+    private long receivedBytes;
+    private int receivedShardCount;
+
+    Execution(ShardQuery<Q, R> query, QueryContext context, AnswerMemory memory) {
+      this.memory = memory;
       this.query = query;
       this.context = context;
     }
@@ -174,6 +204,22 @@ public final class ShardRouter {
                   ? new Attempt<>(this, shards, firstAttempt.avoidedNodes)
                       .callNodes(shards, new BitSet(), result)
                   : new Call<>(firstAttempt, nodeId, shards, new BitSet()).start(result));
+    }
+
+    /** Fails the query if the node has no memory for {@code answers} and those to come. */
+    void reserveAnswers(List<Answer<R>> answers) {
+      for (Answer<R> answer : answers) {
+        receivedBytes += query.method().estimateResultBytes().applyAsLong(answer.result());
+        receivedShardCount += answer.shards().cardinality();
+      }
+      long expectedBytes =
+          Math.max(
+              receivedBytes,
+              receivedBytes * query.shards().cardinality() / Math.max(1, receivedShardCount));
+      if (!memory.tryReserve(loop, receivedBytes, expectedBytes)) {
+        missingBytes = expectedBytes;
+        failQuery(DatabaseException.createUnavailable(OVERLOAD_REASON));
+      }
     }
 
     private List<Answer<R>> failQuery(Throwable failure) {
@@ -392,6 +438,7 @@ public final class ShardRouter {
         execution.isShed = true;
       }
       List<Answer<R>> answers = response == null ? List.of() : response.answers();
+      execution.reserveAnswers(answers);
       BitSet deferredShards = response == null ? new BitSet() : response.deferredShards();
       BitSet declinedShards = (BitSet) shards.clone();
       for (Answer<R> answer : answers) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.fanout.AnswerMemory;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.index.analysis.Query;
@@ -75,6 +76,7 @@ public final class SearchCoordinator {
   private final SortOrder.@Nullable Position startPosition;
   private final boolean mayBlockReads;
   private final List<Page> pages = new ArrayList<>();
+  private final AnswerMemory pageMemory = new AnswerMemory();
   private @Nullable ScoreWeights weights;
   private boolean needsExactCount;
   private int roundCount;
@@ -115,7 +117,12 @@ public final class SearchCoordinator {
 
   public CompletableFuture<SearchHits> run() {
     return (mayBlockReads ? rankReadableRows() : rankRows(startPosition, options.limit()))
-        .thenApply(this::createResult);
+        .thenApply(this::createResult)
+        .whenComplete(
+            (_, _) -> {
+              pages.clear();
+              pageMemory.releaseReservation();
+            });
   }
 
   private CompletableFuture<Ranking> rankReadableRows() {
@@ -207,7 +214,8 @@ public final class SearchCoordinator {
     return fanOut
         .run(
             new ShardQuery<>(
-                database, SearchProtocol.METHOD, shards, _ -> parameters, _ -> preferredCopy))
+                database, SearchProtocol.METHOD, shards, _ -> parameters, _ -> preferredCopy),
+            pageMemory)
         .thenCompose(
             answers -> {
               pages.removeIf(page -> page.shards().intersects(shards));

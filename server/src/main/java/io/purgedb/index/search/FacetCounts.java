@@ -19,6 +19,8 @@ import java.util.function.BiConsumer;
 public record FacetCounts(Map<ByteBuffer, long[]> valueCounts, long[] rangeCounts) {
   public static final int MAX_VALUE_COUNT = 32_768;
 
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
   /** The {@code countedFields} have one bit for each index in {@link ValueFields}. */
   public record Request(long countedFields, List<ValueRange> ranges) {
     public static final Request NONE = new Request(0, List.of());
@@ -57,6 +59,14 @@ public record FacetCounts(Map<ByteBuffer, long[]> valueCounts, long[] rangeCount
       valueCounts.put(
           ByteBuffer.wrap(Arrays.copyOfRange(entries, offset, end)), new long[] {count});
     }
+  }
+
+  public long estimateSizeBytes() {
+    long sizeBytes = 0;
+    for (ByteBuffer entry : valueCounts.keySet()) {
+      sizeBytes += ENTRY_OVERHEAD_BYTES + entry.remaining();
+    }
+    return sizeBytes;
   }
 
   public void visitEntries(BiConsumer<byte[], Long> visitor) {

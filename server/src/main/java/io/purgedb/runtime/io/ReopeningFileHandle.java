@@ -215,9 +215,11 @@ final class ReopeningFileHandle implements FileHandle {
   /** Requires that the file has no descriptor. Creates an absent file. */
   void openDescriptor() throws IOException {
     FileHandle file =
-        mappedBytes == NOT_MAPPED
-            ? fileSystem.delegate.open(path)
-            : fileSystem.delegate.openMapped(path, mappedBytes);
+        fileSystem.runWithDescriptor(
+            () ->
+                mappedBytes == NOT_MAPPED
+                    ? fileSystem.delegate.open(path)
+                    : fileSystem.delegate.openMapped(path, mappedBytes));
     synchronized (this) {
       descriptor = file;
       wasUsed = true;

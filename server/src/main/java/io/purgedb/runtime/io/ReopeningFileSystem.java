@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * renamed only through this instance, and only if it has one handle.
  */
 public final class ReopeningFileSystem implements FileSystem {
+  @FunctionalInterface
+  interface FileOperation<T> {
+    T runOperation() throws IOException;
+  }
+
   final FileSystem delegate;
   final BadBlocks badBlocks;
   private final int maxOpenCount;
@@ -82,10 +87,35 @@ public final class ReopeningFileSystem implements FileSystem {
 
   /** Closes descriptors until one more fits the limit, unless all are in use. Blocks. */
   void closeSurplusDescriptors() throws IOException {
+    closeIdleDescriptors(maxOpenCount);
+  }
+
+  /**
+   * Repeats {@code operation} after closing idle descriptors, while the process has no free one.
+   */
+  <T> T runWithDescriptor(FileOperation<T> operation) throws IOException {
+    while (true) {
+      try {
+        return operation.runOperation();
+      } catch (DescriptorLimitException exhaustion) {
+        int openCount = getOpenCount();
+        closeIdleDescriptors(openCount / 2 + 1);
+        if (getOpenCount() >= openCount) {
+          throw exhaustion;
+        }
+      }
+    }
+  }
+
+  private synchronized int getOpenCount() {
+    return openFiles.size();
+  }
+
+  private void closeIdleDescriptors(int endCount) throws IOException {
     for (long attemptCount = 0; ; attemptCount++) {
       ReopeningFileHandle candidate;
       synchronized (this) {
-        if (openFiles.size() < maxOpenCount || attemptCount > 2L * openFiles.size()) {
+        if (openFiles.size() < endCount || attemptCount > 2L * openFiles.size()) {
           return;
         }
         candidate = openFiles.getFirst();
@@ -123,7 +153,11 @@ public final class ReopeningFileSystem implements FileSystem {
 
   @Override
   public void syncDirectory(Path directory) throws IOException {
-    delegate.syncDirectory(directory);
+    runWithDescriptor(
+        () -> {
+          delegate.syncDirectory(directory);
+          return directory;
+        });
   }
 
   @Override

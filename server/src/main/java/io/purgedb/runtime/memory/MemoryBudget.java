@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
  * can use the share of another. Thread-safe.
  */
 public final class MemoryBudget {
-  private static final int BURST_HEAP_PERCENT = 25;
+  private static final int BURST_HEAP_PERCENT = 24;
 
   private final Map<MemoryPool, List<MemoryShare>> sharesByPool = new EnumMap<>(MemoryPool.class);
   private final long maxHeapBytes;

@@ -16,7 +16,7 @@ public enum MemoryPool {
   SERVER_ADMIN_REQUEST,
   /**
    * The attachment buffers of a result with rows, the hits of a phrase, and the large JSON part of
-   * an upload.
+   * an upload. Also the large results of a copy's workers, until they form a response.
    */
   TRANSFER,
   /** The positions and filters of waiting change feeds. */
@@ -27,6 +27,8 @@ public enum MemoryPool {
   ADMIN_RESULT,
   /** As {@link #RESULT}, for waiting change feeds, thousands of which one write can wake. */
   FEED,
+  /** The large answers of copies, while a coordinator collects them. */
+  ANSWER,
   /** Batches that a copy holds while it evaluates, edits, analyzes or sends them. */
   BATCH,
   /** Large records that storage reads and decodes. */
@@ -69,6 +71,7 @@ public enum MemoryPool {
           };
       case ADMIN_RESULT -> workClass == WorkClass.QUERY ? 6 : 0;
       case FEED -> workClass == WorkClass.BULK ? 4 : 0;
+      case ANSWER -> workClass == WorkClass.QUERY ? 3 : workClass == WorkClass.BULK ? 2 : 0;
       case BATCH ->
           switch (workClass) {
             case READ, WRITE, MAINTENANCE -> 4;

@@ -23,13 +23,7 @@ class ConcurrentAggregationTest {
 
   @Test
   void largeAggregationsFinishInTurnInsteadOfAllGrowingAtOnce() {
-    cluster.write(QueryCluster.createIds("x".repeat(450), DOCUMENT_COUNT), "{\"text\":\"word\"}");
-    // The regular expression makes each batch an offloaded task.
-    ((SimulatedEventLoop) cluster.getWorkers(0).getFirst().getLoop())
-        .getProcess()
-        .setOffloadInterceptor(
-            (_, submission) ->
-                cluster.scheduler.schedule(Duration.ofMillis(10).toNanos(), submission));
+    createDocuments(Duration.ofMillis(10));
     long startNanos = cluster.scheduler.getNanos();
 
     List<Long> durations =
@@ -41,6 +35,28 @@ class ConcurrentAggregationTest {
             .toList();
 
     assertThat(durations.getFirst()).isLessThan(durations.getLast() * 3 / 5);
+  }
+
+  @Test
+  void aggregationsThatWaitTooLongAreRefusedAsAnOverload() {
+    createDocuments(Duration.ofMillis(90));
+    List<CompletableFuture<Long>> runs = Stream.generate(this::startAggregation).limit(20).toList();
+    cluster.scheduler.runUntil(() -> runs.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(runs).anyMatch(Futures::isSuccessful);
+    assertThat(runs)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isNotEmpty()
+        .allSatisfy(run -> assertThat(run.exceptionNow()).hasMessageContaining("are overloaded"));
+  }
+
+  private void createDocuments(Duration batchDuration) {
+    cluster.write(QueryCluster.createIds("x".repeat(450), DOCUMENT_COUNT), "{\"text\":\"word\"}");
+    // The regular expression makes each batch an offloaded task.
+    ((SimulatedEventLoop) cluster.getWorkers(0).getFirst().getLoop())
+        .getProcess()
+        .setOffloadInterceptor(
+            (_, submission) -> cluster.scheduler.schedule(batchDuration.toNanos(), submission));
   }
 
   /** Completes with the time at which all groups have arrived. */

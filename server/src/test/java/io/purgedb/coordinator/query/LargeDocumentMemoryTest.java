@@ -99,6 +99,69 @@ class LargeDocumentMemoryTest {
     assertThat(countReceivedBytes(this::readFirstBatch)).isLessThan(10 << 20);
   }
 
+  @Test
+  void largeAnswersWaitForTheMemoryOfTheirCoordinator() {
+    createLargeDocuments();
+    MemoryShare.Reservation reservation = fillBulkShare(0, MemoryPool.ANSWER);
+
+    CompletableFuture<? extends List<?>> batch = startChangesBatch();
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(batch).isNotDone();
+    assertThat(getBulkShare(0, MemoryPool.ANSWER).getStatistics().waitingCount()).isOne();
+
+    reservation.release();
+    assertThat(cluster.await(batch)).isNotEmpty();
+    assertThat(getBulkShare(0, MemoryPool.ANSWER).getStatistics().reservedBytes()).isZero();
+  }
+
+  @Test
+  void copyWithoutMemorySendsOneLargeResultAtATime() {
+    createLargeDocuments();
+    IntStream.range(1, 6).forEach(nodeId -> fillBulkShare(nodeId, MemoryPool.TRANSFER));
+    int[] maxMessageBytes = {0};
+    cluster.network.setFilter(
+        (_, _, message) -> {
+          maxMessageBytes[0] = Math.max(maxMessageBytes[0], message.length);
+          return true;
+        });
+
+    assertThat(cluster.await(startChangesBatch())).isNotEmpty();
+    assertThat(maxMessageBytes[0]).isBetween(3 << 20, 4 << 20);
+  }
+
+  private void createLargeDocuments() {
+    cluster = new QueryCluster(6, 8);
+    cluster.write(QueryCluster.createIds("large", 12), createBody(3 << 20));
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+  }
+
+  private CompletableFuture<? extends List<?>> startChangesBatch() {
+    WorkClass previousClass = WorkClass.BULK.makeCurrent();
+    try {
+      return cluster
+          .getQueries(0)
+          .openChanges(cluster.getDatabase(), new ChangeFeed.Options("0", 100, 100, true))
+          .thenCompose(ChangeFeed::readBatch);
+    } finally {
+      previousClass.makeCurrent();
+    }
+  }
+
+  private MemoryShare.Reservation fillBulkShare(int nodeId, MemoryPool pool) {
+    MemoryShare.Reservation reservation = getBulkShare(nodeId, pool).createReservation();
+    reservation.forceResize(getBulkShare(nodeId, pool).getLimitBytes());
+    return reservation;
+  }
+
+  private MemoryShare getBulkShare(int nodeId, MemoryPool pool) {
+    return cluster
+        .getWorkers(nodeId)
+        .getFirst()
+        .getLoop()
+        .getMemoryBudget()
+        .getShare(pool, WorkClass.BULK);
+  }
+
   /** Each answering worker sends one document, whatever its size. */
   @Test
   void expectedFailureFirstBatchOfChangesFitsItsReservation() {

@@ -36,6 +36,21 @@ class OpenStoreFileTest {
   }
 
   @Test
+  void exhaustedDescriptorsAreTakenFromIdleFiles() {
+    StoreFixture fixture = StoreFixture.createWithShard(1, 4096);
+    for (int index = 0; index < 40; index++) {
+      if (index == 20) {
+        fixture.fileSystem.setMaxOpenHandleCount(fixture.fileSystem.getOpenHandleCount() - 2);
+      }
+      fixture.write("id" + index, "x".repeat(8000));
+      fixture.sync();
+    }
+
+    assertThat(fixture.load("id0").leaves()).hasSize(1);
+    assertThat(fixture.load("id39").leaves()).hasSize(1);
+  }
+
+  @Test
   void registryFilesDoNotAllStayOpen() {
     StoreFixture fixture =
         new StoreFixture(1, StoreFixture.createConfig(1 << 20, Long.MAX_VALUE, 64 << 20, 1));
