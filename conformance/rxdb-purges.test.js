@@ -570,3 +570,25 @@ defineTest('a check stores the revision that RxDB skipped for an edit that is re
 
   assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['later'], 'later']);
 });
+
+defineTest("expected failure D156: RxDB keeps a creation whose upload failed, after the purge of another client's document", async ({ context, database, clinic }) => {
+  const device = await createDevice(context, clinic);
+  const upload = createDeferred();
+  await device.setNote('c1:1', 'valid');
+  device.startSync({
+    async fetch(url, init) {
+      if (!url.includes('_bulk_docs')) return device.sendRequest(url, init);
+      upload.resolve();
+      throw new TypeError('the device is offline');
+    },
+  });
+  await upload.promise;
+  await device.replication.cancel();
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  await device.runCheck();
+
+  const note = await device.getNote('c1:1');
+  assert.throws(() => assert.equal(note, 'valid'), assert.AssertionError, 'D156 is fixed, so this test must assert the note directly');
+});
