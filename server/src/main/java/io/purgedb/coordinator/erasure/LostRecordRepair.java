@@ -36,16 +36,35 @@ record LostRecordRepair(OrderResources resources, OrderRecords records, String o
                     .filter(rule -> rule.phase() != RulePhase.CANCELLED))
         .thenCompose(
             rule ->
-                (rule.isPresent() || records.getLossMarker() == null
-                        ? completedFuture(rule.isPresent())
-                        : findCover(ruleId, 0, StateScan.Cursor.START))
-                    .thenCompose(
-                        exists ->
-                            exists
-                                ? storeRecord(
-                                    rule.map(Rule::selector).orElseGet(RuleSelector.None::new))
-                                : CompletableFuture.failedFuture(
-                                    OrderRecords.createNoOrderError())));
+                rule.isPresent() && rule.get().phase() == RulePhase.BLOCKED
+                    ? repairBlockedOrder(rule.get())
+                    : repairDecidedOrder(ruleId, rule));
+  }
+
+  private CompletableFuture<OrderRecord> repairDecidedOrder(RuleId ruleId, Optional<Rule> rule) {
+    return (rule.isPresent() || records.getLossMarker() == null
+            ? completedFuture(rule.isPresent())
+            : findCover(ruleId, 0, StateScan.Cursor.START))
+        .thenCompose(
+            exists ->
+                exists
+                    ? storeRecord(rule.map(Rule::selector).orElseGet(RuleSelector.None::new), true)
+                    : CompletableFuture.failedFuture(OrderRecords.createNoOrderError()));
+  }
+
+  /**
+   * The order continues if it has its request. Otherwise only a purge proves its decision, without
+   * which its rule would remove matches that no order has counted.
+   */
+  private CompletableFuture<OrderRecord> repairBlockedOrder(Rule rule) {
+    return records
+        .findRequest(orderId)
+        .thenCompose(
+            request ->
+                request.isPresent()
+                    ? records.readOrCreateRecord(orderId)
+                    : findCover(rule.id(), 0, StateScan.Cursor.START)
+                        .thenCompose(isDecided -> storeRecord(rule.selector(), isDecided)));
   }
 
   /** An order by ids has no rule before its release, so only the registry names it. */
@@ -72,7 +91,7 @@ record LostRecordRepair(OrderResources resources, OrderRecords records, String o
   }
 
   /** The order's job then erases a plain selector, and purges the targets that holds retain. */
-  private CompletableFuture<OrderRecord> storeRecord(RuleSelector selector) {
+  private CompletableFuture<OrderRecord> storeRecord(RuleSelector selector, boolean isDecided) {
     if (LinkRules.hasPhase(records.getCurrentDatabase(), LinkPhase::acceptsHandover)) {
       throw DatabaseException.createUnavailable(
           "The former primary has yet to hand over the receipt of the order " + orderId + ".");
@@ -98,8 +117,9 @@ record LostRecordRepair(OrderResources resources, OrderRecords records, String o
                 null),
             0,
             0);
-    return resources
-        .mergeSelector(records.database(), accepted, new RuleSelector.None())
+    return (isDecided
+            ? resources.mergeSelector(records.database(), accepted, new RuleSelector.None())
+            : resources.cancelRule(records.database(), accepted))
         .thenCompose(_ -> new TargetPurger(resources, records, accepted).purgeDeferredTargets())
         .thenComposeAsync(
             retention ->
@@ -108,7 +128,7 @@ record LostRecordRepair(OrderResources resources, OrderRecords records, String o
                         accepted
                             .outcome()
                             .withAllPurged(retention.retainedCount(), null)
-                            .withError(OrderFailures.RECORD_LOST, false),
+                            .withError(OrderFailures.RECORD_LOST, !isDecided),
                         records.createSavedPhase(
                             resources.loop(), Optional.empty(), records.getLossMarker()),
                         retention)),

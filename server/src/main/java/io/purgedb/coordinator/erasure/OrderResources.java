@@ -57,6 +57,11 @@ record OrderResources(
     return applyRule(database, order, RulePhase.RELEASED, new RuleSelector.None());
   }
 
+  /** Ends the rule of {@code order}, which no shard may have enforced. */
+  CompletableFuture<?> cancelRule(DatabaseInfo database, OrderRecord order) {
+    return applyRule(database, order, RulePhase.CANCELLED, new RuleSelector.None());
+  }
+
   /** Merges {@code selector} into the enforced rule of {@code order}, or creates that rule. */
   CompletableFuture<?> mergeSelector(
       DatabaseInfo database, OrderRecord order, RuleSelector selector) {

@@ -13,6 +13,7 @@ import io.purgedb.coordinator.erasure.Receipt.State;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.OrderSteps.Step;
@@ -111,6 +112,26 @@ class OrderProtocolTest {
           .isEqualTo(ids.size() - countPurged(ids));
       assertThat(fixture.getDatabase().getHolds().findHold("case")).isEqualTo(placed.hold());
     }
+  }
+
+  @SeededTest
+  void releaseCancelsAnUndecidedOrderThatLostItsRecord(long seed) {
+    startCluster(seed);
+    CompletableFuture<Void> resumption = fixture.steps.holdStep(ownerId, Step.AFTER_PREPARE);
+    String orderId = submitOrder(ownerId, createScope(SELECTOR), true);
+    waitUntilHeld(resumption);
+    fixture.saveEdit(otherId, new Edit.PurgeAll(HiddenIds.createId("erasure/receipt/" + orderId)));
+    fixture.saveEdit(
+        otherId, new Edit.PurgeAll(HiddenIds.createId("erasure/open/" + orderId + "/order")));
+
+    Receipt receipt = releaseOrder(otherId, orderId);
+
+    fixture.runForSeconds(10);
+    assertThat(countPurged(ids)).isZero();
+    assertThat(writeDocument("match", SELECTOR)).isEqualTo(201);
+    assertThat(receipt.state()).isEqualTo(State.FAILED);
+    // A released rule would exempt the new match, and a restore would omit the earlier ones.
+    assertThat(fixture.readDocument("match").getWinner().exemptions()).isEmpty();
   }
 
   @SeededTest
