@@ -51,13 +51,7 @@ final class IdListFile {
 
   /** Returns the cells below the header {@code columnName}, or the lines if it is null. */
   List<Entry> readEntries(@Nullable String columnName) throws IOException {
-    String text;
-    try {
-      text = Files.readString(file).replaceFirst("^\uFEFF", "");
-    } catch (CharacterCodingException _) {
-      throw new ConfigException(file + " is not UTF-8 text; save it as UTF-8");
-    }
-    List<Entry> entries = columnName == null ? splitLines(text) : parseColumn(text, columnName);
+    List<Entry> entries = columnName == null ? readLines() : parseColumn(readText(), columnName);
     if (entries.isEmpty()) {
       throw new ConfigException(file + " has no ids");
     }
@@ -73,8 +67,17 @@ final class IdListFile {
     return new ConfigException(file + ", line " + lineNumber + ": " + problem);
   }
 
-  private List<Entry> splitLines(String text) {
-    List<String> lines = text.lines().toList();
+  private String readText() throws IOException {
+    try {
+      return Files.readString(file).replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException _) {
+      throw new ConfigException(file + " is not UTF-8 text; save it as UTF-8");
+    }
+  }
+
+  /** Unlike {@link #readEntries}, it accepts a file without ids. */
+  List<Entry> readLines() throws IOException {
+    List<String> lines = readText().lines().toList();
     return IntStream.range(0, lines.size())
         .mapToObj(index -> new Entry(index + 1L, lines.get(index)))
         .filter(entry -> !skipRowIfBlank(entry.lineNumber(), List.of(entry.text())))

@@ -32,6 +32,10 @@ final class OutputFile implements AutoCloseable {
   OutputFile(Path path, boolean overwrites) throws IOException {
     this.path = path;
     this.overwrites = overwrites;
+    if (path.toString().equals("-")) {
+      throw new IOException(
+          "FILE cannot be standard output, because it must appear only once it is complete; write a file named - as ./-");
+    }
     checkTarget(path, overwrites);
     Path directory = path.toAbsolutePath().getParent();
     if (directory == null || !Files.isDirectory(directory)) {

@@ -24,7 +24,7 @@ final class RestoreReport {
   static Set<String> readIds(Path path) throws IOException {
     IdListFile file = new IdListFile(path);
     Set<String> ids = new HashSet<>();
-    for (IdListFile.Entry entry : file.readEntries(null)) {
+    for (IdListFile.Entry entry : file.readLines()) {
       String text = entry.text().strip();
       try {
         ids.add(text.startsWith("\"") ? Json.parse(text.getBytes(UTF_8)).asString() : text);

@@ -110,16 +110,17 @@ final class RestoreUpload {
         JsonNode repeatedIds =
             Json.parse(restore.sendRequest("repeated_orders", encodeOrderRequest(header)));
         finishRestore(restore);
-        System.out.printf(
+        // Standard output has only unresolved ids, because it may be redirected to a keep file.
+        System.err.printf(
             "Restored %s from %d entries of %s.%n", targetName, entryCount, header.time());
         for (JsonNode orderId : orderIds) {
-          System.out.printf(
+          System.err.printf(
               "Erasure order %s was unfinished. Submit it again if its receipt becomes failed.%n",
               orderId.asString());
         }
         repeatedIds.forEachEntry(
             (releasedId, newId) ->
-                System.out.printf(
+                System.err.printf(
                     "The released erasure order %s stands again as %s, for replicated revisions only. Release that before devices connect if they may hold later records that match.%n",
                     releasedId, newId.asString()));
       } finally {

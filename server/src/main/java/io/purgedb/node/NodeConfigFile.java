@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
@@ -37,6 +39,9 @@ public final class NodeConfigFile {
 
   private static final String SECURITY = "security";
   private static final String PEER_CLUSTER = "peer_cluster";
+
+  /** Matches a line up to such a space outside a comment. YAML treats it as text. */
+  private static final Pattern NO_BREAK_SPACE = Pattern.compile("(?m)^[^#\\r\\n]*?\u00A0");
 
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
@@ -69,7 +74,20 @@ public final class NodeConfigFile {
     if (!Files.exists(file)) {
       throw new ConfigException(file + " does not exist");
     }
-    ObjectNode root = parseYaml(file);
+    String text = readText(file);
+    try {
+      return convertYaml(file, parseYaml(file, text));
+    } catch (ConfigException failure) {
+      Matcher space = NO_BREAK_SPACE.matcher(text);
+      throw space.find()
+          ? new ConfigException(
+              "%s; line %d has a no-break space"
+                  .formatted(failure.getMessage(), text.substring(0, space.end()).lines().count()))
+          : failure;
+    }
+  }
+
+  private static NodeConfig convertYaml(Path file, ObjectNode root) {
     addDefaults(root);
     try {
       readSecretFile(file, root.path("cluster"), "secret");
@@ -105,13 +123,15 @@ public final class NodeConfigFile {
     return MAPPER.writeValueAsString(root.setAll(config.tuning().source()));
   }
 
-  private static ObjectNode parseYaml(Path file) throws IOException {
-    String text;
+  private static String readText(Path file) throws IOException {
     try {
-      text = Files.readString(file);
+      return Files.readString(file);
     } catch (CharacterCodingException _) {
       throw new ConfigException(file + " is not in UTF-8");
     }
+  }
+
+  private static ObjectNode parseYaml(Path file, String text) {
     try {
       if (MAPPER.readTree(text.getBytes(StandardCharsets.UTF_8)) instanceof ObjectNode root) {
         return root;

@@ -56,10 +56,15 @@ final class SettingReader {
 
   boolean readBoolean(String path, boolean defaultValue) {
     JsonNode value = findValue(path);
-    if (!value.isMissingNode() && !value.isBoolean()) {
-      throw createError(path, "true or false");
+    if (value.isMissingNode()) {
+      return defaultValue;
     }
-    return value.asBoolean(defaultValue);
+    // The YAML parser yields a boolean only for the lower-case spelling.
+    return switch (value.asString("")) {
+      case "true", "True", "TRUE" -> true;
+      case "false", "False", "FALSE" -> false;
+      default -> throw createError(path, "true or false");
+    };
   }
 
   /** Reads the lower-case name of a constant. */

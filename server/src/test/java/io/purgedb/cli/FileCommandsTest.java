@@ -92,6 +92,18 @@ final class FileCommandsTest {
   }
 
   @Test
+  void exportRefusesTheNameOfStandardOutput() {
+    options.path = Path.of("-");
+
+    assertThatThrownBy(() -> options.openFile().close()).hasMessageContaining("standard output");
+  }
+
+  @Test
+  void keepFileMayBeEmpty() throws IOException {
+    assertThat(RestoreReport.readIds(Files.writeString(options.path, "\r\n"))).isEmpty();
+  }
+
+  @Test
   void restoreIsAbortedWithoutTheResponseThatNamesIt() throws Exception {
     writeBackupDuringOrders();
     AtomicLong stagingId = new AtomicLong();

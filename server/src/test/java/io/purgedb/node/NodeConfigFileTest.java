@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,19 @@ class NodeConfigFileTest {
   void acceptsBooleansInAnyCase() throws IOException {
     assertThat(readConfig(YAML + "security: {allow_plaintext: TRUE}").security().allowPlaintext())
         .isTrue();
+    assertThat(readConfig(YAML + "catch_up: {rate_limited: FALSE}").tuning())
+        .usingRecursiveComparison()
+        .ignoringFields("source")
+        .isEqualTo(readConfig(YAML + "catch_up: {rate_limited: false}").tuning());
+  }
+
+  @Test
+  void namesANoBreakSpace() throws IOException {
+    for (String yaml :
+        List.of(YAML.replace("  secret", "\u00A0 secret"), YAML.replace(": ", ":\u00A0"))) {
+      assertThatThrownBy(() -> readConfig(yaml)).hasMessageContaining("has a no-break space");
+    }
+    assertThat(readConfig(YAML + "# a\u00A0comment").dataDirectory()).isEqualTo("data");
   }
 
   @Test

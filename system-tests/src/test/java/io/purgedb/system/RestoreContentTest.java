@@ -3,6 +3,7 @@ package io.purgedb.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
@@ -200,6 +201,36 @@ class RestoreContentTest extends BackupTestBase {
     node.runCommand(
         0, "restore", later, "--replace", "--registry", backup + ".standby", "--drop-ambiguous");
     sendRequest("GET", "visit", null, 404);
+  }
+
+  @Test
+  void restoreInThePosixLocaleAcceptsAUtf8PasswordAndWritesNoMessageToTheKeepFile()
+      throws IOException {
+    node.runCommand(0, "backup", name, backup);
+    node.sendUntilDefinite("PUT", "/_users", null);
+    node.sendUntilDefinite(
+            "PUT",
+            "/_users/org.couchdb.user:cron",
+            Map.of("name", "cron", "type", "user", "roles", List.of(), "password", "Ö"))
+        .expectStatus(201);
+    sendRequest("PUT", "_security", createSecurity("cron"), 200);
+    // The shell creates the bytes, so that they do not depend on the locale of this process.
+    String script =
+        """
+        export LC_ALL=C PURGEDB_URL=$1
+        PURGEDB_ADMIN_PASSWORD=$'\\xc3\\x96' "$0/bin/purgedb" export "$2" "$3.jsonl" --user=cron &&
+          "$0/bin/purgedb" restore "$3" --replace >"$3.keep"
+        """;
+    Path logFile = Path.of(backup + ".log");
+    List<String> command =
+        List.of(
+            "bash", "-c", script, System.getProperty("purgedb.home"), node.getUrl(), name, backup);
+
+    int exitCode = Launcher.startProgram(logFile, command).onExit().join().exitValue();
+
+    assertThat(Launcher.readFile(logFile)).contains("Exported 1", "Restored " + name);
+    assertThat(exitCode).isZero();
+    assertThat(Path.of(backup + ".keep")).isEmptyFile();
   }
 
   @Test
