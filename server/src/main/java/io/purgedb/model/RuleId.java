@@ -10,6 +10,8 @@ import java.util.HexFormat;
  * @param low the last 12 digits
  */
 public record RuleId(long high, long low) implements Comparable<RuleId> {
+  public static final long HANDOVER_SALT = 0;
+
   public static RuleId parseId(String orderId) {
     return new RuleId(
         HexFormat.fromHexDigitsToLong(orderId, 0, 16),
@@ -23,6 +25,11 @@ public record RuleId(long high, long low) implements Comparable<RuleId> {
 
   public static void writeId(ByteBuf buffer, RuleId id) {
     buffer.writeLong(id.high).writeShort((int) (id.low >>> 32)).writeInt((int) id.low);
+  }
+
+  /** Returns the id of the order that runs this one again after a handover. */
+  public RuleId deriveHandoverId() {
+    return deriveId(HANDOVER_SALT);
   }
 
   /** Returns an id of the same time and node, which depends only on this one and {@code salt}. */

@@ -432,7 +432,13 @@ public final class RuleSet {
     return selector.getMemberNames().contains(CONFLICTS_MEMBER);
   }
 
+  /** A database that has an order from a handover grants its exemptions under the repetition. */
   private static boolean isExempt(List<Exemption> exemptions, RuleId id) {
+    return !exemptions.isEmpty()
+        && (hasExemption(exemptions, id) || hasExemption(exemptions, id.deriveHandoverId()));
+  }
+
+  private static boolean hasExemption(List<Exemption> exemptions, RuleId id) {
     return Collections.binarySearch(
             exemptions, new Exemption(id, 0), Comparator.comparing(Exemption::ruleId))
         >= 0;

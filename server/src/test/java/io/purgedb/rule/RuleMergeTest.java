@@ -91,6 +91,17 @@ class RuleMergeTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void exemptionFromTheRepetitionOfAHandoverCountsForItsOriginal(RulePhase phase) {
+    Document exempt =
+        createUpdate(PARENT, MATCH, 1000)
+            .withExemptions(List.of(new Exemption(RULE_ID.deriveId(0), 2)))
+            .applyTo(PARENT);
+
+    assertSameState(mergeStates(phase, PARENT, exempt), exempt);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"BLOCKED", "ENFORCED"})
   void parentBelowTheStemVersionReturns(RulePhase phase) {
     Mutation.AddLeaf conflict = createBranch(CHILD, List.of(), 1, OTHER);

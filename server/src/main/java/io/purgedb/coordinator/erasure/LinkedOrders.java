@@ -42,7 +42,6 @@ public final class LinkedOrders {
         DatabaseState.Linked link, List<SavedOrder> orders);
   }
 
-  private static final long REPETITION_SALT = 0;
   private static final String REPETITION_PREFIX = "handover of ";
 
   private final OrderScheduler scheduler;
@@ -203,11 +202,6 @@ public final class LinkedOrders {
         .reopenOrder(orderId);
   }
 
-  /** Returns the id of the order with which {@link #repeatRule} runs the rule {@code ruleId}. */
-  public static RuleId deriveRepetitionId(RuleId ruleId) {
-    return ruleId.deriveId(REPETITION_SALT);
-  }
-
   /**
    * Fails with status 409 if {@code order} is the repetition of a standing order. That has no
    * selector of its own, so its receipt would be false after the release of {@code order}.
@@ -215,7 +209,7 @@ public final class LinkedOrders {
   static CompletableFuture<Void> checkOriginalReleased(OrderRecords records, OrderRecord order) {
     String originalId = order.submission().reference().replace(REPETITION_PREFIX, "");
     if (!OrderIds.isValid(originalId)
-        || !deriveRepetitionId(RuleId.parseId(originalId)).equals(order.getRuleId())) {
+        || !RuleId.parseId(originalId).deriveHandoverId().equals(order.getRuleId())) {
       return completedFuture(null);
     }
     return records
@@ -301,7 +295,7 @@ public final class LinkedOrders {
                       records,
                       rule.withPhase(isStanding ? RulePhase.ENFORCED : RulePhase.RELEASED),
                       rule.hasPartition() ? partition : null,
-                      REPETITION_SALT,
+                      RuleId.HANDOVER_SALT,
                       REPETITION_PREFIX + rule.id());
               // An unfinished original continues here, and its rule would drop a spared match.
               return isStanding || original.filter(OrderRecord::isRunning).isPresent()

@@ -1,8 +1,6 @@
 package io.purgedb.coordinator.standby;
 
-import io.purgedb.coordinator.erasure.LinkedOrders;
 import io.purgedb.model.Document;
-import io.purgedb.model.Exemption;
 import io.purgedb.model.HandoverConstraints;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleId;
@@ -19,16 +17,9 @@ import org.jspecify.annotations.Nullable;
 record MergeConstraints(
     boolean isUnchanged, RuleSet rules, HoldSet holds, Set<String> formerHoldNames)
     implements HandoverConstraints {
-  /** Only the repetition of an unsent order has its selector here, and so grants its exemptions. */
   @Override
   public List<RuleId> findViolatedRules(byte[] id, Leaf leaf) {
-    return rules.findViolatedRules(id, leaf).stream()
-        .filter(
-            ruleId ->
-                leaf.exemptions().stream()
-                    .map(Exemption::ruleId)
-                    .noneMatch(LinkedOrders.deriveRepetitionId(ruleId)::equals))
-        .toList();
+    return rules.findViolatedRules(id, leaf);
   }
 
   @Override
