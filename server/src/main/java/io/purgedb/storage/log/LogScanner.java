@@ -139,7 +139,6 @@ public final class LogScanner {
   }
 
   private void readWindow(long position, int length) throws IOException {
-    long startPosition = position;
     if (prefersCachedReads) {
       byte[] bytes = new byte[length];
       if (view.tryReadCached(position, bytes, length)) {
@@ -147,11 +146,25 @@ public final class LogScanner {
         windowPosition = position;
         return;
       }
-      if (position < windowPosition && windowPosition - position <= MAX_BACKWARD_STEP_BYTES) {
-        startPosition = Math.max(0, position - BACKWARD_WINDOW_BYTES);
+      if (position < windowPosition
+          && windowPosition - position <= MAX_BACKWARD_STEP_BYTES
+          && tryReadBackwardWindow(position, length)) {
+        return;
       }
     }
-    window = view.read(startPosition, (int) (position - startPosition) + length);
+    window = view.read(position, length);
+    windowPosition = position;
+  }
+
+  /** Returns false after a read error, which may lie in bytes that the caller does not need. */
+  private boolean tryReadBackwardWindow(long position, int length) {
+    long startPosition = Math.max(0, position - BACKWARD_WINDOW_BYTES);
+    try {
+      window = view.read(startPosition, (int) (position - startPosition) + length);
+    } catch (IOException _) {
+      return false;
+    }
     windowPosition = startPosition;
+    return true;
   }
 }
