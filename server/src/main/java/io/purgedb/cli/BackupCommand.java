@@ -43,6 +43,7 @@ class BackupCommand implements Callable<Integer> {
           getScope(),
           (_, states) ->
               BackupPreamble.writePage(scanner, writer, progress, preamble.selectStates(states)));
+      preamble.writeOrderProgress(scanner, writer, progress);
       writer.writeFrame(FrameType.END, new byte[0]);
       file.commitFile();
       scanner.reportCompletion(getScope() == StateScan.Scope.REGISTRY);

@@ -5,10 +5,12 @@ import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 import io.purgedb.cli.BackupFile.FrameType;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.backup.ScannedRules;
+import io.purgedb.coordinator.erasure.RestoredOrders;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.RuleId;
@@ -17,12 +19,24 @@ import io.purgedb.rule.RuleSelector;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** The header, erasure records and rules, which a backup reads before its other states. */
-record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, ScannedRules rules) {
+/**
+ * The header, erasure records and rules, which a backup reads before its other states.
+ *
+ * @param runningIds the orders among {@code orderIds} that a backup must read again
+ */
+record BackupPreamble(
+    BackupProtocol.Header header,
+    Set<RuleId> orderIds,
+    Set<RuleId> runningIds,
+    ScannedRules rules) {
   /** Unless {@code isBackup}, the frames are those of a registry export, and hold no content. */
   static BackupPreamble writeFrames(
       DatabaseScanner scanner, BackupFile.Writer writer, boolean isBackup, Progress progress)
@@ -33,13 +47,14 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Scanne
         encodeBody(BackupProtocol.HEADER, header));
     // A record is read before the purges that it reports, so the file holds those too.
     Set<RuleId> orderIds = ConcurrentHashMap.newKeySet();
+    Set<RuleId> runningIds = ConcurrentHashMap.newKeySet();
     scanner.scanStates(
         StateScan.Scope.ERASURE_RECORDS,
         (_, records) -> {
-          records.stream()
-              .filter(RegistryRecords::isReceipt)
-              .forEach(
-                  receipt -> orderIds.add(RuleId.parseId(RegistryRecords.getOrderId(receipt))));
+          orderIds.addAll(listOrderIds(records, _ -> true));
+          if (isBackup) {
+            runningIds.addAll(listOrderIds(records, RestoredOrders::isRunning));
+          }
           writePage(
               scanner,
               writer,
@@ -47,7 +62,60 @@ record BackupPreamble(BackupProtocol.Header header, Set<RuleId> orderIds, Scanne
               isBackup ? records : records.stream().filter(RegistryRecords::isPermanent).toList());
         });
     // An order that began later does not stand in the file, because its release needs a receipt.
-    return new BackupPreamble(header, orderIds, writeRules(scanner, writer, orderIds, isBackup));
+    return new BackupPreamble(
+        header, orderIds, runningIds, writeRules(scanner, writer, orderIds, isBackup));
+  }
+
+  /**
+   * Writes the progress that the running orders made during the scan of the states, which may have
+   * read some of their purges, and that of their requests. A restore could then neither resume such
+   * an order nor count its targets.
+   */
+  void writeOrderProgress(DatabaseScanner scanner, BackupFile.Writer writer, Progress progress)
+      throws IOException, InterruptedException {
+    if (runningIds.isEmpty()) {
+      return;
+    }
+    Set<String> idTexts = runningIds.stream().map(RuleId::toString).collect(Collectors.toSet());
+    Set<RuleId> savedIds = ConcurrentHashMap.newKeySet();
+    // If a decision is purged before the first pass reads it, the second reads the saved receipt.
+    for (int passIndex = 0; passIndex < 2; passIndex++) {
+      scanner.scanStates(
+          StateScan.Scope.ERASURE_RECORDS,
+          (_, records) -> {
+            List<Document> selected =
+                records.stream().filter(state -> belongsToOrder(state, idTexts)).toList();
+            savedIds.addAll(listOrderIds(selected, receipt -> !RestoredOrders.isRunning(receipt)));
+            writePage(scanner, writer, progress, selected);
+          });
+    }
+    if (savedIds.isEmpty()) {
+      return;
+    }
+    writeRules(scanner, writer, savedIds, true);
+    scanner.scanStates(
+        StateScan.Scope.REGISTRY,
+        (_, entries) ->
+            writePage(
+                scanner,
+                writer,
+                progress,
+                selectStates(entries).stream()
+                    .filter(entry -> !Collections.disjoint(savedIds, entry.covers().orderIds()))
+                    .toList()));
+  }
+
+  private static boolean belongsToOrder(Document erasureRecord, Set<String> orderIds) {
+    return Arrays.stream(HiddenIds.getName(erasureRecord.id()).split("/"))
+        .anyMatch(orderIds::contains);
+  }
+
+  private static List<RuleId> listOrderIds(List<Document> records, Predicate<Document> isSelected) {
+    return records.stream()
+        .filter(RegistryRecords::isReceipt)
+        .filter(isSelected)
+        .map(receipt -> RuleId.parseId(RegistryRecords.getOrderId(receipt)))
+        .toList();
   }
 
   /** Returns {@code states} as they follow this preamble. */

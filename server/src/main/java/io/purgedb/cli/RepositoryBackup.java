@@ -157,9 +157,8 @@ final class RepositoryBackup {
     List<Manifest.@Nullable StoredObject> tables = convertTables(plan);
     ByteArrayOutputStream preambleBytes = new ByteArrayOutputStream();
     BackupFile.Writer writer = new BackupFile.Writer(preambleBytes);
-    BackupPreamble preamble =
-        BackupPreamble.writeFrames(scanner, writer, true, new Progress("Erasure records written"));
-    writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
+    Progress recordProgress = new Progress("Erasure records written");
+    BackupPreamble preamble = BackupPreamble.writeFrames(scanner, writer, true, recordProgress);
     options.report.setStandingOrders(preamble::hasStandingOrder);
     BackupProtocol.Header header = preamble.header();
     long ruleDigest = createRuleSet(preamble.rules().listRules()).getRuleDigest();
@@ -176,6 +175,8 @@ final class RepositoryBackup {
                     tables.isEmpty() ? null : tables.get(index),
                     plan,
                     testsRules ? createRuleSet(preamble.rules().listRules(index)) : null));
+    preamble.writeOrderProgress(scanner, writer, recordProgress);
+    writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
     results.forEach(result -> packNames.addAll(result.packNames()));
     List<Manifest.Backup> backups = new ArrayList<>(keptBackups);
     backups.add(

@@ -40,6 +40,8 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
           "Restore only this partition and the design documents, into a cluster without the database.")
   @Nullable String partitionName;
 
+  private volatile boolean isPartitionFound;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ObjectStore store = options.openStore();
@@ -74,7 +76,8 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
                           source.readDocuments(shardIndex, backup.number(), isSelectedId, consumer))
               .map(frames -> new Part(header.shardCount(), frames))
               .toList(),
-          partitionName == null ? backup.documentCount() : 0);
+          partitionName == null ? backup.documentCount() : 0,
+          () -> checkPartitionFound(backup));
       return 0;
     }
   }
@@ -87,21 +90,15 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
     Instant purgedThrough = RepositoryRegistration.getPurgedThrough(repository.getManifest());
     if (upload.replacesDatabase) {
       // A replacement keeps the list of the serving database.
-      String name = Objects.requireNonNullElse(upload.name, header.name());
       try (ApiClient client = upload.connection.createClient()) {
-        NodeVersion.checkVersion(client);
-        if (Arrays.equals(
-            new DatabaseScanner(client, name).getHeader().hashKey(), header.hashKey())) {
+        // Otherwise the restore explains why it cannot replace the database.
+        if (hasDatabase(client, header)) {
           RepositoryRegistration registration =
-              new RepositoryRegistration(client, name, location, repository.getId());
+              new RepositoryRegistration(
+                  client, getTargetName(header), location, repository.getId());
           registration.saveEntry(
               registration.computePurgedThrough(
                   repository.getManifest(), registration.readListing()));
-        }
-      } catch (ApiException error) {
-        // The restore explains why it cannot replace a database that does not exist.
-        if (error.getStatus() != 404) {
-          throw error;
         }
       }
     }
@@ -110,7 +107,36 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
         Long.toString(purgedThrough.getEpochSecond()));
   }
 
-  private Predicate<byte[]> createIdFilter(BackupProtocol.Header header) {
+  private String getTargetName(BackupProtocol.Header header) {
+    return Objects.requireNonNullElse(upload.name, header.name());
+  }
+
+  /** Returns whether the cluster serves the database of {@code header} under the target name. */
+  private boolean hasDatabase(ApiClient client, BackupProtocol.Header header)
+      throws IOException, InterruptedException {
+    NodeVersion.checkVersion(client);
+    try {
+      return Arrays.equals(
+          new DatabaseScanner(client, getTargetName(header)).getHeader().hashKey(),
+          header.hashKey());
+    } catch (ApiException error) {
+      if (error.getStatus() != 404) {
+        throw error;
+      }
+      return false;
+    }
+  }
+
+  private void checkPartitionFound(Manifest.Backup backup) {
+    if (partitionName != null && !isPartitionFound) {
+      throw new ConfigException(
+          "nothing was restored, because backup %d has no document in the partition %s"
+              .formatted(backup.number(), partitionName));
+    }
+  }
+
+  private Predicate<byte[]> createIdFilter(BackupProtocol.Header header)
+      throws IOException, InterruptedException {
     if (partitionName == null) {
       return _ -> true;
     }
@@ -122,7 +148,20 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
       throw new ConfigException(
           "--partition needs a partitioned database and a valid partition name");
     }
+    try (ApiClient client = upload.connection.createClient()) {
+      if (hasDatabase(client, header)) {
+        throw new ConfigException(
+            "--partition needs a cluster without the database %s; restore it into another cluster"
+                .formatted(getTargetName(header)));
+      }
+    }
     Partition partition = new Partition(partitionName);
-    return id -> Document.isDesignId(id) || partition.containsId(id);
+    return id -> {
+      boolean isInPartition = partition.containsId(id);
+      if (isInPartition) {
+        isPartitionFound = true;
+      }
+      return isInPartition || Document.isDesignId(id);
+    };
   }
 }

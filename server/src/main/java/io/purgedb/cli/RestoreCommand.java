@@ -67,7 +67,8 @@ final class RestoreCommand implements Callable<Integer> {
           registryHeader == null ? header : header.withRestrictionsOf(registryHeader),
           registries,
           List.of(new Part(header.shardCount(), secondPass)),
-          0);
+          0,
+          () -> {});
       return 0;
     }
   }

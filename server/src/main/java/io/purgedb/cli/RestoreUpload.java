@@ -60,12 +60,16 @@ final class RestoreUpload {
   private volatile boolean needsAbort;
   private volatile boolean isUploaded;
 
-  /** {@code expectedCount} is the number of entries in {@code documents}, or 0 if it is unknown. */
+  /**
+   * @param expectedCount the number of entries in {@code documents}, or 0 if it is unknown
+   * @param uploadCheck runs after the upload, and discards the restore if it throws
+   */
   void restoreDatabase(
       BackupProtocol.Header header,
       List<BackupUploader.Part> registries,
       List<BackupUploader.Part> documents,
-      long expectedCount)
+      long expectedCount,
+      Runnable uploadCheck)
       throws IOException, InterruptedException {
     Set<String> keepIds = keepPath == null ? Set.of() : RestoreReport.readIds(keepPath);
     String targetName = name != null ? name : header.name();
@@ -101,6 +105,7 @@ final class RestoreUpload {
         long entryCount =
             uploader.uploadDocuments(
                 documents.stream().map(filter::filterPart).toList(), expectedCount);
+        uploadCheck.run();
         report.printDocuments(keepIds);
         if (report.hasUnresolvedDocuments() && !dropsUnresolved) {
           throw new ConfigException(

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
-import io.purgedb.model.Content;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -287,7 +286,7 @@ final class FileCommandsTest {
                   new Edit.Update(
                       HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + id),
                       null,
-                      new Content(false, "{}".getBytes(UTF_8), new byte[0]))));
+                      MockBackupNode.createReceipt(orderId, true))));
           List<Document> page =
               scope == StateScan.Scope.RULES ? List.of() : StateScan.projectStates(states, scope);
           states.add(

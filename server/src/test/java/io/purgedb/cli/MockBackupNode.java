@@ -161,9 +161,13 @@ final class MockBackupNode implements AutoCloseable {
 
   /** Saves an order for {@code text}, which no current document may have. */
   synchronized void addRule(String text) {
+    addRule(saveReceipt(), text);
+  }
+
+  synchronized void addRule(RuleId orderId, String text) {
     RuleSelector selector =
         RuleSelector.hashSelector(Selector.parseExact(createContent(text).body()), HASH_KEY);
-    ruleRecords.add(RuleCodec.encodeRecord(new Rule(saveReceipt(), RulePhase.ENFORCED, selector)));
+    ruleRecords.add(RuleCodec.encodeRecord(new Rule(orderId, RulePhase.ENFORCED, selector)));
   }
 
   @Override
@@ -171,11 +175,34 @@ final class MockBackupNode implements AutoCloseable {
     server.stop(0);
   }
 
-  private RuleId saveReceipt() {
-    RuleId orderId = new RuleId(0, sequence + 1);
+  /** Returns the stored record of a selector order. */
+  static Content createReceipt(RuleId orderId, boolean isSaved) {
+    String json =
+        """
+        {"submission":{"id":"%s","reference":"","kind":"selector","is_leaves_only":false,
+          "is_standing":true,"created_at":"","names_design_document":false,"shards":[0],
+          "is_legacy":false},
+         "outcome":{"target_count":0,"matched_count":0,"purged_count":0,"has_no_rule":false},
+         "phase":%s}"""
+            .formatted(
+                orderId,
+                isSaved
+                    ? "{\"name\":\"Saved\",\"saved_at\":\"1970-01-01T00:00:00Z\",\"owed\":[]}"
+                    : "{\"name\":\"Accepted\"}");
+    return new Content(false, json.getBytes(UTF_8), new byte[0]);
+  }
+
+  synchronized void putReceipt(RuleId orderId, boolean isSaved) {
+    byte[] id = HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId);
+    Leaf winner = getState(id).getWinner();
     applyEdit(
         new Edit.Update(
-            HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId), null, createContent("")));
+            id, winner == null ? null : winner.revision(), createReceipt(orderId, isSaved)));
+  }
+
+  private RuleId saveReceipt() {
+    RuleId orderId = new RuleId(0, sequence + 1);
+    putReceipt(orderId, true);
     return orderId;
   }
 

@@ -231,6 +231,30 @@ class RepositoryTest extends BackupTestBase {
     }
   }
 
+  @Test
+  void partitionMustHaveADocumentAndAClusterWithoutTheDatabase() throws Exception {
+    String path = "/" + name + "-clinics";
+    node.sendUntilDefinite("PUT", path + "?q=2&partitioned=true", null).expectStatus(201);
+    for (String id : List.of("north:a", "south:a", "_design/views")) {
+      node.sendUntilDefinite("PUT", path + "/" + id, Map.of()).expectStatus(201);
+    }
+    runCommand(0, "init");
+    String confirmation =
+        "--confirm-registry-time=" + parseTime(runCommand(0, "backup", path.substring(1)));
+
+    assertThat(runCommand(1, "restore", "--partition=north", confirmation))
+        .contains("another cluster")
+        .doesNotContain("--replace");
+    node.sendUntilDefinite("DELETE", path + "?erase_registry=true", null).expectStatus(200);
+    assertThat(runCommand(1, "restore", "--partition=nort", confirmation))
+        .contains("no document in the partition nort");
+    node.sendUntilDefinite("GET", path, null).expectStatus(404);
+    runCommand(0, "restore", "--partition=north", confirmation);
+
+    node.sendUntilDefinite("GET", path + "/north:a", null).expectStatus(200);
+    node.sendUntilDefinite("GET", path + "/south:a", null).expectStatus(404);
+  }
+
   private String runCommand(int expectedExitCode, String... arguments) throws Exception {
     List<String> command = new ArrayList<>(List.of("repository"));
     command.addAll(List.of(arguments));

@@ -69,6 +69,12 @@ public final class RestoredOrders {
     return createState(hashKey, state.key(), state.id(), order);
   }
 
+  /** Returns whether the order of {@code receipt} is not saved yet, and its covers will name it. */
+  public static boolean isRunning(Document receipt) {
+    OrderRecord order = OrderRecords.parseRecord(receipt);
+    return order.isRunning() && !order.submission().isLegacy();
+  }
+
   /** {@code rules} are the states of the order's rule in the shards of the staging database. */
   public static Optional<ErasedSelector> findErasedSelector(
       Document receipt, Collection<Rule> rules) {

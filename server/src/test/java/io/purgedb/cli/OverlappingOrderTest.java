@@ -1,0 +1,90 @@
+package io.purgedb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cli.BackupFile.Frame;
+import io.purgedb.coordinator.backup.RuleBatch;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
+import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.RuleId;
+import io.purgedb.repository.Repository;
+import io.purgedb.rule.Rule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order is running when a backup starts, and is saved between two pages of its scan. */
+final class OverlappingOrderTest extends RepositoryTestBase {
+  private static final RuleId ORDER_ID = new RuleId(0, 1);
+  private static final RuleId LATER_ID = new RuleId(0, 2);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupHoldsTheSavedReceiptWithItsRuleAndAllItsPurges(boolean isRepository) throws Exception {
+    node.putReceipt(ORDER_ID, false);
+    IntStream.range(0, 12).forEach(index -> node.addConflict("d" + index, index));
+    AtomicInteger pageCount = new AtomicInteger();
+    node.requestListener =
+        request -> {
+          if (request.equals("ALL") && pageCount.incrementAndGet() == 2) {
+            for (String id : List.of("d0", "d11")) {
+              node.putState(node.getState(id).applyCovers(Covers.createClosed(0, 1, ORDER_ID)));
+            }
+            node.addRule(ORDER_ID, "patient");
+            node.putReceipt(ORDER_ID, true);
+            node.putReceipt(LATER_ID, false);
+          }
+        };
+
+    List<Frame> frames = isRepository ? writeRepository() : writeFile();
+
+    List<Document> states = frames.stream().flatMap(each -> each.decodeStates().stream()).toList();
+    Map<?, Document> restored = mergeStates(states, states);
+    assertThat(restored.values())
+        .filteredOn(RegistryRecords::isReceipt)
+        .map(state -> ErasureService.parseReceipt(state).state())
+        .containsExactly(Receipt.State.SAVED);
+    assertThat(restored.values())
+        .filteredOn(state -> state.covers().orderIds().contains(ORDER_ID))
+        .hasSize(2)
+        .allMatch(state -> state.leaves().isEmpty());
+    assertThat(frames)
+        .filteredOn(frame -> frame.type() == BackupFile.FrameType.RULES)
+        .flatMap(frame -> BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules())
+        .map(Rule::id)
+        .containsOnly(ORDER_ID);
+  }
+
+  private List<Frame> writeFile() throws Exception {
+    BackupCommand command = new BackupCommand();
+    command.connection = node.createConnection();
+    command.options.database = node.name;
+    command.options.path = directory.resolve("backup");
+    assertThat(command.call()).isZero();
+    List<Frame> frames = new ArrayList<>();
+    try (BackupFile.Reader reader = new BackupFile.Reader(command.options.path)) {
+      reader.readHeader();
+      reader.readFrames(frames::add);
+    }
+    return frames;
+  }
+
+  private List<Frame> writeRepository() throws Exception {
+    assertThat(runBackup()).isZero();
+    List<Frame> frames = new ArrayList<>();
+    try (Repository repository = openRepository()) {
+      RepositoryFrames source = new RepositoryFrames(repository);
+      source.readRegistry(frames::add);
+      source.readDocuments(0, 1, _ -> true, frames::add);
+    }
+    return frames;
+  }
+}
