@@ -124,9 +124,13 @@ class LegacyOrderTest {
     fixture.runForSeconds(2);
     // The revision exceeds what a repair may take from the reserve.
     byte[] body = ("{\"text\":\"" + "x".repeat(RESERVE_BYTES) + "\"}").getBytes(UTF_8);
+    // Its allocation in 2 KiB segments can exceed the timeout, so the edit must be idempotent.
     fixture.saveEdit(
         1,
-        new Edit.Update("qzvisit0".getBytes(UTF_8), match, new Content(false, body, new byte[0])));
+        new Edit.Replicate(
+            "qzvisit0".getBytes(UTF_8),
+            List.of(new Revision(2, 0, 1), match),
+            new Content(false, body, new byte[0])));
 
     storeSavedSelectorOrder();
 
