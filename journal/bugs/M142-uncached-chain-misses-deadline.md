@@ -6,8 +6,10 @@
 
 **Cause.** Links lead backward, and the store only reads ahead.
 
-**Fix.** If an uncached header lies within 16 KiB before the previous one, the scanner reads the 128 KiB before it too.
+**Fix.** While the links of a chain are at most 16 KiB long, the scanner reads as much before an uncached header as the chain has spanned so far, up to 128 KiB.
 
-**Cost.** Such a read may fetch bytes that no chain needs. Revisions that lie further apart still take one read each, so 100,000 of them span at least 1.6 GB of the log.
+**Failed attempt.** Reading 128 KiB before any header near the previous one also applied to unrelated documents. An order then read 1 MB in `FieldIndexTest`, which permits 288 KB.
+
+**Cost.** The last read of a chain may fetch as many needless bytes as the chain spans. Revisions that lie further apart still take one read each, so 100,000 of them span at least 1.6 GB of the log.
 
 **Test.** `LongChainTest` counts the blocking reads for 1,000 revisions.

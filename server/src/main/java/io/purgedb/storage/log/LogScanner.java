@@ -10,10 +10,10 @@ public final class LogScanner {
 
   private static final int HEADER_WINDOW_BYTES = 128;
 
-  /** An uncached header this close before the last one is read with the range before it. */
+  /** A longer link from one header to the next ends a {@link #denseChainBytes dense chain}. */
   private static final int MAX_BACKWARD_STEP_BYTES = 16 << 10;
 
-  private static final int BACKWARD_WINDOW_BYTES = 128 << 10;
+  private static final int MAX_BACKWARD_WINDOW_BYTES = 128 << 10;
 
   private final SegmentView view;
   private final long limitPosition;
@@ -21,6 +21,10 @@ public final class LogScanner {
   private boolean prefersCachedReads;
   private byte[] window = {};
   private long windowPosition;
+  private @Nullable LogRecord lastHeader;
+
+  /** The distance that the latest headers span, each of which was the predecessor of the last. */
+  private long denseChainBytes;
 
   /** Creates a scanner that reads {@code windowBytes} at a time, below {@code limitPosition}. */
   public LogScanner(SegmentView view, long limitPosition, int windowBytes) {
@@ -53,8 +57,15 @@ public final class LogScanner {
 
   /** Returns the record at {@code position} without reading its payload, or null if invalid. */
   public @Nullable LogRecord findHeader(long position) throws IOException {
+    denseChainBytes =
+        lastHeader != null
+                && lastHeader.previousPosition() == position
+                && lastHeader.position() - position <= MAX_BACKWARD_STEP_BYTES
+            ? denseChainBytes + lastHeader.position() - position
+            : 0;
     LogRecord record = readUnverifiedHeader(position, Integer.MAX_VALUE);
-    return record != null && RecordFormat.hasValidHeader(record, view.salt) ? record : null;
+    lastHeader = record != null && RecordFormat.hasValidHeader(record, view.salt) ? record : null;
+    return lastHeader;
   }
 
   private @Nullable LogRecord readUnverifiedHeader(long position, int maxHeaderBytes)
@@ -147,7 +158,7 @@ public final class LogScanner {
         return;
       }
       if (position < windowPosition
-          && windowPosition - position <= MAX_BACKWARD_STEP_BYTES
+          && denseChainBytes > 0
           && tryReadBackwardWindow(position, length)) {
         return;
       }
@@ -158,7 +169,8 @@ public final class LogScanner {
 
   /** Returns false after a read error, which may lie in bytes that the caller does not need. */
   private boolean tryReadBackwardWindow(long position, int length) {
-    long startPosition = Math.max(0, position - BACKWARD_WINDOW_BYTES);
+    long startPosition =
+        Math.max(0, position - Math.min(denseChainBytes, MAX_BACKWARD_WINDOW_BYTES));
     try {
       window = view.read(startPosition, (int) (position - startPosition) + length);
     } catch (IOException _) {

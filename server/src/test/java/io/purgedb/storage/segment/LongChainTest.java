@@ -38,7 +38,7 @@ class LongChainTest {
   void erasureWithoutPeersIgnoresAnUnreadableBlockBeforeTheChain() {
     List<Throwable> haltCauses = new ArrayList<>();
     fixture.process.setHaltHandler(haltCauses::add);
-    fixture.write("other", "x".repeat(10_000) + "unreadable" + "x".repeat(50_000));
+    fixture.write("other", "x".repeat(10_000) + "unreadable" + "x".repeat(5000));
     for (int index = 0; index < 10; index++) {
       fixture.write("hot", "secret" + index);
       fixture.sync();
