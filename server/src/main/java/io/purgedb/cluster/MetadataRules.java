@@ -202,7 +202,9 @@ final class MetadataRules {
                 state,
                 state.databases(),
                 replaceEntry(state.properties(), set.name(), set.value()));
-        yield createNext(state, state.databases(), UnconfirmedDeclarations.addRecords(state, next));
+        yield PendingLosses.applyRecords(
+            set,
+            createNext(state, state.databases(), UnconfirmedDeclarations.addRecords(state, next)));
       }
       case SetIndexes set -> setIndexes(state, set);
       case ChangeNodes change -> new TopologyRules(state).changeNodes(change);

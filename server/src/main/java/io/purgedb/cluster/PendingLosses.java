@@ -26,12 +26,16 @@ import java.util.stream.Collectors;
 public final class PendingLosses {
   /**
    * The cluster property that lists {@code <node id>:<version>}, where the version identifies the
-   * request or is {@link #LEASE_ENDED}. One property changes the records of a pair atomically.
+   * request, or is {@link #LEASE_ENDED} or {@link #NO_QUORUM}. Those two remove the node in the
+   * same commit; see {@link #applyRecords}. One property changes the records of a pair atomically.
    */
   private static final String PROPERTY = "_pending_losses";
 
-  /** The node has no lease, and cannot withdraw the loss. The record outlasts its removal. */
+  /** The node was stopped, or its lease had expired. The record outlasts its removal. */
   private static final long LEASE_ENDED = 0;
+
+  /** The node was in no lost quorum, so nothing waited for its lease, which it may still have. */
+  private static final long NO_QUORUM = -1;
 
   private static final long CHECK_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -86,15 +90,30 @@ public final class PendingLosses {
     return nodeIds;
   }
 
-  /** Returns the nodes for whose leases the pending losses wait, by database name. */
+  /**
+   * Returns the nodes for whose leases the pending losses wait, by database name. {@link
+   * #hasLeaseEnded} covers every database, so a node is listed for all of which it holds a copy.
+   */
   public static Map<String, Set<Integer>> listQuorums(ClusterMetadata state) {
+    Set<Integer> quorumIds = listQuorumNodeIds(state);
     Map<String, Set<Integer>> nodeIdsByDatabase = new TreeMap<>();
-    for (LostQuorums.Quorum quorum : LostQuorums.findQuorums(state, listNodeIds(state))) {
-      nodeIdsByDatabase
-          .computeIfAbsent(quorum.database().name(), _ -> new TreeSet<>())
-          .addAll(quorum.nodeIds());
+    for (DatabaseInfo database : state.databases().values()) {
+      Set<Integer> holderIds = new TreeSet<>();
+      for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
+        holderIds.addAll(LostQuorums.listHolderIds(database, shardIndex));
+      }
+      holderIds.retainAll(quorumIds);
+      if (!holderIds.isEmpty() && !database.getState().isStaging()) {
+        nodeIdsByDatabase.put(database.name(), holderIds);
+      }
     }
     return nodeIdsByDatabase;
+  }
+
+  private static Set<Integer> listQuorumNodeIds(ClusterMetadata state) {
+    return LostQuorums.findQuorums(state, listNodeIds(state)).stream()
+        .flatMap(quorum -> quorum.nodeIds().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether {@code nodeId} was stopped, or had no lease, when its loss took effect. */
@@ -108,10 +127,32 @@ public final class PendingLosses {
    */
   public static CompletableFuture<?> completeLosses(
       MetadataService metadata, ClusterMetadata state) {
-    List<Integer> nodeIds = List.copyOf(listNodeIds(state));
+    Set<Integer> quorumIds = listQuorumNodeIds(state);
     return updateRecords(
-            metadata, state, records -> nodeIds.forEach(id -> records.put(id, LEASE_ENDED)))
-        .thenCompose(_ -> metadata.submit(new ChangeNodes(List.of(), nodeIds, true)));
+        metadata,
+        state,
+        records ->
+            listNodeIds(state)
+                .forEach(id -> records.put(id, quorumIds.contains(id) ? LEASE_ENDED : NO_QUORUM)));
+  }
+
+  /**
+   * Returns {@code next}, the result of {@code command}, with the removals that its records
+   * complete. Throws status 409 if one of its pending losses could not take effect.
+   */
+  static ClusterMetadata applyRecords(SetClusterProperty command, ClusterMetadata next) {
+    if (!command.name().equals(PROPERTY) || !next.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      return next;
+    }
+    Map<Integer, Long> records = parseRecords(next);
+    List<Integer> lostIds =
+        listNodeIds(next).stream()
+            .filter(id -> Objects.requireNonNull(records.get(id)) <= LEASE_ENDED)
+            .toList();
+    ClusterMetadata base = next.withVersion(next.version() - 1);
+    ClusterMetadata completed =
+        new TopologyRules(base).changeNodes(new ChangeNodes(List.of(), lostIds, true));
+    return lostIds.isEmpty() ? next : TopologyRules.startIndirectMoves(completed);
   }
 
   /** Returns the version of each record by node id, as a new map. */
@@ -139,7 +180,7 @@ public final class PendingLosses {
   private static CompletableFuture<?> commitNextChange(MetadataService metadata, int localNodeId) {
     ClusterMetadata state = metadata.getCurrent();
     Set<Integer> nodeIds = listNodeIds(state);
-    if (nodeIds.contains(localNodeId) && !hasLeaseEnded(state, localNodeId)) {
+    if (nodeIds.contains(localNodeId)) {
       return updateRecords(metadata, state, records -> records.remove(localNodeId));
     }
     if (nodeIds.isEmpty() || !state.getVoterIds().contains(localNodeId)) {
@@ -153,7 +194,7 @@ public final class PendingLosses {
                     : CompletableFuture.completedFuture(null));
   }
 
-  /** A node that answers is about to withdraw its loss, unless it is too late for that. */
+  /** A node that answers is about to withdraw its loss. */
   private static CompletableFuture<Boolean> canCompleteLosses(
       MetadataService metadata, ClusterMetadata state) {
     return LostQuorums.computeMaxDelay(metadata, listQuorums(state))
@@ -162,10 +203,7 @@ public final class PendingLosses {
                 delay.isPositive()
                     ? CompletableFuture.completedFuture(false)
                     : Futures.collectAll(
-                            listNodeIds(state).stream()
-                                .filter(nodeId -> !hasLeaseEnded(state, nodeId))
-                                .map(metadata::probeNode)
-                                .toList())
+                            listNodeIds(state).stream().map(metadata::probeNode).toList())
                         .thenApply(answers -> !answers.contains(true)));
   }
 

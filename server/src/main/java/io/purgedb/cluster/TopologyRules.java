@@ -77,8 +77,10 @@ final class TopologyRules {
       lostIds.removeIf(previous::hasDeparted);
       properties = LostQuorums.addRecords(previous, lostIds);
     }
+    Set<Integer> pendingIds = PendingLosses.listNodeIds(previous);
     for (DatabaseInfo database : List.copyOf(databases.values())) {
-      if (database.placement().stream().anyMatch(ids -> ids.stream().allMatch(this::isLost))) {
+      if (database.placement().stream()
+          .anyMatch(ids -> ids.stream().allMatch(id -> isLost(id) || pendingIds.contains(id)))) {
         throw DatabaseException.createConflict(
             "The change declares every copy of a shard of " + database.name() + " lost.");
       }
