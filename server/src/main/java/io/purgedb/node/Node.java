@@ -6,6 +6,7 @@ import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RaftMetadataService;
+import io.purgedb.cluster.raft.StateFileReserve;
 import io.purgedb.coordinator.standby.PeerCluster;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
@@ -223,6 +224,7 @@ public final class Node implements AutoCloseable {
             .map(node -> new NodeInfo(node.id(), node.zone(), node.host(), node.port(), false))
             .toList();
     transport.setAddresses(collectAddresses(members));
+    StateFileReserve.createFile(fileSystem, directory.getMetadataDirectory());
     RaftMetadataService metadata =
         waitForResult(
             callOnLoop(

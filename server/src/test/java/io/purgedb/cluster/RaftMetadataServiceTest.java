@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
+import io.purgedb.cluster.raft.StateFileReserve;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.SimulatedFileSystem;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -301,6 +303,28 @@ final class RaftMetadataServiceTest {
     assertThat(group.disks)
         .allSatisfy(disk -> assertThat(disk.findFilesContaining("patients")).isEmpty());
     assertThat(unerasedFileCount).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void votersElectALeaderAfterRebootsOnFullDisks(int nodeCount) throws IOException {
+    SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, nodeCount);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      StateFileReserve.createFile(group.disks[nodeId], DIRECTORY);
+    }
+    group.startAllNodes();
+    group.createDatabase(0, "patients");
+
+    for (int rebootCount = 0; rebootCount < 20; rebootCount++) {
+      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+        group.losePower(nodeId);
+        group.disks[nodeId].setCapacityBytes(group.disks[nodeId].getUsedBytes());
+      }
+      group.startAllNodes();
+      group.scheduler.runFor(Duration.ofSeconds(10));
+
+      assertThat(group.readLatest(0).databases()).containsOnlyKeys("patients");
+    }
   }
 
   @Test

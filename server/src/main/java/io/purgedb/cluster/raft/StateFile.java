@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.AtomicFile;
+import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
@@ -55,6 +56,7 @@ public final class StateFile<T> {
 
   private final EventLoop loop;
   private final FileSystem fileSystem;
+  private final Path directory;
   private final Path path;
   private final AtomicFile atomicFile;
   private final Codec<T> codec;
@@ -84,6 +86,7 @@ public final class StateFile<T> {
     this.changeCodec = changeCodec;
     this.loop = loop;
     this.fileSystem = fileSystem;
+    this.directory = directory;
     this.path = directory.resolve(name);
     this.atomicFile = AtomicFile.createErasing(fileSystem, path);
     this.codec = codec;
@@ -200,12 +203,26 @@ public final class StateFile<T> {
   private void replaceFile(T value) throws IOException {
     byte[] body = Codecs.encode(codec.writer(), value);
     if (changeCodec == null || body.length < MIN_APPENDABLE_BYTES) {
-      atomicFile.replaceContent(StateFileFormat.encodePlain(body));
+      ByteBuffer content = StateFileFormat.encodePlain(body);
+      replaceContent(content, content.remaining());
     } else {
       ByteBuffer frame = StateFileFormat.encodeFrame(body);
       long sizeBytes = frame.remaining();
-      atomicFile.replaceContent(frame);
+      replaceContent(frame, 3 * sizeBytes);
       appendState = new AppendState<>(value, sizeBytes, 3 * sizeBytes);
     }
+  }
+
+  /** {@code maxSizeBytes} is the size to which appended changes may extend {@code content}. */
+  private void replaceContent(ByteBuffer content, long maxSizeBytes) throws IOException {
+    try {
+      atomicFile.replaceContent(content.duplicate());
+    } catch (DiskFullException exception) {
+      if (!StateFileReserve.releaseSpace(fileSystem, directory, content.remaining())) {
+        throw exception;
+      }
+      atomicFile.replaceContent(content);
+    }
+    StateFileReserve.allocateSpace(fileSystem, directory, maxSizeBytes);
   }
 }
