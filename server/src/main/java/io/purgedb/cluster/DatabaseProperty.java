@@ -14,6 +14,12 @@ public enum DatabaseProperty {
   PURGED_INFOS_LIMIT(RestoreRules.PURGED_INFOS_LIMIT_PROPERTY),
   LEGAL_HOLD(LegalHoldRules.PROPERTY_PREFIX),
   LEGAL_HOLDS_VERSION(LegalHoldRules.VERSION_PROPERTY),
+  /**
+   * Marks the successor of a database whose holds an accepted loss of metadata may have dropped.
+   */
+  METADATA_LOSS("_metadata_loss"),
+  /** With a hold's name: the metadata version of its release after such a loss. */
+  RELEASED_HOLD("_released_hold/"),
   REPOSITORY(RepositoryProperties.PREFIX),
   DETACHED_PEER(LinkRules.DETACHED_PEER_PROPERTY),
   /** See {@link AcceptedLosses}. */

@@ -25,8 +25,9 @@ public final class LegalHoldRules {
   /**
    * With a hold's name: the version of its release, in a database that outlasted a metadata loss.
    */
-  private static final String RELEASE_PREFIX =
-      DatabaseProperty.SETTING_VERSION.getPropertyName() + "released_hold/";
+  private static final String RELEASE_PREFIX = DatabaseProperty.RELEASED_HOLD.getPropertyName();
+
+  private static final String LOSS_MARKER = DatabaseProperty.METADATA_LOSS.getPropertyName();
 
   // Each node parses all holds of a database after every change of its properties.
   private static final int MAX_HOLD_COUNT = 1000;
@@ -43,18 +44,32 @@ public final class LegalHoldRules {
 
   /**
    * Returns whether the hold {@code name}, which once existed, is missing without a recorded
-   * release. An accepted loss of metadata may have dropped it.
+   * release. An accepted loss of metadata may have dropped it. A release from before that loss does
+   * not count, because a lost change may have reused the name.
    */
   public static boolean isHoldLost(ClusterMetadata state, DatabaseInfo database, String name) {
     return recordsReleases(state, database)
         && !database.properties().containsKey(PROPERTY_PREFIX + name)
-        && !database.properties().containsKey(RELEASE_PREFIX + name);
+        && Long.parseLong(database.properties().getOrDefault(RELEASE_PREFIX + name, "0"))
+            <= state.getHistory().findLastAcceptedVersion();
+  }
+
+  /**
+   * Returns the properties of {@code replaced}, with what its id implies and a new id would not.
+   */
+  static Map<String, String> addLossMarker(ClusterMetadata state, DatabaseInfo replaced) {
+    Map<String, String> properties = new TreeMap<>(replaced.properties());
+    if (recordsReleases(state, replaced)) {
+      properties.put(LOSS_MARKER, "true");
+    }
+    return properties;
   }
 
   /** The id of a database is the version that created it. */
   private static boolean recordsReleases(ClusterMetadata state, DatabaseInfo database) {
     return state.hasFeatureLevel(FeatureLevels.LEVEL_6)
-        && database.id() < state.getHistory().findLastAcceptedVersion();
+        && (database.id() < state.getHistory().findLastAcceptedVersion()
+            || database.properties().containsKey(LOSS_MARKER));
   }
 
   static boolean changesHold(MetadataCommand.SetDatabaseProperty command) {

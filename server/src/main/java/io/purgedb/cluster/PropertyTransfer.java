@@ -101,7 +101,12 @@ public enum PropertyTransfer {
             case REPLACEMENT, LEVEL_5_REPLACEMENT, RESHARD -> Policy.SOURCE;
             case BACKUP, NEWER_FILE, DELETION, STANDBY -> Policy.TARGET;
           };
-      case ERASURE_FIELD, BACKUP_TIME, REGISTRY_EXPORT_TIME, FORMER_LINK ->
+      case ERASURE_FIELD,
+          BACKUP_TIME,
+          REGISTRY_EXPORT_TIME,
+          FORMER_LINK,
+          METADATA_LOSS,
+          RELEASED_HOLD ->
           switch (this) {
             case REPLACEMENT, RESHARD -> Policy.SOURCE;
             case BACKUP, NEWER_FILE, LEVEL_5_REPLACEMENT, DELETION, STANDBY -> Policy.TARGET;

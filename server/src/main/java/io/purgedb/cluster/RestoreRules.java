@@ -334,7 +334,8 @@ public final class RestoreRules {
         .withLifecycle(
             published,
             staging.indexes(),
-            transfer.mergeProperties(staging.properties(), replaced.properties()));
+            transfer.mergeProperties(
+                staging.properties(), LegalHoldRules.addLossMarker(cluster, replaced)));
   }
 
   private static PropertyTransfer selectTransfer(ClusterMetadata state, RestorePhase phase) {

@@ -183,6 +183,8 @@ public final class Revocations {
     return switch (DatabaseProperty.findByName(propertyName)) {
       case SECURITY, ACCESS_LOG, PURGED_INFOS_LIMIT, LEGAL_HOLD, REPOSITORY, DETACHED_PEER -> true;
       case LEGAL_HOLDS_VERSION,
+          METADATA_LOSS,
+          RELEASED_HOLD,
           ACCEPTED_LOSS,
           ERASURE_FIELD,
           BACKUP_TIME,

@@ -119,6 +119,27 @@ final class PropertyTransferTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, COMPLETING", "2, PUBLISHING_RESHARD"})
+  void successorDistinguishesALostHoldFromAReleasedOne(int shardCount, RestorePhase phase) {
+    metadata.acceptLossSince(metadata.getCurrent());
+    String property = LEGAL_HOLD.getPropertyName() + "released";
+    submit(new MetadataCommand.SetDatabaseProperty(original.id(), property, CURRENT));
+    submit(new MetadataCommand.SetDatabaseProperty(original.id(), property, null));
+
+    submit(
+        new MetadataCommand.FinishRestore(beginRestore(NAME, Map.of(), true, shardCount, phase)));
+
+    assertThat(LegalHoldRules.isHoldLost(metadata.getCurrent(), getDatabase(), "missing")).isTrue();
+    assertThat(LegalHoldRules.isHoldLost(metadata.getCurrent(), getDatabase(), "released"))
+        .isFalse();
+
+    metadata.acceptLossSince(metadata.getCurrent());
+
+    assertThat(LegalHoldRules.isHoldLost(metadata.getCurrent(), getDatabase(), "released"))
+        .isTrue();
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, 1", "false, 1", "false, 4"})
   void recreatedDatabaseKeepsWhatReceiptsAndAuditsDependOn(boolean hasPurges, int shardCount) {
     setAll(CURRENT);
