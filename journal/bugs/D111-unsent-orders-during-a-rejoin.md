@@ -8,13 +8,12 @@ The new primary stores an unsent selector order without its selector, which a re
 |---|---|---|---|
 | D111 | `rejoin --drop-unresolved` purged a record that the new primary had saved after the release | The record was exempt only from the repetition, and each handover tested it against the original | In a handover, an exemption from the repetition counts for the original |
 | R112 | After the release of the repetition, the original's receipt said `targets_and_matches`, and matches got 201 | The original has no selector | That release gets 409 while the original stands |
-| R113 | The release that a rejoin asks for replaced the receipt by a `failed` one without counts | A rule without a record was taken for an accepted loss | A handover with unresolved documents sends the receipts that the new primary lacks, without their jobs. No record is repaired until the rejoin |
+| R113 | The release that a rejoin asks for replaced the receipt by a `failed` one without counts | A rule without a record was taken for an accepted loss | A handover with unresolved documents sends the receipts that the new primary lacks, which wait as `running` ([R245](R245-receipts-of-an-unresolved-rejoin.md)). No record is repaired until the rejoin |
 | M110 | The release of an unsent order by ids got 404 | The same | The same |
 
 Copying the selector to the original was rejected for R112. It needs the repetition's deferred targets too, which the original would purge a second time, possibly after their re-creation.
 
 **What remains.** An order that was still `running` on the former primary cannot be released before the rejoin ends, so a document that it keeps unresolved can only be dropped.
-While documents are unresolved, the new primary shows the `saved` receipt although it may serve them, as it does after any forced promotion.
 
 **Cost** (reasoned). A handover that ends with unresolved documents scans the unsent changes once more.
 

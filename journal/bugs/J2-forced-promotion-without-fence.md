@@ -14,9 +14,7 @@
 
 ## A lost successor
 
-A former primary whose successor was lost could only be erased. `promote --force` now returns it to the phase `primary` of its own term, which is the state of a primary that has not learned of the promotion.
-A successor that returns thus stops it again, and receives a further handover. A new term was rejected: it would reverse the direction of a handover that has partly run.
-The test is `HandoverTest.formerPrimaryServesAgainWhileItsSuccessorIsUnreachable`.
+A former primary whose successor was lost could only be erased. `promote --force` now ends its link, and it serves again. A first fix kept the link, which caused [D247](D247-second-handover-after-a-resumption.md).
 
 ## What has no fix
 

@@ -8,7 +8,7 @@ package io.purgedb.cluster.lifecycle;
  *                     standby: STANDBY, PRIMARY
  * forced promotion    standby: STANDBY, PROMOTING, RESUMING_ORDERS, AWAITING_HANDOVER, PRIMARY
  *                     primary: PRIMARY, HANDING_OVER, (UNRESOLVED), DEMOTED, STANDBY
- * lost successor      former primary: HANDING_OVER or UNRESOLVED, PRIMARY
+ * lost successor      former primary: HANDING_OVER or UNRESOLVED, no link
  * </pre>
  */
 public enum LinkPhase {

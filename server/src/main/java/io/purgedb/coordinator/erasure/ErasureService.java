@@ -220,46 +220,53 @@ public final class ErasureService {
   public CompletableFuture<Receipt> releaseOrder(
       DatabaseInfo database, String orderId, String user) {
     OrderRecords records = openRecords(database);
-    return readOrRestoreRecord(records, orderId)
+    return readReleasableRecord(records, orderId)
         .thenComposeAsync(
-            order -> {
-              if (order.isRunning()) {
-                throw DatabaseException.createConflict(
-                    "The order is running. Release it once it is saved.");
-              }
-              return order.isStanding()
-                  ? LinkedOrders.checkOriginalReleased(records, order)
-                      .thenComposeAsync(
-                          _ -> RuleGapRepair.repairBeforeRelease(scheduler, records, order), loop)
-                      .thenComposeAsync(
-                          _ ->
-                              records.requestRelease(
-                                  orderId,
-                                  new OrderRecord.Release(user, OrderRecord.formatTime(loop))),
-                          loop)
-                      .thenCompose(_ -> scheduler.runRelease(records, orderId))
-                  // Release 0.5.0 could lose a recorded release in a forced promotion.
-                  : order.release() == null
-                      ? completedFuture(null)
-                      : scheduler.resources.releaseRule(database, order).thenRun(() -> {});
-            },
+            order ->
+                order.isStanding()
+                    ? LinkedOrders.checkOriginalReleased(records, order)
+                        .thenComposeAsync(
+                            _ -> RuleGapRepair.repairBeforeRelease(scheduler, records, order), loop)
+                        .thenComposeAsync(
+                            _ ->
+                                records.requestRelease(
+                                    orderId,
+                                    new OrderRecord.Release(user, OrderRecord.formatTime(loop))),
+                            loop)
+                        .thenCompose(_ -> scheduler.runRelease(records, orderId))
+                    // Release 0.5.0 could lose a recorded release in a forced promotion.
+                    : order.release() == null
+                        ? completedFuture(null)
+                        : scheduler.resources.releaseRule(database, order).thenRun(() -> {}),
             loop)
         .thenCompose(_ -> readReceipt(database, orderId));
   }
 
-  /** As {@link #readReceipt}, after any {@link LostRecordRepair} that the release needs. */
+  /**
+   * As {@link #readReceipt}, after any {@link LostRecordRepair} that the release needs. Fails with
+   * status 409 like {@link #releaseOrder}.
+   */
   public CompletableFuture<Receipt> readReceiptForRelease(DatabaseInfo database, String orderId) {
-    return readOrRestoreRecord(openRecords(database), orderId)
+    return readReleasableRecord(openRecords(database), orderId)
         .thenCompose(_ -> readReceipt(database, orderId));
   }
 
-  private CompletableFuture<OrderRecord> readOrRestoreRecord(OrderRecords records, String orderId) {
+  private CompletableFuture<OrderRecord> readReleasableRecord(
+      OrderRecords records, String orderId) {
     return readRecord(records, orderId)
         .exceptionallyCompose(
             failure ->
                 DatabaseException.hasStatus(failure, 404) && OrderIds.isValid(orderId)
                     ? new LostRecordRepair(scheduler.resources, records, orderId).restoreRecord()
-                    : failedFuture(failure));
+                    : failedFuture(failure))
+        .thenApply(
+            order -> {
+              if (order.isRunning()) {
+                throw DatabaseException.createConflict(
+                    "The order is running. Release it once it is saved.");
+              }
+              return order;
+            });
   }
 
   /** See {@link PreparedOrderBarrier}. */

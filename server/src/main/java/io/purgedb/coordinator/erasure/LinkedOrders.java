@@ -160,37 +160,38 @@ public final class LinkedOrders {
                       OrderRecord order =
                           OrderRecords.parseRecord(receipt)
                               .withShardCount(database.getShardCount());
-                      return records
-                          .mergeRecord(order)
-                          .thenCompose(
-                              _ ->
-                                  order.phase() instanceof OrderRecord.Saved && position.isPresent()
-                                      ? records.updateRecord(
-                                          order.getId(),
-                                          stored -> stored.withPosition(position.get()))
-                                      : completedFuture(order));
+                      return records.mergeRecord(position.map(order::withPosition).orElse(order));
                     }));
   }
 
   /**
-   * Stores those of a former primary's {@code receipts} whose orders are saved and unknown here, so
-   * that they can be released. No job continues them, because {@code database} may lack purges.
+   * Stores those of a former primary's {@code receipts} whose orders are saved and unknown here as
+   * {@link OrderRecord.AwaitingHandover}, so that they can be released.
    */
   public CompletableFuture<?> addReceipts(DatabaseInfo database, List<Document> receipts) {
     OrderRecords records = recordsFactory.apply(database);
     return scheduler.resources.mapRecords(
         receipts.stream()
             .map(OrderRecords::parseRecord)
-            .filter(order -> !order.isRunning())
+            .filter(order -> !order.isRunning() && !order.outcome().hasNoRule())
+            .map(order -> order.withShardCount(database.getShardCount()).withAwaitedHandover())
             .toList(),
         order ->
             records
                 .findRecord(order.getId())
                 .thenCompose(
                     stored ->
-                        stored.isPresent()
-                            ? completedFuture(stored.get())
-                            : records.mergeRecord(order.withShardCount(database.getShardCount()))));
+                        stored.map(OrderRecord::isAwaitingHandover).orElse(true)
+                            ? addRecord(records, order)
+                            : completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> addRecord(OrderRecords records, OrderRecord order) {
+    return records
+        .createPartitionEntry(order)
+        .thenCompose(_ -> records.mergeRecord(order))
+        .thenCompose(_ -> records.markUnfinished(order))
+        .thenRunAsync(() -> scheduler.resumeJob(records.database(), order.getId()), loop);
   }
 
   /** See {@link OrderReopener}. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ final class OrderJob
   enum Effect {
     /** Purges the targets, or waits for the {@link BatchJob} that decides the selector. */
     PURGE_DOCUMENTS,
+    /** Fails the order if the link ends before the former primary has handed over its record. */
+    AWAIT_HANDOVER,
     PURGE_REQUEST,
     ENFORCE_RULE,
     AWAIT_COPIES,
@@ -62,6 +65,7 @@ final class OrderJob
   private static final int PROGRESS_INTERVAL_COUNT = 4096;
 
   private static final int MAX_SMALL_TARGET_COUNT = 64;
+  private static final long HANDOVER_POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final OrderScheduler scheduler;
   private final OrderResources resources;
@@ -92,9 +96,7 @@ final class OrderJob
   @Override
   public Step<OrderRecord, Effect> step(OrderRecord order, @Nullable Event event) {
     return switch (event) {
-      // A restore may combine an erased record with the request of an earlier backup.
-      case null ->
-          new Step<>(order, order.isRunning() ? Effect.PURGE_DOCUMENTS : Effect.PURGE_REQUEST);
+      case null -> new Step<>(order, selectFirstEffect(order));
       case Purged purged ->
           step(order.withSavedOutcome(purged.outcome, purged.phase, purged.retention), null);
       case Reloaded reloaded -> step(reloaded.order, null);
@@ -127,6 +129,15 @@ final class OrderJob
     };
   }
 
+  private static Effect selectFirstEffect(OrderRecord order) {
+    return switch (order.phase()) {
+      case OrderRecord.Accepted _ -> Effect.PURGE_DOCUMENTS;
+      case OrderRecord.AwaitingHandover _ -> Effect.AWAIT_HANDOVER;
+      // A restore may combine an erased record with the request of an earlier backup.
+      case OrderRecord.Saved _, OrderRecord.Erased _ -> Effect.PURGE_REQUEST;
+    };
+  }
+
   private static Effect selectErasureEffect(OrderRecord order) {
     if (order.phase() instanceof OrderRecord.Erased) {
       return Effect.CLOSE_ORDER;
@@ -144,6 +155,17 @@ final class OrderJob
     OrderRecord order = Objects.requireNonNull(lastRecord);
     return switch (effect) {
       case PURGE_DOCUMENTS -> purgeDocuments(order);
+      case AWAIT_HANDOVER -> {
+        // The decision of an operator may take days, and must not block other orders.
+        scheduler.cancelReservation(orderId);
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        pollHandover(end);
+        yield end.thenCompose(
+            _ -> {
+              lossMarker = records.getLossMarker();
+              return records.readRecord(orderId).thenCompose(this::failUnlessSaved);
+            });
+      }
       case PURGE_REQUEST -> {
         scheduler.countAsSaved(orderId);
         yield resources
@@ -227,6 +249,15 @@ final class OrderJob
         .thenApply(Reloaded::new);
   }
 
+  /** Completes {@code end} once the database accepts no handover. */
+  private void pollHandover(CompletableFuture<Void> end) {
+    if (records.acceptsHandover()) {
+      resources.loop().schedule(HANDOVER_POLL_PERIOD_NANOS, () -> pollHandover(end));
+    } else {
+      end.complete(null);
+    }
+  }
+
   private CompletableFuture<Void> startRetention(OrderRecord order) {
     return order.retainsTargets()
         ? records.openRetention(orderId).thenRun(() -> scheduler.runRetention(records, orderId))
@@ -264,12 +295,12 @@ final class OrderJob
                             order,
                             request.get(),
                             request.get().computeFeedIdsByKey(records.database()))
-                        : records.readRecord(orderId).thenCompose(this::failIfRunning));
+                        : records.readRecord(orderId).thenCompose(this::failUnlessSaved));
   }
 
   /** The file may have had the order's rule and some of its covers, so the order may stand. */
-  private CompletableFuture<Event> failIfRunning(OrderRecord order) {
-    return order.isRunning()
+  private CompletableFuture<Event> failUnlessSaved(OrderRecord order) {
+    return order.isRunning() || order.isAwaitingHandover()
         ? resources
             .mergeSelector(records.database(), order, new RuleSelector.None())
             .thenCompose(_ -> new TargetPurger(resources, records, order).purgeDeferredTargets())

@@ -172,6 +172,12 @@ record OrderRecord(
   record Accepted() implements Phase {}
 
   /**
+   * A former primary has saved the order, and this database may lack some of its purges. The order
+   * can be released. It needs feature level 6.
+   */
+  record AwaitingHandover() implements Phase {}
+
+  /**
    * {@code owed} and {@code unerasedDisks} are the findings of a recent audit.
    *
    * @param databaseInstance identifies the database that saved the order; null if that is unknown
@@ -212,7 +218,7 @@ record OrderRecord(
       implements Phase {}
 
   private static final List<Class<? extends Phase>> PHASES =
-      List.of(Accepted.class, Saved.class, Erased.class);
+      List.of(Accepted.class, AwaitingHandover.class, Saved.class, Erased.class);
 
   private static final Comparator<OrderRecord> PROGRESS_ORDER =
       Comparator.comparingInt(OrderRecord::getReopeningCount)
@@ -254,6 +260,16 @@ record OrderRecord(
 
   boolean isRunning() {
     return phase instanceof Accepted;
+  }
+
+  boolean isAwaitingHandover() {
+    return phase instanceof AwaitingHandover;
+  }
+
+  /** Returns a former primary's record without its progress, so that the original supersedes it. */
+  OrderRecord withAwaitedHandover() {
+    return new OrderRecord(
+        submission, outcome.withPurgedCount(0), new AwaitingHandover(), release, null, null);
   }
 
   /** Returns whether the order refuses writes, or will once it is saved. */

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.job.MonotonicDocument;
@@ -147,20 +149,31 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return queries.getMetadata().getCurrent().getCurrentState(database);
   }
 
+  /** Returns false if the database was deleted or replaced. */
+  boolean acceptsHandover() {
+    return queries
+        .getMetadata()
+        .getCurrent()
+        .findDatabase(database.id())
+        .filter(current -> LinkRules.hasPhase(current, LinkPhase::acceptsHandover))
+        .isPresent();
+  }
+
   DigestKey deriveDigestKey(String orderId) {
     return DigestKey.deriveForOrder(database.hashKey(), orderId);
   }
 
   CompletableFuture<OrderRecord> createOrder(OrderRequest request) {
-    String orderId = request.order().getId();
-    HashedPartition partition = request.order().submission().partition();
-    CompletableFuture<?> entry =
-        partition == null
-            ? completedFuture(null)
-            : createDocument(createEntryId(partition, orderId), Map.of());
-    return entry
-        .thenCompose(_ -> createOpenDocument(orderId, REQUEST_SUFFIX, request))
+    return createPartitionEntry(request.order())
+        .thenCompose(_ -> createOpenDocument(request.order().getId(), REQUEST_SUFFIX, request))
         .thenCompose(_ -> createRecord(request));
+  }
+
+  CompletableFuture<?> createPartitionEntry(OrderRecord order) {
+    HashedPartition partition = order.submission().partition();
+    return partition == null
+        ? completedFuture(null)
+        : createDocument(createEntryId(partition, order.getId()), Map.of());
   }
 
   private CompletableFuture<OrderRecord> createRecord(OrderRequest request) {

@@ -26,7 +26,11 @@ record OrderReopener(
     return records
         .findRecord(orderId.toString())
         .thenComposeAsync(
-            order -> order.map(this::continueOrder).orElse(completedFuture(null)),
+            order ->
+                order
+                    .filter(each -> !each.isAwaitingHandover())
+                    .map(this::continueOrder)
+                    .orElse(completedFuture(null)),
             scheduler.resources.loop());
   }
 

@@ -104,7 +104,7 @@ public record Receipt(
     boolean hasSelector = submission.kind() == Kind.SELECTOR;
     OrderRecord.Saved saved =
         switch (order.phase()) {
-          case OrderRecord.Accepted _ -> null;
+          case OrderRecord.Accepted _, OrderRecord.AwaitingHandover _ -> null;
           case OrderRecord.Saved phase -> phase;
           case OrderRecord.Erased phase ->
               new OrderRecord.Saved(

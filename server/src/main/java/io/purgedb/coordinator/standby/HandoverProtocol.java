@@ -110,7 +110,7 @@ final class HandoverProtocol {
   static final PeerMethod<List<Document>, Boolean> MERGE_RECEIPTS =
       new PeerMethod<>(22, StateScan.DOCUMENTS, Codec.BOOLEAN);
 
-  /** Stores only the receipts of saved orders that the peer lacks, and continues no order. */
+  /** The peer stores the saved orders that it lacks, which wait for {@link #MERGE_RECEIPTS}. */
   static final PeerMethod<List<Document>, Boolean> ADD_RECEIPTS =
       new PeerMethod<>(30, StateScan.DOCUMENTS, Codec.BOOLEAN);
 

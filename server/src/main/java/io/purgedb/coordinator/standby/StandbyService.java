@@ -187,7 +187,7 @@ public final class StandbyService {
 
   /**
    * On the standby: serves without the primary. Fails with status 409 unless the standby is
-   * complete through {@code confirmedTime}. On a former primary: serves without its successor.
+   * complete through {@code confirmedTime}. On a former primary: ends the link, and serves.
    */
   public CompletableFuture<?> forcePromotion(String name, @Nullable Instant confirmedTime) {
     return readDatabase(name)
@@ -199,8 +199,8 @@ public final class StandbyService {
   }
 
   /**
-   * Returns to the state of a primary that has not learned of the promotion, so a successor that
-   * answers again receives a further handover.
+   * Ends the link. A handover may have run in part, and its decisions, repetitions and merged
+   * settings are valid only while this database does not change, so no further one may follow.
    */
   private CompletableFuture<Void> resumeServing(
       LinkSession session, @Nullable Instant confirmedTime) {
@@ -209,7 +209,7 @@ public final class StandbyService {
         .callPeer(PeerProtocol.READ_CHECKPOINT, true)
         .handle(
             (_, failure) ->
-                failure != null && PeerProtocol.hasError(failure, PeerProtocol.PROMOTED_ERROR))
+                failure == null || PeerProtocol.hasError(failure, PeerProtocol.PROMOTED_ERROR))
         .thenCompose(
             hasSuccessor -> {
               if (hasSuccessor) {
@@ -220,11 +220,11 @@ public final class StandbyService {
               if (!Instant.EPOCH.equals(confirmedTime)) {
                 throw DatabaseException.createConflict(
                     ("`%s` is a former primary, and lacks every write, purge and erasure order of its"
-                            + " successor. Keep all clients from the successor, and confirm with --confirm-time %s.")
+                            + " successor. The link ends, so no rejoin will merge them. Keep all clients from the"
+                            + " successor, and confirm with --confirm-time %s.")
                         .formatted(name, Instant.EPOCH));
               }
-              return jobs.startPhase(
-                  session.database(), session.getLink().withPhase(LinkPhase.PRIMARY));
+              return endLink(session, true);
             })
         .thenCompose(database -> metadata.submit(new MetadataCommand.TrackDatabase(database.id())))
         .thenRun(() -> {});

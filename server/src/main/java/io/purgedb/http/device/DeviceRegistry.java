@@ -135,6 +135,7 @@ public final class DeviceRegistry {
                     .filter(
                         confirmed ->
                             confirmed == null
+                                || receipt.savedAt() == null
                                 || !confirmed.includesOrder(receipt.position(), instance))
                     .count());
   }

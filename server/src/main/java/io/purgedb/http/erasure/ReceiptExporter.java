@@ -58,7 +58,7 @@ public final class ReceiptExporter {
         .handle((count, _) -> json.put("unconfirmed_device_count", count));
   }
 
-  /** Needs a partitioned {@code database} and a saved order. */
+  /** Needs a partitioned {@code database}. No device has confirmed an order that is not saved. */
   CompletableFuture<Long> countUnconfirmedDevices(DatabaseInfo database, Receipt receipt) {
     DigestKey key = DigestKey.deriveForOrder(database.hashKey(), receipt.id());
     String expectedDigest = receipt.partitionDigest();

@@ -27,9 +27,7 @@ public record ReleaseGuard(
         .readReceiptForRelease(database, orderId)
         .thenCompose(
             receipt ->
-                receipt.standing() && receipt.savedAt() != null
-                    ? checkDevices(database, receipt)
-                    : completedFuture(null));
+                receipt.standing() ? checkDevices(database, receipt) : completedFuture(null));
   }
 
   private CompletableFuture<Void> checkDevices(DatabaseInfo database, Receipt receipt) {

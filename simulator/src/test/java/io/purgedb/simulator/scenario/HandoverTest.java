@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.FeatureLevelCommands;
@@ -24,6 +25,8 @@ import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.OrderCounter;
 import io.purgedb.coordinator.erasure.OrderPosition;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.coordinator.erasure.UnerasedDisk;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
@@ -49,6 +52,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -192,12 +196,46 @@ final class HandoverTest {
     west.releaseOrder(orderId);
     fixture.scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(west.readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
+    assertThat(west.readReceipt(orderId).state()).isEqualTo(Receipt.State.RUNNING);
     assertThat(east.resolveHandover(Set.of("misfiled"), false)).isEmpty();
     assertThat(west.readBodies("misfiled")).containsExactly("p2");
     Receipt receipt = west.waitForState(orderId, Receipt.State.ERASED);
     assertThat(receipt.targetDigest()).isEqualTo(original.targetDigest());
     assertThat(receipt.releasedAt()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unsentOrderFailsIfItsRejoinNeverEnds(boolean restartsNodes) {
+    east.saveBody("held", "p1");
+    east.placeHold("held");
+    cutLink();
+    String orderId = east.saveOrder(new ErasureService.IdScope(List.of("contested", "held")), true);
+    west.forcePromotion();
+    west.saveBody("contested", "p2");
+    assertThat(fixture.startRejoin()).containsKey("contested");
+    if (restartsNodes) {
+      west.cluster.nodes.forEach(SimulatedNode::crashProcess);
+      west.cluster.nodes.forEach(SimulatedNode::start);
+    }
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
+
+    ReceiptFilter filter = new ReceiptFilter(null, Set.of(Receipt.State.RUNNING));
+    List<Receipt> receipts =
+        west.runRequest(
+            services -> services.erasures().listReceipts(services.getDatabase(), null, filter, 10));
+    assertThat(receipts)
+        .extracting(Receipt::id, Receipt::savedAt, Receipt::purgedCount)
+        .containsExactly(tuple(orderId, null, 0L));
+    west.placeSelectorHold("other", "p3");
+
+    fixture.lossRate = 1;
+    west.runCommand(standbys -> standbys.detachDatabase(NAME));
+
+    assertThat(west.waitForState(orderId, Receipt.State.FAILED).error())
+        .contains("Submit the order again");
+    west.releaseHold();
+    fixture.pollUntil(() -> west.readBodies("held").isEmpty());
   }
 
   @ParameterizedTest
@@ -701,18 +739,36 @@ final class HandoverTest {
     east.forcePromotion();
 
     east.saveBody("edited", "second");
-    Region primary = doesSuccessorReturn ? west : east;
     if (doesSuccessorReturn) {
-      assertThat(fixture.startRejoin()).containsOnlyKeys("conflict");
-      assertThat(east.resolveHandover(Set.of("conflict"), false)).isEmpty();
+      fixture.lossRate = 0;
+      fixture.scheduler.runFor(Duration.ofSeconds(30));
+      // A further handover would rely on the decisions and repetitions of the first one.
+      assertThat(east.hasPhase(_ -> true)).isFalse();
+      assertThat(west.readBodies("edited")).containsExactly("first");
       assertThat(west.readBodies("promoted")).containsExactly("west");
-    } else {
-      east.runCommand(standbys -> standbys.detachDatabase(NAME));
     }
-    assertThat(primary.readBodies("edited")).containsExactly("second");
-    primary.waitForState(orderId, Receipt.State.HELD);
-    primary.releaseHold();
-    primary.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(east.readBodies("edited")).containsExactly("second");
+    east.waitForState(orderId, Receipt.State.HELD);
+    east.releaseHold();
+    assertThat(east.waitForState(orderId, Receipt.State.ERASED).unerasedDisks())
+        .extracting(UnerasedDisk::cause)
+        .containsExactly(UnerasedDisk.Cause.PEER_DETACHED);
+  }
+
+  @Test
+  void formerPrimaryDoesNotServeAgainWhileItsStandbyAnswers() {
+    fixture.addStandby();
+    int promoteMethodId = 24;
+    fixture.droppedTexts.add(formatMethodText(promoteMethodId));
+    CompletableFuture<?> promotion =
+        fixture.callWithRetries(
+            () -> west, services -> services.standbys().forcePromotion(NAME, Instant.EPOCH));
+    fixture.waitUntil(() -> east.hasPhase(LinkPhase::isFormerPrimary));
+
+    assertThatThrownBy(east::forcePromotion).hasMessageContaining("successor answers");
+
+    fixture.waitUntil(promotion::isDone);
+    fixture.healLink();
   }
 
   @Test

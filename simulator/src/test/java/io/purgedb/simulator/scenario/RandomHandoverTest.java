@@ -60,10 +60,6 @@ final class RandomHandoverTest {
               fixture.random.nextBoolean() ? formatMethodText(STORE_RULES) : "\"retained");
           history.saveRetainingOrder();
         });
-    // A match of a standing order exists only while a hold retains it.
-    DivergingHistory.IDS.stream()
-        .filter(id -> !id.startsWith("_local/") && former.hasMatch(id, former.standingPatients))
-        .forEach(former.history.retainedIds::add);
     rejoinClusters();
 
     west.listHoldNames().forEach(west::releaseHold);
@@ -215,10 +211,18 @@ final class RandomHandoverTest {
     return selectLeaves(own.leaves, id).stream()
         .filter(leaf -> !result.contains(leaf) && !isSuperseded(leaf, writes))
         .filter(_ -> !former.history.retainedIds.contains(id))
+        .filter(leaf -> former.history.retainedIds.isEmpty() || !isRetainedMatch(leaf))
         .filter(leaf -> leaf.isLocal() || !other.standingPatients.contains(leaf.patient()))
         .filter(
             leaf -> other.history.purges.stream().noneMatch(purge -> mayCover(purge, leaf, own)))
         .toList();
+  }
+
+  /** A match of the former primary's standing order exists there only while a hold retains it. */
+  private boolean isRetainedMatch(Write leaf) {
+    return !leaf.isLocal()
+        && former.leaves.contains(leaf)
+        && former.standingPatients.contains(leaf.patient());
   }
 
   private boolean isSuperseded(Write leaf, List<Write> writes) {
