@@ -29,6 +29,13 @@ async function createDevice(context, clinic, settings) {
       await device.startSync(options);
       await device.replication.cancel();
     },
+    /** Also waits for the uploads that the check starts. */
+    async syncWithCheck(options) {
+      await device.startSync(options);
+      await device.runCheck();
+      await device.replication.awaitInSync();
+      await device.replication.cancel();
+    },
     /** Returns whether the check was confirmed. */
     async runCheck() {
       await device.follower.checkPurges();
@@ -148,8 +155,28 @@ defineTest('RxDB does not write a purged document back after a lost response or 
 
   await device.startSync();
 
+  // The server cannot prove that it had stored the upload.
+  assert.equal(await device.runCheck(), false);
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:downloaded'), await device.getNote('c1:uploaded'), [...device.deniedIds]], [[], undefined, 'secret', ['c1:uploaded']]);
+  await device.replication.remove();
+  await device.setNote('c1:uploaded', 'secret edit');
+  await device.startSync();
+  assert.deepEqual([await device.runCheck(), await listNotes(clinic)], [false, []]);
+  await device.records.bulkRemove(['c1:uploaded']);
+  await device.replication.awaitInSync();
   assert.equal(await device.runCheck(), true);
-  assert.deepEqual([await listNotes(clinic), await device.records.find().exec()], [[], []]);
+  assert.deepEqual([(await clinic.fetchJson('GET', '/_changes')).results, await device.records.storageInstance.findDocumentsById(['c1:downloaded', 'c1:uploaded'], true)], [[], []]);
+});
+
+defineTest('RxDB removes a purged upload without a response that a check has seen on the server', async ({ context, database, clinic }) => {
+  const device = await createDevice(context, clinic);
+  await device.setNote('c1:1', 'secret');
+  await device.loseResponse();
+  await device.startSync({ pull: undefined, push: { modifier: () => null } });
+  await device.runCheck();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  assert.deepEqual([await device.runCheck(), await device.getNote('c1:1')], [true, undefined]);
 });
 
 defineTest('RxDB uploads an edit after a lost response or a reset checkpoint', async ({ context, clinic }) => {
@@ -284,6 +311,23 @@ defineTest('RxDB uploads an edit from before it had the helper, although its id 
   await device.syncOnce();
 
   assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], []]);
+});
+
+defineTest('RxDB keeps the creations from before it had the helper under purged ids, and removes an edit', async ({ context, database, clinic }) => {
+  const ids = ['c1:edited', 'c1:sent', 'c1:unsent'];
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: ids.map((_id) => ({ _id, note: 'secret' })) });
+  const device = await createDevice(context, clinic);
+  await device.startReplication({ live: false }).awaitInSync();
+  await device.records.bulkRemove(['c1:sent']);
+  await device.startReplication({ live: false }).awaitInSync();
+  await device.records.bulkRemove(['c1:unsent']);
+  for (const id of ids) await device.setNote(id, id);
+  await database.fetchJson('POST', '/_purge', Object.fromEntries(ids.map((id) => [id, '*'])));
+
+  await device.startSync();
+
+  assert.deepEqual([await device.runCheck(), await listNotes(clinic)], [false, []]);
+  assert.deepEqual([await Promise.all(ids.map(device.getNote)), [...device.deniedIds].sort()], [[undefined, ...ids.slice(1)], ids.slice(1)]);
 });
 
 defineTest('RxDB purges with a replication that is not live', async ({ context, database, clinic }) => {
@@ -422,7 +466,7 @@ defineTest('an edit of RxDB retains the attachments on the server, and a creatio
   assert.deepEqual(rows.map(({ doc }) => [doc.note, '_attachments' in doc]), [['creation', false], ['edit', true]]);
 });
 
-defineTest('two RxDB devices resend their revisions after a restore, and the server retains what they omit', async ({ context, database, clinic }) => {
+defineTest('two RxDB devices resend the revisions that they can rebuild after a restore, and report the others', async ({ context, database, clinic }) => {
   const ids = ['c1:altered', 'c1:plain', 'c1:scan'];
   await clinic.fetchJson('POST', '/_bulk_docs', { docs: ids.map((_id) => ({ _id, note: '1', ..._id !== 'c1:plain' && { omitted: '1', _attachments: SCAN } })) });
   const readDocuments = () => Promise.all(ids.map((id) => clinic.fetchJson('GET', `/${id}?conflicts=true`)));
@@ -430,21 +474,109 @@ defineTest('two RxDB devices resend their revisions after a restore, and the ser
   const options = { pull: { modifier: ({ omitted, ...doc }) => doc } };
   const { createBackup, restoreBackup } = await createBackupActions(context, database);
   await createBackup();
+  const [restored] = await readDocuments();
   const devices = [await createDevice(context, clinic), await createDevice(context, clinic, { name: `${database.name}-2` })];
   await editDocuments('2');
   for (const [index, device] of devices.entries()) await editDocuments(`${index + 3}`).then(() => device.syncOnce(options));
-  const [altered, ...expected] = await readDocuments();
+  const [, ...expected] = await readDocuments();
   await restoreBackup();
 
-  for (const device of [...devices, devices[0]]) {
-    await device.startSync(options);
-    await device.runCheck();
-    await device.replication.awaitInSync();
-    await device.replication.cancel();
-  }
+  for (const device of [...devices, devices[0]]) await device.syncWithCheck(options);
 
-  assert.deepEqual(await readDocuments(), [{ ...altered, omitted: '1', _rev: `4-00000000${altered._rev.slice(10)}` }, ...expected]);
-  for (const device of devices) assert.deepEqual([await Promise.all(ids.map(device.getNote)), device.deniedIds.size], [['4', '4', '4'], 0]);
+  assert.deepEqual(await readDocuments(), [restored, ...expected]);
+  assert.deepEqual(await Promise.all(devices.map((device) => Promise.all(ids.map(device.getNote)))), [['3', '4', '4'], ['4', '4', '4']]);
+  for (const device of devices) assert.deepEqual([...device.deniedIds], ['c1:altered']);
+});
+
+defineTest('RxDB sends no history without its content, and continues once another device has resent that', async ({ context, database, clinic }) => {
+  const ids = ['c1:deleted', 'c1:edited', 'c1:unsent'];
+  const replicateLeaves = (docs) => clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs });
+  const scans = ids.map((id) => createLeaf(id, 'ba', { note: 'scan', _attachments: SCAN }));
+  await replicateLeaves([...ids.map((id) => createLeaf(id, 'a', { note: 'first' })), createLeaf('c1:removed', 'a', { _attachments: SCAN })]);
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await createBackup();
+  await replicateLeaves([...scans, createLeaf('c1:removed', 'ba', { note: 'no scan' })]);
+  const device = await createDevice(context, clinic, { conflictHandler: { ...defaultConflictHandler, resolve: ({ newDocumentState }) => newDocumentState } });
+  await device.syncOnce();
+  await device.setNote('c1:edited', 'edit');
+  await device.syncOnce();
+  const edited = await clinic.fetchJson('GET', '/c1:edited');
+  await device.records.bulkUpsert(['c1:removed', 'c1:unsent'].map((id) => ({ id, note: 'unsent' })));
+  await restoreBackup();
+
+  await device.syncWithCheck();
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds].sort()], [['first', 'first', 'unsent', 'unsent'], ['c1:deleted', 'c1:edited']]);
+  assert.equal((await clinic.fetchJson('GET', '/c1:removed'))._attachments, undefined);
+  assert.deepEqual(Object.keys(await clinic.fetchJson('POST', '/_revs_diff', Object.fromEntries(scans.map(({ _id, _rev }) => [_id, [_rev]])))).sort(), ids);
+  await replicateLeaves([...scans, createLeaf('c1:deleted', 'cba', { _deleted: true })]);
+  await device.syncWithCheck();
+  assert.deepEqual([(await clinic.sendRequest('GET', '/c1:deleted')).status, await device.getNote('c1:deleted')], [404, undefined]);
+  assert.deepEqual(await clinic.fetchJson('GET', '/c1:edited?conflicts=true'), edited);
+});
+
+/** Returns a live device. Its pulls get their responses on `deliverPull`, and its uploads after `upload.promise`. */
+async function createDelayedDevice(context, clinic) {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  let pull;
+  let isStreaming = false;
+  await device.startSync({
+    async fetch(url, init) {
+      isStreaming ||= url.includes('longpoll') && !url.includes('since=now');
+      const response = await device.sendRequest(url, init);
+      if (url.includes('_bulk_docs')) await device.upload?.promise;
+      if (url.includes('longpoll') && (await response.clone().json()).results.some(({ id }) => id === 'c1:1')) await (pull = createDeferred()).promise;
+      return response;
+    },
+  });
+  // RxDB answers the first response of its feed with a separate request.
+  for (let index = 0; !isStreaming; index++) await clinic.fetchJson('PUT', `/c1:other-${index}`, {});
+  await device.replication.awaitInSync();
+  const waitForPull = () => waitUntil(() => pull);
+  const getRecord = async () => (await new RxDbStore(device.replication).loadEntries(['c1:1']))[0].record;
+  async function deliverPull() {
+    await waitForPull();
+    pull.resolve();
+    pull = undefined;
+  }
+  return Object.assign(device, { waitForPull, deliverPull, getRecord });
+}
+
+for (const isDuringUpload of [false, true]) {
+  defineTest(`RxDB ignores an earlier pull that arrives ${isDuringUpload ? 'during' : 'after'} an upload`, async ({ context, clinic }) => {
+    const device = await createDelayedDevice(context, clinic);
+    await device.setNote('c1:1', 'earlier');
+    await device.waitForPull();
+    await device.replication.awaitInSync();
+    device.upload = createDeferred();
+    await device.setNote('c1:1', 'later');
+    await waitUntil(async () => (await listNotes(clinic)).includes('later'));
+    if (isDuringUpload) await device.deliverPull().then(device.waitForPull);
+    device.upload.resolve();
+    await device.replication.awaitInSync();
+
+    if (!isDuringUpload) await device.deliverPull().then(device.waitForPull);
+    await device.replication.awaitInSync();
+
+    assert.deepEqual([await device.getNote('c1:1'), (await device.getRecord()).base.rev], ['later', (await clinic.fetchJson('GET', '/c1:1'))._rev]);
+  });
+}
+
+defineTest("RxDB records the pull of another client's edit that precedes the response to an upload", async ({ context, clinic }) => {
+  const device = await createDelayedDevice(context, clinic);
+  device.upload = createDeferred();
+  await device.setNote('c1:1', 'own');
+  await device.waitForPull();
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { ...await clinic.fetchJson('GET', '/c1:1'), note: 'other' });
+  await device.deliverPull().then(device.deliverPull);
+  await waitUntil(async () => (await device.getRecord()).downloads);
+
+  device.upload.resolve();
+
+  await waitUntil(async () => await device.getNote('c1:1') === 'other');
+  assert.equal((await device.getRecord()).base.rev, rev);
 });
 
 defineTest('RxDB resends a document that the same database instance has lost', async ({ context, database, clinic }) => {
@@ -571,7 +703,7 @@ defineTest('a check stores the revision that RxDB skipped for an edit that is re
   assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['later'], 'later']);
 });
 
-defineTest("expected failure D156: RxDB keeps a creation whose upload failed, after the purge of another client's document", async ({ context, database, clinic }) => {
+defineTest("RxDB keeps a creation whose upload failed, after the purge of another client's document", async ({ context, database, clinic }) => {
   const device = await createDevice(context, clinic);
   const upload = createDeferred();
   await device.setNote('c1:1', 'valid');
@@ -587,8 +719,7 @@ defineTest("expected failure D156: RxDB keeps a creation whose upload failed, af
   await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
   await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
 
-  await device.runCheck();
+  await device.startSync();
 
-  const note = await device.getNote('c1:1');
-  assert.throws(() => assert.equal(note, 'valid'), assert.AssertionError, 'D156 is fixed, so this test must assert the note directly');
+  assert.deepEqual([await device.runCheck(), await device.getNote('c1:1'), await listNotes(clinic), [...device.deniedIds]], [false, 'valid', [], ['c1:1']]);
 });

@@ -48,9 +48,18 @@ A second one found eleven. They had three causes:
 | Copies were cleaned only when the helper removed the document | R70, R150 to R152 | Tested at each check |
 
 The model had excused two of them: it allowed the removal of a creation over a tombstone, and of any write that was sent before a purge of its id. It also allowed at any time what only a restore justifies.
-Those exemptions are gone, except for an upload of RxDB without a response. A whole purge leaves no cover from which the server could tell whether it had stored that upload, and the helper assumes that it had.
+Those exemptions are gone, the last one with D156.
 A second set of histories adds reverted and stale edits, repeated creations, failed uploads and changed views.
 
-In about 1 of 150 RxDB histories outside CI's seeds, the model reports an unsent deletion as lost that met a tombstone on the server. The helper does not upload the body of such a deletion.
+A third test found five:
 
-**Lead.** In 1 of 6 loads of two live devices on four shared documents, one device ended with an older revision than its own last upload. RxDB probably stored a delayed pull after that upload, and skipped the next one for a reverted edit.
+| Cause | Bugs | Now |
+|---|---|---|
+| A resend claimed a history whose content the device lacked | D230 | The exact revision, or a report |
+| A pull and an upload could be stored in either order | D231 | The ancestry decides |
+| A write from before the records counted as an edit | D232 | Only with evidence |
+
+In about 1 of 150 RxDB histories outside CI's seeds, such as seed 153, the model reported an unsent deletion as lost that met a tombstone on the server. The model was wrong: the document is deleted, and RxDB's own push handler sends no such deletion either.
+The model now accepts that only after a complete sync that began with no live leaf on the server.
+
+In 1 of 6 loads of two live devices on four shared documents, one device ended with an older revision than its own last upload. That fits D231, but the load was not repeated.

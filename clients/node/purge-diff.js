@@ -13,7 +13,6 @@
  * @property {boolean} [lost]
  * @property {boolean} [standing]
  * @property {string} [purge_state]
- * @property {number} [purged_generation]
  */
 
 const MAX_BATCH_SIZE = 1000;

@@ -34,7 +34,7 @@ async function decideActions(store, endpoint, entries) {
   await markOtherUploads(store, questions.filter(({ entry, serverId }) => entry.doc && !isSynced(entry) && rows.has(serverId)).map(({ entry }) => entry));
   return questions.map((question) => {
     // A server before release 0.6.0 reports no state, and has a row only after a purge.
-    const row = { purge_state: 'unknown', purged_generation: 0, ...rows.get(question.serverId) ?? UNAFFECTED_ROW };
+    const row = { purge_state: 'unknown', ...rows.get(question.serverId) ?? UNAFFECTED_ROW };
     const { entry, serverId, isEdited, base } = question;
     const action = selectAction(question, row);
     // The user resolves a withheld document by deleting it.
@@ -89,7 +89,7 @@ function selectAction({ entry, isEdited, base, local, merged }, row) {
   const mayHavePurgedUpload = upload && upload.purgeState !== row.purge_state && !row.leaves.includes(record.base?.rev);
   // The release of an order must not upload what it refused.
   const wasRefusedByOrder = isEdited && isRefusedByOrder(entry, record.denial);
-  const isCreation = isEdited && isUnsentCreation(entry);
+  const mayBeCreation = isEdited && (record.mayBeCreation || isUnsentCreation(entry));
 
   if (!doc && !assumedState) return hasPurges && row.leaves.length === 0 ? 'remove' : 'keep';
   if (base && !isEdited) {
@@ -98,7 +98,7 @@ function selectAction({ entry, isEdited, base, local, merged }, row) {
     return baseStatus ? 'withhold' : 'keep';
   }
   if (base) {
-    if (!isCreation && (localStatus === 'purged' || (localStatus && baseStatus === 'purged'))) return 'remove';
+    if (!mayBeCreation && (localStatus === 'purged' || (localStatus && baseStatus === 'purged'))) return 'remove';
     // The server admits the update of a leaf, also where it would refuse the replicated history.
     const isRefused = row.leaves.includes(record.base.rev) ? row.standing : localStatus || baseStatus === 'refused';
     const hasPurgedSource = merged.some((history) => getStatus(history) === 'purged');
@@ -106,9 +106,8 @@ function selectAction({ entry, isEdited, base, local, merged }, row) {
   }
   if (isSynced(entry)) {
     if (!hasPurges && !localStatus) return wasRefusedByOrder ? 'withhold' : 'keep';
-    return !isCreation && (row.leaves.length === 0 ? localStatus === 'purged' : !isEdited) ? 'remove' : 'withhold';
+    return !mayBeCreation && (row.leaves.length === 0 ? localStatus === 'purged' : !isEdited) ? 'remove' : 'withhold';
   }
-  if (record.uploads?.some(({ creationId, purgedGeneration }) => creationId === doc._meta.purgedbCreation && row.purged_generation > purgedGeneration)) return 'remove';
   const mayBePurged = mayHavePurgedUpload || (record.origin === 'unknown' && localStatus === 'purged');
   return mayBePurged || row.standing || wasRefusedByOrder ? 'withhold' : 'keep';
 }

@@ -5,10 +5,11 @@
 const { couchDBDocToRxDocData } = require('rxdb/plugins/replication-couchdb');
 const { isStorableId, parseRevision, postJson } = require('./purge-diff');
 const { decideActions } = require('./rxdb-decisions');
-const { setBase } = require('./rxdb-store');
+const { descendsFrom, setBase, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./purge-diff').Endpoint} Endpoint
+ * @typedef {import('./rxdb-pulls').PullGuard} PullGuard
  * @typedef {import('./rxdb-store').Entry} Entry
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
  * @typedef {import('./rxdb-store').SyncRecord} SyncRecord
@@ -21,9 +22,6 @@ const MAX_DOWNLOAD_COUNT = 8;
 
 /** The ancestors with which a document can tell an earlier revision from a conflict after a restore. */
 const MAX_ANCESTOR_COUNT = 100;
-
-/** Replaces the start of the hash of a lost revision that a device resends with other content. */
-const SUBSTITUTE_PREFIX = '00000000';
 
 /** RxDB ignores design documents, and still counts their rows towards a full page. */
 const IGNORED_DOC = { _id: '_design/ignored' };
@@ -79,18 +77,6 @@ function listAncestors(hashes = []) {
   return hashes.slice(0, MAX_ANCESTOR_COUNT);
 }
 
-/**
- * Returns whether `rev` is `version` or one of its ancestors, or undefined if these end above `rev`. A substitute counts as its original.
- *
- * @param {Version} version @param {string} rev
- */
-function descendsFrom(version, rev) {
-  const [{ start, ids: [hash] }, leaf] = [parseRevision(rev), parseRevision(version.rev)];
-  const hashes = [...leaf.ids, ...version.ancestors];
-  const index = leaf.start - start;
-  return index < hashes.length ? hashes[index]?.slice(SUBSTITUTE_PREFIX.length) === hash.slice(SUBSTITUTE_PREFIX.length) : undefined;
-}
-
 /** Adds `download` to `record`. It may be an upload of this device whose response was lost. @param {SyncRecord} record @param {Download} download */
 function addDownload(record, { serverId, version }) {
   record.serverId = serverId;
@@ -130,35 +116,39 @@ async function resendLostDocuments(store, endpoint, entries) {
 }
 
 /**
- * Returns `rows` of `_changes` without the documents that would overwrite a lost revision, and records the others.
+ * Returns `rows` of `_changes` without the documents that would overwrite a later or a lost revision, and records the others.
  *
  * @param {RxDbStore} store @param {Endpoint} endpoint @param {any[]} rows
  * @param {Map<string, any>} unstoredDocs The received documents that the collection lacks so far. RxDB would ignore their empty tombstones.
+ * @param {PullGuard} pullGuard
  */
-async function receiveChanges(store, endpoint, rows, unstoredDocs) {
+async function receiveChanges(store, endpoint, rows, unstoredDocs, pullGuard) {
   const serverDocs = rows.flatMap(({ id, doc }) => (doc && !id.startsWith('_design/') ? doc : []));
   const filledRows = rows.map((row) => (row.doc?._deleted && unstoredDocs.has(row.id) && isEmptyTombstone(row.doc) ? { ...row, doc: { ...unstoredDocs.get(row.id), ...row.doc } } : row));
   serverDocs.filter((doc) => !doc._deleted).forEach((doc) => unstoredDocs.set(doc._id, doc));
   const downloads = await Promise.all(serverDocs.map((doc) => parseDownload(store, doc)));
   const entries = await store.loadEntries(downloads.map(({ id }) => id));
   downloads.filter(({ id, serverId }, index) => entries[index].doc || id !== serverId).forEach(({ serverId }) => unstoredDocs.delete(serverId));
-  const lostIds = new Set();
+  const omittedIds = new Set();
   if (store.replication.push) {
     const descendants = downloads.filter(({ version }, index) => version.rev !== entries[index].record.base?.rev && parseRevision(version.rev).start > 1);
     const revisions = await fetchRevisions(endpoint, descendants.map(({ serverId, version }) => ({ id: serverId, rev: version.rev })));
     descendants.forEach(({ version }, index) => { version.ancestors = listAncestors(revisions[index][0]?._revisions.ids.slice(1)); });
     const diverged = entries.filter(({ record: { base } }, index) => base && !descendsFrom(downloads[index].version, base.rev));
-    (await resendLostDocuments(store, endpoint, diverged)).forEach((id) => lostIds.add(id));
+    (await resendLostDocuments(store, endpoint, diverged)).forEach((id) => omittedIds.add(id));
+    // The response to an upload may precede an earlier pull.
+    downloads.filter(({ version }, index) => supersedesRevision(entries[index].record.base, version.rev)).forEach(({ id }) => omittedIds.add(id));
+    pullGuard.addDownloads(downloads.filter(({ id }) => !omittedIds.has(id)));
   }
-  const recorded = await recordDownloads(store, downloads.filter(({ id }) => !lostIds.has(id)));
+  const recorded = await recordDownloads(store, downloads.filter(({ id }) => !omittedIds.has(id)));
   // RxDB skips the pulls of a document with an unsent edit. Another push passes both to the conflict handler.
   await store.touchDocuments(recorded.filter(({ doc, digest, record }) => doc && record.downloads && record.denial?.digest === digest));
-  const ignoredIds = new Set(downloads.filter(({ id }) => lostIds.has(id)).map(({ serverId }) => serverId));
+  const ignoredIds = new Set(downloads.filter(({ id }) => omittedIds.has(id)).map(({ serverId }) => serverId));
   return filledRows.map((row) => (ignoredIds.has(row.id) ? { ...row, doc: IGNORED_DOC } : row));
 }
 
-/** Records the pulls of the replication of `store`. @param {RxDbStore} store @param {import('./purge-checks').Options} options */
-function trackDownloads(store, options) {
+/** Records the pulls of the replication of `store`. @param {RxDbStore} store @param {import('./purge-checks').Options} options @param {PullGuard} pullGuard */
+function trackDownloads(store, options, pullGuard) {
   const { replication } = store;
   const sendRequest = replication.fetch;
   const unstoredDocs = new Map();
@@ -166,7 +156,7 @@ function trackDownloads(store, options) {
     const response = await sendRequest(url, init);
     if (!response.ok || !url.startsWith(`${replication.url}_changes`)) return response;
     const body = await response.json();
-    return Response.json({ ...body, results: await receiveChanges(store, options, body.results, unstoredDocs) });
+    return Response.json({ ...body, results: await receiveChanges(store, options, body.results, unstoredDocs, pullGuard) });
   };
 
   // Without a replication state, an edit would otherwise hide which download RxDB has stored.
@@ -191,4 +181,4 @@ async function recordReceipts(store, receivedDocs) {
   });
 }
 
-module.exports = { SUBSTITUTE_PREFIX, addDownload, computeServerDigests, descendsFrom, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads, resendLostDocuments, trackDownloads };
+module.exports = { MAX_DOWNLOAD_COUNT, addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads, resendLostDocuments, trackDownloads };

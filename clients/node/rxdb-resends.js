@@ -2,12 +2,14 @@
 
 // Replicates the revisions of an RxDB collection that the server has lost, as in a restore.
 // An ordinary update would get a new revision id, which other devices would take for a conflict.
+// A history makes them discard its revisions, so it is sent only with the content that it had.
 
 const { deepEqual } = require('rxdb');
 const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/replication-couchdb');
 const { formatRevision, parseRevision } = require('./purge-diff');
 const { toServerForm } = require('./rxdb-decisions');
-const { SUBSTITUTE_PREFIX, computeServerDigests, descendsFrom, parseDownload } = require('./rxdb-downloads');
+const { computeServerDigests, parseDownload } = require('./rxdb-downloads');
+const { isUnsentCreation, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
@@ -16,34 +18,38 @@ const { SUBSTITUTE_PREFIX, computeServerDigests, descendsFrom, parseDownload } =
 
 /** Returns whether the server lacks the base of `write`, and has no revision that conflicts with it. @param {Write} write */
 function hasLostBase({ entry: { record: { base } }, winner }) {
-  return Boolean(base) && (!winner || (winner._revisions.start < parseRevision(base.rev).start && Boolean(descendsFrom(base, winner._rev))));
+  return Boolean(base) && (!winner || supersedesRevision(base, winner._rev));
 }
 
 /**
- * Returns the document for `new_edits=false`: the lost base of `write`, or its edit.
+ * Returns the lost base of `write`, or its edit, for `new_edits=false`. Without the content for that,
+ * it returns `update` for an edit, which then conflicts with the base, and otherwise undefined.
  *
  * @param {RxDbStore} store @param {Write} write @param {any} update The document for an ordinary update.
  */
-async function createResend(store, { entry: { digest, record: { base } }, winner, pushRow }, update) {
+async function createResend(store, { entry, winner, pushRow }, update) {
+  const { digest, record: { base } } = entry;
   const { start, ids: [baseHash] } = parseRevision(base.rev);
   const lostCount = winner ? start - winner._revisions.start : Infinity;
-  const lostHashes = [baseHash, ...base.ancestors].slice(0, lostCount);
-  const hashes = [...lostHashes, ...winner?._revisions.ids ?? []];
+  const hashes = [...[baseHash, ...base.ancestors].slice(0, lostCount), ...winner?._revisions.ids ?? []];
   const withHistory = (doc, _revisions) => ({ ...doc, _rev: formatRevision(_revisions), _revisions });
-  if (digest !== base.digest) return withHistory(update, { start: start + 1, ids: [createHash(), ...hashes] });
+  const plainDoc = couchSwapPrimaryToId(store.primaryPath, omitAttachments(pushRow.newDocumentState));
+  const baseAttachments = base.attachmentDigest && !plainDoc._deleted && !isUnsentCreation(entry) ? winner?._attachments ?? {} : undefined;
+  const hasAttachments = !baseAttachments || (await computeServerDigests(store, { ...plainDoc, _attachments: baseAttachments })).attachmentDigest === base.attachmentDigest;
 
-  const plainDoc = base.isEmpty ? { _id: update._id, _deleted: true } : couchSwapPrimaryToId(store.primaryPath, omitAttachments(pushRow.newDocumentState));
-  const mergedDoc = winner && !winner._deleted && !plainDoc._deleted ? await restoreOmittedMembers(store, plainDoc, winner) : plainDoc;
-  const hasOriginalParent = !winner || base.ancestors[lostCount - 1] === winner._revisions.ids[0];
-  for (const doc of new Set([plainDoc, mergedDoc])) {
-    const { serverDigest, attachmentDigest } = await computeServerDigests(store, doc);
-    if (serverDigest !== base.serverDigest || attachmentDigest !== base.attachmentDigest) continue;
-    return withHistory(doc, { start, ids: [hasOriginalParent ? baseHash : toSubstitute(baseHash), ...hashes.slice(1)] });
+  if (digest !== base.digest) {
+    const _attachments = { ...baseAttachments, ...pushRow.newDocumentState._attachments };
+    return hasAttachments ? withHistory({ ...plainDoc, ...Object.keys(_attachments).length > 0 && { _attachments } }, { start: start + 1, ids: [createHash(), ...hashes] }) : update;
   }
-  return withHistory(mergedDoc, { start, ids: [toSubstitute(baseHash), ...hashes.slice(1)] });
+  if (plainDoc._deleted) return withHistory(base.isEmpty ? { _id: update._id, _deleted: true } : plainDoc, { start, ids: hashes });
+  if (!hasAttachments) return undefined;
+  for (const doc of [plainDoc, ...winner && !winner._deleted ? [await restoreOmittedMembers(store, plainDoc, winner)] : []]) {
+    if ((await computeServerDigests(store, doc)).serverDigest === base.serverDigest) return withHistory({ ...doc, _attachments: baseAttachments }, { start, ids: hashes });
+  }
+  return undefined;
 }
 
-/** Adds to `doc` what the local form of `winner` omits: its attachments, and the members that a modifier drops. @param {RxDbStore} store */
+/** Adds to `doc` the members of `winner` that a modifier drops. @param {RxDbStore} store */
 async function restoreOmittedMembers(store, doc, winner) {
   const { _rev, _revisions, ...serverDoc } = winner;
   const { state } = await parseDownload(store, winner);
@@ -61,11 +67,6 @@ function mergeValues(localValue, commonValue, serverValue) {
 
 function omitAttachments({ _attachments, ...state }) {
   return state;
-}
-
-/** A revision that differs from the original needs its own id. It loses against the original, which another store may still resend. @param {string} hash */
-function toSubstitute(hash) {
-  return SUBSTITUTE_PREFIX + hash.slice(SUBSTITUTE_PREFIX.length);
 }
 
 function createHash() {

@@ -3,8 +3,9 @@
 // Records which server revision each document of an RxDB collection derives from. RxDB itself discards
 // the revisions, and its replication state does not survive `replication.remove()`.
 
-const { addConnectedStorageToCollection, createRevision, deepEqual, getAllCollectionDocuments, getFromMapOrCreate, normalizeMangoQuery, now, prepareQuery } = require('rxdb');
+const { addConnectedStorageToCollection, createRevision, deepEqual, getAllCollectionDocuments, getFromMapOrCreate, getHeightOfRevision, normalizeMangoQuery, now, prepareQuery } = require('rxdb');
 const { runWithLock } = require('./purge-checks');
+const { parseRevision } = require('./purge-diff');
 
 /**
  * @typedef {object} Version A server revision.
@@ -17,7 +18,7 @@ const { runWithLock } = require('./purge-checks');
  * @property {string} [formerDigest] If this device uploaded it, the digest of the replication state before that.
  * @property {number | null} [creationId] If this device uploaded it, the creation from which it derives.
  *
- * @typedef {Pick<Version, 'digest' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string, purgedGeneration: number}} Upload
+ * @typedef {Pick<Version, 'digest' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string}} Upload
  *
  * @typedef {object} SyncRecord
  * @property {string} [serverId]
@@ -27,6 +28,7 @@ const { runWithLock } = require('./purge-checks');
  * @property {string[]} [mergedRevs] The former bases of an unsent edit, whose content the conflict handler may have retained.
  * @property {number} [storedCreationId] The last creation of this device that the server has stored.
  * @property {'synced' | 'unknown'} [origin] Describes a document that is older than the records.
+ * @property {boolean} [mayBeCreation] Whether an unsent write that is older than the records may have created the document again.
  * @property {{digest: string, localRev: string, isStanding?: boolean}} [denial] The last content that could not be uploaded.
  *
  * @typedef {object} Entry
@@ -302,17 +304,32 @@ class RxDbStore {
     await this.#cleanUpStorages(storage);
     if ((await storage.findDocumentsById([`${INITIALIZATION_ID}|1`], false)).length === 0) {
       const entries = (await readEntries(docs)).filter((entry) => entry.doc?._meta.lwt < this.startTimeMs);
-      const getOrigin = (entry) => (isSynced(entry) || !this.replication.push ? 'synced' : 'unknown');
-      await this.#writeRows(storage, entries.map((entry) => createMetaRow(entry.id, '1', undefined, { checkpointData: { origin: getOrigin(entry) } })));
+      const createRecord = (entry) => ({ origin: isSynced(entry) || !this.replication.push ? 'synced' : 'unknown', ...mayBeCreatedAgain(entry) && { mayBeCreation: true } });
+      await this.#writeRows(storage, entries.map((entry) => createMetaRow(entry.id, '1', undefined, { checkpointData: createRecord(entry) })));
       await this.#writeRows(storage, [createMetaRow(INITIALIZATION_ID, '1', undefined, { checkpointData: {} })]);
     }
     return storage;
   }
 }
 
+/** Returns whether `rev` is `version` or one of its ancestors, or undefined if these end above `rev`. @param {Version} version @param {string} rev */
+function descendsFrom(version, rev) {
+  const [{ start, ids: [hash] }, leaf] = [parseRevision(rev), parseRevision(version.rev)];
+  const hashes = [...leaf.ids, ...version.ancestors];
+  const index = leaf.start - start;
+  return index < hashes.length ? hashes[index] === hash : undefined;
+}
+
+/** Returns whether `rev` is an ancestor of `version`. @param {Version | undefined} version @param {string} rev */
+function supersedesRevision(version, rev) {
+  return Boolean(version && version.rev !== rev && descendsFrom(version, rev));
+}
+
 /** Records that the local document derives from `version`, which supersedes the earlier downloads and all uploads. @param {SyncRecord} record @param {Version} version */
 function setBase(record, version) {
-  const laterDownloads = record.downloads?.slice(record.downloads.indexOf(version) + 1 || Infinity);
+  const versionIndex = record.downloads?.indexOf(version);
+  // The pull of a descendant may precede the response to an upload.
+  const laterDownloads = record.downloads?.filter((download, index) => (versionIndex < 0 ? supersedesRevision(download, version.rev) : index > versionIndex));
   const uploads = record.base?.rev === version.rev ? record.uploads : undefined;
   Object.assign(record, { base: version, downloads: laterDownloads?.length > 0 ? laterDownloads : undefined, uploads, origin: undefined });
   record.storedCreationId = version.creationId ?? record.storedCreationId;
@@ -323,7 +340,7 @@ function acceptStoredDownload({ doc, digest, assumedDigest, record }) {
   const download = record.downloads?.findLast((version) => [digest, assumedDigest].includes(version.digest));
   if (download) setBase(record, download);
   if (!doc || digest !== record.base?.digest) return;
-  record.mergedRevs = undefined;
+  Object.assign(record, { mergedRevs: undefined, mayBeCreation: undefined });
   // RxDB writes no pulled document that equals the local one.
   if (!doc._deleted) record.storedCreationId = doc._meta.purgedbCreation ?? undefined;
 }
@@ -333,6 +350,13 @@ function isUnsentCreation({ doc, record }) {
   const creationId = doc?._meta.purgedbCreation;
   // A document from before the helper has no such member.
   return creationId === undefined ? record.base?.digest === DELETED_DIGEST && doc?._deleted === false : creationId !== null && creationId !== record.storedCreationId;
+}
+
+/** Returns whether a document from before the helper may be a creation over its replication state, instead of an edit. @param {Entry} entry */
+function mayBeCreatedAgain({ doc, digest, assumedDigest }) {
+  if (assumedDigest === undefined || assumedDigest === digest) return false;
+  // A creation discards `_meta.o`, and has at least the third local revision after a deletion.
+  return assumedDigest === DELETED_DIGEST || (!doc._meta.o && getHeightOfRevision(doc._rev) !== 2);
 }
 
 /** Returns whether the replication state of `entry` precedes the upload `version`, as after a lost response. @param {Entry} entry @param {Version | Upload | undefined} version */
@@ -379,4 +403,4 @@ function copyJson(value) {
   return JSON.parse(JSON.stringify(value));
 }
 
-module.exports = { HELPER_CONTEXT, RxDbStore, acceptStoredDownload, getBody, hasOutdatedState, isSynced, isUnsentCreation, precedesUpload, setBase };
+module.exports = { HELPER_CONTEXT, RxDbStore, acceptStoredDownload, descendsFrom, getBody, hasOutdatedState, isSynced, isUnsentCreation, precedesUpload, setBase, supersedesRevision };

@@ -7,9 +7,9 @@ const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/re
 const { reportDenial, retryChangedDocuments } = require('./purge-checks');
 const { isolateInvalidItems, postJson } = require('./purge-diff');
 const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
-const { addDownload, computeServerDigests, descendsFrom, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
+const { addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
 const { createResend, hasLostBase } = require('./rxdb-resends');
-const { acceptStoredDownload, isUnsentCreation, setBase } = require('./rxdb-store');
+const { acceptStoredDownload, descendsFrom, isUnsentCreation, setBase } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-decisions').Decision} Decision
@@ -23,6 +23,8 @@ const PERMANENT_ERRORS = new Set([
   'attachment_too_large', 'bad_request', 'compilation_error', 'doc_validation', 'document_too_large', 'forbidden', 'illegal_docid', 'illegal_partition',
   'invalid_design_doc', 'missing_stub', 'script_error', 'too_large', 'unauthorized',
 ]);
+
+const INCOMPLETE_REASON = 'The server has lost the revision, and the device lacks attachments or members of it. An edit uploads the local content.';
 
 /** As RxDB, an upload has no timeout and the default credentials. @type {RequestInit} */
 const UPLOAD_INIT = {};
@@ -73,10 +75,12 @@ class RxDbUploader {
         if (base) record.mergedRevs = [...new Set([...record.mergedRevs ?? [], base.rev])];
       });
       conflicts.push(...conflicting.map((write) => this.#getServerState(write)));
-      const sendable = await Promise.all(writes.filter((write) => !conflicting.includes(write)).map((write) => this.#encodeWrite(write)));
+      const encoded = await Promise.all(writes.filter((write) => !conflicting.includes(write)).map((write) => this.#encodeWrite(write)));
+      this.#reportIncompleteWrites(encoded.filter(({ serverDoc }) => !serverDoc));
+      const sendable = encoded.filter(({ serverDoc }) => serverDoc);
       const denyInvalidWrite = async (write, error) => this.#denyWrites([[write, { reason: error.message }]]).then(() => []);
       const sendGroup = (group) => (group.length === 0 ? [] : isolateInvalidItems(group, (batch) => this.#sendWrites(batch), denyInvalidWrite));
-      return [...await sendGroup(sendable.filter(hasLostBase)), ...await sendGroup(sendable.filter((write) => !hasLostBase(write)))];
+      return [...await sendGroup(sendable.filter(isResend)), ...await sendGroup(sendable.filter((write) => !isResend(write)))];
     });
     return conflicts;
   }
@@ -125,7 +129,7 @@ class RxDbUploader {
     return isEmptyTombstone(winner) ? { ...pushRow.newDocumentState, ...pushRow.assumedMasterState, ...state } : state;
   }
 
-  /** @param {Write} write @returns {Promise<EncodedWrite>} */
+  /** The result has no `serverDoc` if the device cannot rebuild a lost revision. @param {Write} write @returns {Promise<EncodedWrite>} */
   async #encodeWrite(write) {
     const { entry, winner, pushRow: { newDocumentState } } = write;
     // RxDB does not download attachments, so its edit must not delete them.
@@ -136,10 +140,10 @@ class RxDbUploader {
     });
     const serverDoc = hasLostBase(write) ? await createResend(this.store, write, update) : update;
     const origin = { formerDigest: entry.assumedDigest, creationId: entry.doc._meta.purgedbCreation };
-    return { ...write, serverDoc, version: { digest: entry.digest, ...await computeServerDigests(this.store, serverDoc), ...origin } };
+    return { ...write, serverDoc, version: serverDoc && { digest: entry.digest, ...await computeServerDigests(this.store, serverDoc), ...origin } };
   }
 
-  /** Returns the ids whose winner has changed. @param {EncodedWrite[]} writes Either all or none have lost their base. */
+  /** Returns the ids whose winner has changed. @param {EncodedWrite[]} writes Either all or none are resends. */
   async #sendWrites(writes) {
     const isBase = ({ entry: { digest, record: { base } }, winner }) => digest === base?.digest && descendsFrom(base, winner._rev);
     const isStored = (write) => write.winner && !hasLostBase(write) && (write.winner._deleted ? write.entry.doc._deleted : isBase(write));
@@ -165,8 +169,7 @@ class RxDbUploader {
   /** @param {EncodedWrite} write @param {string} rev Its revision on the server. */
   async #describeVersion({ serverDoc, version, winner }, rev) {
     if (rev === winner?._rev) return { ...version, ...await computeServerDigests(this.store, winner), rev, ancestors: listAncestors(winner._revisions.ids.slice(1)), isEmpty: winner._deleted };
-    const isResend = '_revisions' in serverDoc;
-    return { ...version, rev, ancestors: listAncestors(isResend ? serverDoc._revisions.ids.slice(1) : winner?._revisions.ids), isEmpty: isResend && isEmptyTombstone(serverDoc) };
+    return { ...version, rev, ancestors: listAncestors(isResend({ serverDoc }) ? serverDoc._revisions.ids.slice(1) : winner?._revisions.ids), isEmpty: isResend({ serverDoc }) && isEmptyTombstone(serverDoc) };
   }
 
   /** Records `writes` before it sends them, because the response may be lost. @param {EncodedWrite[]} writes */
@@ -175,12 +178,12 @@ class RxDbUploader {
     await this.#updateRecords(writes.map((write) => [write]), (record, { entry, serverId, row, version }) => {
       // A record without `serverId` may have been erased since it was loaded.
       if (entry.record.base && record.serverId) setBase(record, entry.record.base);
-      const upload = { ...version, purgeState: row.purge_state, purgedGeneration: row.purged_generation };
+      const upload = { ...version, purgeState: row.purge_state };
       Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
     });
     const docs = writes.map(({ serverDoc }) => serverDoc);
     try {
-      if (!docs[0]._revisions) return await postJson(store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
+      if (!isResend(writes[0])) return await postJson(store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
       const errors = await postJson(store.replication, '_bulk_docs', { docs, new_edits: false }, UPLOAD_INIT);
       return docs.map(({ _id, _rev }) => errors.find(({ id, error }) => id === _id && error) ?? { ok: true, rev: _rev });
     } catch (error) {
@@ -196,6 +199,14 @@ class RxDbUploader {
     return this.#updateRecords(writes.map((write) => [write]), (record, { entry }) => { record.uploads = entry.record.uploads; });
   }
 
+  /** RxDB takes `writes` for synced, so it pulls their descendants once another device has resent them. Each check pushes them again. @param {Write[]} writes */
+  #reportIncompleteWrites(writes) {
+    for (const { entry: { id } } of writes) {
+      this.#unsentIds.delete(id);
+      reportDenial(this.options, { id, reason: INCOMPLETE_REASON });
+    }
+  }
+
   /** Reports each local revision once. @param {[Write, {reason: string}][]} denials */
   async #denyWrites(denials) {
     await this.#updateRecords(denials, recordDenial);
@@ -207,6 +218,11 @@ class RxDbUploader {
     const resultsById = new Map(results.map((result) => [result[0].entry.id, result]));
     if (results.length > 0) await this.store.updateRecords([...resultsById.keys()], ({ id, record }) => modifyRecord(record, ...resultsById.get(id)));
   }
+}
+
+/** @param {Pick<EncodedWrite, 'serverDoc'>} write */
+function isResend({ serverDoc }) {
+  return '_revisions' in serverDoc;
 }
 
 module.exports = { RxDbUploader };

@@ -6,9 +6,10 @@ const { batchArray, promiseWait } = require('rxdb');
 const { reportDenial, retryChangedDocuments, scheduleChecks } = require('./purge-checks');
 const { MAX_BATCH_SIZE } = require('./purge-diff');
 const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
-const { descendsFrom, fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
+const { fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
+const { PullGuard } = require('./rxdb-pulls');
 const { guardStates, purgeOtherStates } = require('./rxdb-states');
-const { RxDbStore, getBody, isSynced, precedesUpload, setBase } = require('./rxdb-store');
+const { RxDbStore, descendsFrom, getBody, isSynced, precedesUpload, setBase } = require('./rxdb-store');
 const { RxDbUploader } = require('./rxdb-uploads');
 const { guardWrites } = require('./rxdb-writes');
 
@@ -33,10 +34,11 @@ function followRxDbPurges(replication, overrides) {
   const onError = (error) => replication.collection.closed || (overrides?.onError ?? console.warn)(error);
   const options = { url: replication.url, fetch: replication.fetch, ...overrides, onError };
   const store = new RxDbStore(replication);
+  const pullGuard = new PullGuard(store);
   guardWrites(store);
   const start = observeStart(replication, (internalState) => {
     guardStates(store, internalState.input.metaInstance);
-    if (replication.push) uploader.attachTo(internalState);
+    if (replication.push) [uploader, pullGuard].forEach((interceptor) => interceptor.attachTo(internalState));
   });
   const { checkPurges, cancel, requestCheck, finishChecks } = scheduleChecks(options, async () => {
     const isPulled = await waitForPull(replication, start);
@@ -44,7 +46,7 @@ function followRxDbPurges(replication, overrides) {
   });
   const uploader = new RxDbUploader(store, options, requestCheck);
   if (replication.push) replication.push.handler = (rows) => uploader.pushRows(rows);
-  trackDownloads(store, options);
+  trackDownloads(store, options, pullGuard);
   replication.canceled$.subscribe((isCanceled) => isCanceled && (replication.live ? cancel() : finishChecks()));
   return { checkPurges, cancel };
 }

@@ -12,9 +12,8 @@ class History {
   steps = [];
   violations = [];
 
-  /** For each id, the notes that the server has stored, and those that the device has sent without a response. */
+  /** For each id, the notes that the server has stored. */
   storedNotes = new Map();
-  unansweredNotes = new Map();
   notesByRev = new Map();
 
   /** The notes that must never return, and those of the revisions that the helper may remove. */
@@ -41,7 +40,7 @@ class History {
     Object.assign(this, { databaseUrl, storeName, seed, hasCompoundSteps, name: `${storeName}-${seed}-x`, randomState: Math.imul(seed, 2654435761) });
     this.url = `${databaseUrl}/_partition/${this.name}`;
     this.ids = Array.from({ length: DOCUMENT_COUNT }, (_, index) => `${this.name}:${index}`);
-    for (const id of this.ids) [this.storedNotes, this.unansweredNotes].forEach((notesById) => notesById.set(id, new Set()));
+    for (const id of this.ids) this.storedNotes.set(id, new Set());
   }
 
   /** RxDB limits the number of open collections, so the device restarts for each phase. */
@@ -201,26 +200,28 @@ class History {
   }
 
   recordWholePurge(id) {
-    this.storedNotes.get(id).forEach((note) => this.purgedNotes.add(note));
-    // RxDB takes a tree that was purged after its unanswered upload for its own.
-    [...this.storedNotes.get(id), ...this.storeName === 'rxdb' ? this.unansweredNotes.get(id) : []].forEach((note) => this.removableNotes.add(note));
+    for (const note of this.storedNotes.get(id)) [this.purgedNotes, this.removableNotes].forEach((notes) => notes.add(note));
   }
 
   async syncDevice() {
+    const formerLeaves = await Promise.all(this.ids.map((id) => this.listServerLeaves(id)));
     await this.device.sync();
     for (const id of this.ids) await this.listServerLeaves(id);
+    // RxDB, also without the helper, sends no deletion of a document that is deleted on the server.
+    const deletedIds = this.ids.filter((_, index) => this.storeName === 'rxdb' && formerLeaves[index].length > 0 && formerLeaves[index].every(({ _deleted }) => _deleted));
+    for (const [note, { id, doc }] of this.deviceWrites) if (doc._deleted && deletedIds.includes(id)) this.deviceWrites.delete(note);
   }
 
   /** The device goes offline when the server has stored its upload. */
   async loseResponse() {
     this.losesResponse = true;
-    await this.runWithFault(() => this.device.sync());
+    await this.runWithFault(() => this.syncDevice());
   }
 
   /** The device goes offline before the server has received its upload. */
   async loseUpload() {
     this.losesUpload = true;
-    await this.runWithFault(() => this.device.sync());
+    await this.runWithFault(() => this.syncDevice());
   }
 
   async interruptCheck() {
@@ -291,7 +292,6 @@ class History {
     if (--this.remainingRequestCount < 0) throw new TypeError('the device is offline');
     if (!url.includes('_bulk_docs')) return fetch(url, init);
     const { docs, new_edits: isNewEdit = true } = JSON.parse(init.body);
-    if (this.losesResponse || this.losesUpload) docs.forEach(({ _id, notes }) => notes?.forEach((note) => this.unansweredNotes.get(_id).add(note)));
     if (this.losesUpload) {
       Object.assign(this, { remainingRequestCount: -1, mayLackProof: true });
       throw new TypeError('the upload is lost');

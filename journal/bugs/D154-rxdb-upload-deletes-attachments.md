@@ -6,7 +6,7 @@
 
 **Cause.** The upload replaced the winner with the local form.
 
-**Fix.** An edit carries the stubs of the winner. A resend also takes from the winner what the local form omits; see [D71](D71-rxdb-resend-replaces-newer-edit.md).
+**Fix.** An edit carries the stubs of the winner. A resend takes from the winner what the local form omits, if that gives the lost revision; see [D71](D71-rxdb-resend-replaces-newer-edit.md).
 
 **Test.** `conformance/rxdb-purges.test.js`.
 

@@ -4,9 +4,10 @@
 
 **Symptom.** The upload of a creation fails without a response. Another client creates the same id, which is wholly purged before the device syncs again. A check removes the device's document without a report.
 
-**Cause.** A whole purge leaves only a generation, so the server cannot tell whether it had stored the upload. The helper assumes that it had.
+**Cause.** A whole purge leaves only a generation, so the server cannot tell whether it had stored the upload. The helper assumed that it had.
 
-**Open.** Keeping and reporting the document, as the PouchDB helper does, is a change of one condition in `selectAction`. But then every device that loses a response before an erasure keeps the erased record, and stays unconfirmed until the application deletes it.
-The test "does not write a purged document back after a lost response or a reset checkpoint" requires the removal, and would have to be replaced.
+**Fix.** The helper keeps, withholds and reports the document, as that of PouchDB does. It removes it only if a pull, a push or a check has seen the upload on the server before the purge. `_purge_diff` no longer needs `purged_generation`.
 
-**Test.** `conformance/rxdb-purges.test.js`, as an expected failure.
+**Test.** `conformance/rxdb-purges.test.js`. The test "does not write a purged document back after a lost response or a reset checkpoint" required the removal. It now requires the report, and no upload after another reset, an edit and a deletion. The model has lost its exemption.
+
+**Cost.** A device that loses a response before an erasure keeps the record, and stays unconfirmed until the application deletes it.

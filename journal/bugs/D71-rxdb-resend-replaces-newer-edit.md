@@ -6,7 +6,7 @@
 
 **Cause.** A resend was an ordinary update of the restored winner, so it got a new revision id, which is no ancestor of revision 4.
 
-**Fix.** The helper resends with `new_edits=false` and the recorded ancestors. It uses the original revision id only if the digests of the body and the attachments match those recorded. Otherwise it replaces the first eight digits of the hash with zeros. Other helpers count that substitute as the original, and an original that PouchDB resends wins against it.
+**Fix.** The helper resends with `new_edits=false` and the recorded ancestors. It does so only if the digests of the body and the attachments match those recorded, and otherwise reports the revision. A first fix sent a substitute then; see [D230](D230-rxdb-resend-claims-missing-content.md).
 
 **Test.** `conformance/rxdb-purges.test.js`.
 

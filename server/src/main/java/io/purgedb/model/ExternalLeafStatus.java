@@ -32,11 +32,6 @@ public enum ExternalLeafStatus {
     return document.leaves().isEmpty() && document.covers().getRootEpoch() == 0;
   }
 
-  /** Returns the highest generation of the wholly purged trees of {@code document}, or 0. */
-  public static int getPurgedGeneration(Document document) {
-    return document.covers().getHighestGeneration();
-  }
-
   /** Returns a text that changes with each purge of {@code document}, and is empty before. */
   public static String formatPurgeState(Document document) {
     Covers covers = document.covers();

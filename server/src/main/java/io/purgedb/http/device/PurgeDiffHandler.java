@@ -201,9 +201,6 @@ final class PurgeDiffHandler implements Handler {
       if (!item.probes.isEmpty()) {
         writer.writeName("standing").writeBoolean(matches.stream().anyMatch(Match::isStanding));
         writer.writeName("purge_state").writeString(ExternalLeafStatus.formatPurgeState(document));
-        writer
-            .writeName("purged_generation")
-            .writeNumber(ExternalLeafStatus.getPurgedGeneration(document));
       }
       writer.endObject();
     }
