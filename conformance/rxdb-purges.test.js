@@ -579,6 +579,26 @@ defineTest("RxDB records the pull of another client's edit that precedes the res
   assert.equal((await device.getRecord()).base.rev, rev);
 });
 
+defineTest('RxDB derives an edit from the pull that it stored as its replication ended', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:replaced', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await database.fetchJson('POST', '/_purge', { 'c1:replaced': '*' });
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:replaced', note: 'valid' }, { _id: 'c1:purged', note: 'secret' }] });
+  const storage = device.records.storageInstance.originalStorageInstance;
+  const { bulkWrite } = storage;
+  storage.bulkWrite = (...writeArguments) => device.replication.cancel().then(() => Object.assign(storage, { bulkWrite }).bulkWrite(...writeArguments));
+  device.startSync();
+  await waitUntil(() => device.getNote('c1:purged'));
+  await device.replication.remove();
+  await device.records.bulkUpsert([{ id: 'c1:replaced', note: 'valid edit' }, { id: 'c1:purged', note: 'secret edit' }]);
+  await database.fetchJson('POST', '/_purge', { 'c1:purged': '*' });
+
+  await device.syncWithCheck();
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:replaced'), await device.getNote('c1:purged')], [['valid edit'], 'valid edit', undefined]);
+});
+
 defineTest('RxDB resends a document that the same database instance has lost', async ({ context, database, clinic }) => {
   await clinic.fetchJson('PUT', '/c1:1', { note: 'valid' });
   const emptyClinic = (await createDatabase(context, database.serverUrl, '?partitioned=true&q=1')).getPartition('c1');

@@ -59,6 +59,8 @@ A third test found five:
 | A pull and an upload could be stored in either order | D231 | The ancestry decides |
 | A write from before the records counted as an edit | D232 | Only with evidence |
 
+Further seeds of the model then found D233, a pull that was recorded only after its write.
+
 In about 1 of 150 RxDB histories outside CI's seeds, such as seed 153, the model reported an unsent deletion as lost that met a tombstone on the server. The model was wrong: the document is deleted, and RxDB's own push handler sends no such deletion either.
 The model now accepts that only after a complete sync that began with no live leaf on the server.
 

@@ -27,6 +27,7 @@ const { parseRevision } = require('./purge-diff');
  * @property {Upload[]} [uploads] Writes without a response.
  * @property {string[]} [mergedRevs] The former bases of an unsent edit, whose content the conflict handler may have retained.
  * @property {number} [storedCreationId] The last creation of this device that the server has stored.
+ * @property {number} [storedPullId] The last `_meta.purgedbPull` that `base` reflects.
  * @property {'synced' | 'unknown'} [origin] Describes a document that is older than the records.
  * @property {boolean} [mayBeCreation] Whether an unsent write that is older than the records may have created the document again.
  * @property {{digest: string, localRev: string, isStanding?: boolean}} [denial] The last content that could not be uploaded.
@@ -130,7 +131,7 @@ class RxDbStore {
     const rows = entries.flatMap(({ id, stored: { doc: previous } }) => {
       const state = statesById.get(id);
       const isLive = state && !state._deleted;
-      const _meta = { ...previous?._meta, purgedbCreation: null, lwt: isLive ? now() : ERASED_WRITE_TIME_MS };
+      const _meta = { ...previous?._meta, purgedbCreation: null, purgedbPull: null, lwt: isLive ? now() : ERASED_WRITE_TIME_MS };
       return isLive || previous ? { previous, document: { ...isLive ? state : previous, _deleted: !isLive, _attachments: {}, _meta } } : [];
     });
     const changedIds = await this.runBetweenErasures(() => this.#writeRows(this.documentStorage, rows));
@@ -335,9 +336,12 @@ function setBase(record, version) {
   record.storedCreationId = version.creationId ?? record.storedCreationId;
 }
 
-/** Makes the latest download whose content RxDB holds the base. @param {Entry} entry */
+/** Makes the latest download whose content RxDB holds, or held before an edit, the base. @param {Entry} entry */
 function acceptStoredDownload({ doc, digest, assumedDigest, record }) {
-  const download = record.downloads?.findLast((version) => [digest, assumedDigest].includes(version.digest));
+  const pull = record.serverId && doc?._meta.purgedbPull;
+  const digests = [digest, assumedDigest, ...pull && pull.id !== record.storedPullId ? [pull.digest] : []];
+  if (pull) record.storedPullId = pull.id;
+  const download = record.downloads?.findLast((version) => digests.includes(version.digest));
   if (download) setBase(record, download);
   if (!doc || digest !== record.base?.digest) return;
   Object.assign(record, { mergedRevs: undefined, mayBeCreation: undefined });
