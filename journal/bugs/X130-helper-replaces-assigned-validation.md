@@ -6,7 +6,7 @@
 
 **Cause.** `EntryDeclaration` looked for users of the last declaration only among function declarations, and took a last expression that did not name it for a preparation.
 
-**Fix.** Variables and assignments count as users too. A last expression that is only a variable or a member has no effect, so it always names the function.
+**Fix**, since replaced by that of [X220](X220-helper-replaces-computed-validation.md). Variables and assignments count as users too. A last expression that is only a variable or a member has no effect, so it always names the function.
 
 **Cost.** A source without a last expression does not compile if an unused variable's initializer calls its last function.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of Q11 preferred the last expression to the final declaration unless it was a plain assignment, and these expressions have a function as their value.
 
-**Fix.** `EntryDeclaration` decides by use: the declaration wins over an earlier expression, unless that is a function literal or uses it.
+**Fix**, since replaced by that of [X220](X220-helper-replaces-computed-validation.md). `EntryDeclaration` decided by use: the declaration wins over an earlier expression, unless that is a function literal or uses it.
 
-**Test.** `FunctionSemanticsTest.callsTheLastExpressionOfTheSource`.
+**Test.** `FunctionSemanticsTest.storedAmbiguousValidationAdmitsOnlyWhatBothFunctionsAdmit`.

@@ -1,165 +1,93 @@
 package io.purgedb.script.process;
 
-import com.oracle.js.parser.TokenType;
-import com.oracle.js.parser.ir.BaseNode;
-import com.oracle.js.parser.ir.BinaryNode;
-import com.oracle.js.parser.ir.Expression;
 import com.oracle.js.parser.ir.ExpressionStatement;
 import com.oracle.js.parser.ir.FunctionNode;
-import com.oracle.js.parser.ir.IdentNode;
-import com.oracle.js.parser.ir.LexicalContext;
-import com.oracle.js.parser.ir.LiteralNode;
 import com.oracle.js.parser.ir.Statement;
 import com.oracle.js.parser.ir.VarNode;
-import com.oracle.js.parser.ir.visitor.NodeVisitor;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last function declaration of a source, if it is the function to call and no helper. CouchDB
- * refuses a source whose function has a name, but earlier releases ran it.
+ * The last function declaration of a source. CouchDB never calls it, but release 0.5.0 did.
+ *
+ * @param statements those of the program, in source order
  */
-record EntryDeclaration(VarNode declaration) {
-  /**
-   * Returns null if the source has no declaration, if it ends with a constant, if its last
-   * expression is a reference, or if a definition uses the last declaration without being used by
-   * it.
-   *
-   * @param statements those of the program, in source order
-   */
+record EntryDeclaration(VarNode declaration, List<Statement> statements) {
   static @Nullable EntryDeclaration findEntry(List<Statement> statements) {
-    List<VarNode> declarations =
-        statements.stream()
-            .filter(statement -> statement instanceof VarNode node && node.isFunctionDeclaration())
-            .map(VarNode.class::cast)
-            .toList();
-    if (declarations.isEmpty()
-        || (statements.getLast() instanceof ExpressionStatement last
-            && last.getExpression() instanceof LiteralNode)
-        || hasFinalReference(statements)) {
-      return null;
-    }
-    EntryDeclaration entry = new EntryDeclaration(declarations.getLast());
-    Set<String> usedNames = entry.collectUsedNames(statements);
-    boolean isHelper =
-        statements.stream()
-            .filter(
-                other -> {
-                  String name = findDefinedName(other);
-                  return name != null && !usedNames.contains(name);
-                })
-            .anyMatch(entry::isUsedBy);
-    return isHelper ? null : entry;
-  }
-
-  /** A variable or member as a statement has no effect, so it can only name the function. */
-  private static boolean hasFinalReference(List<Statement> statements) {
     for (Statement statement : statements.reversed()) {
-      if (statement instanceof ExpressionStatement last) {
-        return findRootName(last.getExpression()) != null;
+      if (statement instanceof VarNode node && node.isFunctionDeclaration()) {
+        return new EntryDeclaration(node, statements);
       }
     }
-    return false;
-  }
-
-  /**
-   * Returns the variable that {@code statement} declares, or that it assigns or assigns a member
-   * of. Returns null for any other statement, and for one that only defines an alias.
-   */
-  private static @Nullable String findDefinedName(Statement statement) {
-    return switch (statement) {
-      case VarNode node when !(node.getInit() instanceof IdentNode) -> node.getName().getName();
-      case ExpressionStatement node
-          when node.getExpression() instanceof BinaryNode assignment
-              && assignment.isAssignment()
-              && !(assignment.getRhs() instanceof IdentNode) ->
-          findRootName(assignment.getLhs());
-      default -> null;
-    };
-  }
-
-  /** Returns {@code a} for {@code a}, {@code a.b} and {@code a[b]}, and otherwise null. */
-  private static @Nullable String findRootName(Expression expression) {
-    return switch (expression) {
-      case IdentNode identifier -> identifier.getName();
-      case BaseNode member -> findRootName(member.getBase());
-      default -> null;
-    };
+    return null;
   }
 
   String getName() {
     return declaration.getName().getName();
   }
 
-  /**
-   * Returns whether {@code last}, the last expression of the source, only sets something up. Its
-   * value may still be a function, as that of a polyfill or of {@code Object.assign} is.
-   */
-  boolean isPreparedBy(ExpressionStatement last) {
-    Expression expression = last.getExpression();
-    return last.getFinish() < declaration.getFinish()
-        && !isFunctionLiteral(expression)
-        && (expression.isAssignment() || !isUsedBy(last));
+  boolean precedes(Statement statement) {
+    return declaration.getFinish() < statement.getFinish();
   }
 
-  private static boolean isFunctionLiteral(Expression expression) {
-    return expression instanceof FunctionNode
-        || (expression instanceof BinaryNode sequence
-            && sequence.isTokenType(TokenType.COMMARIGHT)
-            && isFunctionLiteral(sequence.getRhs()));
+  /** Returns whether another function follows, or other code can call the declared one. */
+  boolean mayBeHelper() {
+    return statements.stream()
+            .anyMatch(other -> precedes(other) && new NodeSummary(other).hasFunction())
+        || isUsed();
   }
 
-  /** Returns the own name, and those that the function uses directly or through others. */
-  private Set<String> collectUsedNames(List<Statement> statements) {
-    Set<String> names = new HashSet<>(Set.of(getName()));
-    for (int previousCount = 0; names.size() > previousCount; ) {
-      previousCount = names.size();
-      for (Statement statement : statements) {
-        String name =
-            statement instanceof VarNode node
-                ? node.getName().getName()
-                : findDefinedName(statement);
-        if (names.contains(name)) {
-          names.addAll(collectFreeNames(statement));
+  /** Returns whether another function or a call has the name, or a variable that holds it. */
+  private boolean isUsed() {
+    List<NodeSummary> others =
+        statements.stream()
+            .filter(other -> !other.equals(declaration))
+            .map(NodeSummary::new)
+            .toList();
+    Set<String> aliases = new HashSet<>(Set.of(getName()));
+    for (int previousCount = 0; aliases.size() > previousCount; ) {
+      previousCount = aliases.size();
+      for (NodeSummary other : others) {
+        if (!Collections.disjoint(other.getGlobalNames(), aliases)) {
+          if (other.hasFunction() || other.hasCall()) {
+            return true;
+          }
+          aliases.addAll(other.getAssignedNames());
         }
       }
     }
-    return names;
+    return false;
   }
 
-  private boolean isUsedBy(Statement statement) {
-    return collectFreeNames(statement).contains(getName());
+  /** Returns whether {@code statement} only stores the function, as in {@code module.exports}. */
+  boolean isExportedBy(ExpressionStatement statement) {
+    NodeSummary summary = new NodeSummary(statement);
+    return precedes(statement)
+        && statement.getExpression().isAssignment()
+        && summary.getGlobalNames().contains(getName())
+        && !summary.hasFunction()
+        && !summary.hasCall();
   }
 
-  /** Omits each name that {@code statement} also declares, in whatever scope. */
-  private static Set<String> collectFreeNames(Statement statement) {
-    Set<String> names = new HashSet<>();
-    Set<String> declaredNames = new HashSet<>();
-    statement.accept(
-        new NodeVisitor<>(new LexicalContext()) {
-          @Override
-          public boolean enterFunctionNode(FunctionNode function) {
-            function.getParameters().forEach(parameter -> declaredNames.add(parameter.getName()));
-            return true;
-          }
-
-          @Override
-          public boolean enterVarNode(VarNode node) {
-            declaredNames.add(node.getName().getName());
-            return true;
-          }
-
-          @Override
-          public boolean enterIdentNode(IdentNode identifier) {
-            if (!identifier.isPropertyName()) {
-              names.add(identifier.getName());
-            }
-            return true;
-          }
-        });
-    names.removeAll(declaredNames);
-    return names;
+  /**
+   * Returns whether the next statement may be the arguments of a call that returns the function, as
+   * release 0.5.0 read {@code function create(limit) {...}(1)}.
+   */
+  boolean mayBeCalledInPlace(String source) {
+    int nextIndex = statements.indexOf(declaration) + 1;
+    return nextIndex < statements.size()
+        && statements.get(nextIndex) instanceof ExpressionStatement next
+        && declaration.getInit() instanceof FunctionNode function
+        && source.charAt(ProgramRewriter.getStart(next)) == '('
+        && !source
+            .substring(function.getFinish(), ProgramRewriter.getStart(next))
+            .strip()
+            .startsWith(";")
+        && (new NodeSummary(function.getBody()).hasFunction()
+            || !new NodeSummary(next).hasFunction())
+        && !isUsed();
   }
 }

@@ -6,21 +6,43 @@ import com.oracle.js.parser.ParserException;
 import com.oracle.js.parser.ScriptEnvironment;
 import com.oracle.js.parser.Source;
 import com.oracle.js.parser.Token;
+import com.oracle.js.parser.TokenType;
+import com.oracle.js.parser.ir.BaseNode;
+import com.oracle.js.parser.ir.BinaryNode;
+import com.oracle.js.parser.ir.Block;
+import com.oracle.js.parser.ir.CallNode;
+import com.oracle.js.parser.ir.Expression;
 import com.oracle.js.parser.ir.ExpressionStatement;
 import com.oracle.js.parser.ir.FunctionNode;
+import com.oracle.js.parser.ir.IdentNode;
+import com.oracle.js.parser.ir.LexicalContext;
+import com.oracle.js.parser.ir.LiteralNode;
+import com.oracle.js.parser.ir.ReturnNode;
 import com.oracle.js.parser.ir.Statement;
+import com.oracle.js.parser.ir.TryNode;
+import com.oracle.js.parser.ir.VarNode;
+import com.oracle.js.parser.ir.visitor.NodeVisitor;
 import com.oracle.truffle.js.runtime.JSConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the source of a {@code Script} into the body of a function that returns its function. As
- * in CouchDB, a source is a program whose last expression has that value, and a statement may be a
- * function without a name.
+ * Converts the source of a {@code Script} into the body of a function that runs it as a program,
+ * and reports the candidates for its function, among which {@code runtime.js} selects.
+ *
+ * <p>The body calls {@code $record(isExplicit, value)} for each expression statement that runs, so
+ * the last call has the value that CouchDB takes. A statement is explicit if it has no purpose but
+ * to be that value. The body returns the {@link EntryDeclaration}, if there is one.
  */
 final class ProgramRewriter {
-  private static final String RESULT_NAME = "$completionValue";
+  private static final Pattern FUNCTION_KEYWORD = Pattern.compile("function[^\\w$]");
 
   /** The syntax extensions make a function without a name an expression statement. */
   private static final ScriptEnvironment SYNTAX =
@@ -33,51 +55,148 @@ final class ProgramRewriter {
           .privateFieldsIn(true)
           .build();
 
-  private ProgramRewriter() {}
+  private final String source;
+  private final FunctionNode program;
+  private final @Nullable EntryDeclaration entry;
+
+  private ProgramRewriter(String source, FunctionNode program) {
+    this.source = source;
+    this.program = program;
+    List<Statement> statements = new ArrayList<>(program.getBody().getStatements());
+    statements.sort(Comparator.comparingInt(Statement::getFinish));
+    entry = EntryDeclaration.findEntry(statements);
+  }
 
   static String createFactoryBody(String source) {
-    FunctionNode program;
     try {
-      program =
+      FunctionNode program =
           new Parser(
                   SYNTAX, Source.sourceFor("source", source), new ErrorManager.ThrowErrorManager())
               .parse();
+      return new ProgramRewriter(source, program).rewriteProgram();
     } catch (ParserException | StackOverflowError _) {
       // The engine reports the error, unless the source is valid as an expression.
-      return "return (" + source + "\n)";
+      return "$record(true, (" + source + "\n))";
     }
-    List<Statement> statements = new ArrayList<>(program.getBody().getStatements());
-    statements.sort(Comparator.comparingInt(Statement::getFinish));
-    ExpressionStatement last = null;
-    for (Statement statement : statements) {
-      if (statement instanceof ExpressionStatement expression) {
-        last = expression;
-      }
-    }
-    EntryDeclaration entry = EntryDeclaration.findEntry(statements);
-    String declaredName = entry == null ? null : entry.getName();
-    String body =
-        last == null || (entry != null && entry.isPreparedBy(last))
-            ? source
-            : assignResult(source, last);
-    return "%s\n;var %2$s; return typeof %2$s === 'function' ? %2$s : %3$s"
-        .formatted(body, RESULT_NAME, declaredName);
   }
 
-  private static String assignResult(String source, ExpressionStatement statement) {
-    int start = Token.descPosition(Token.withDelimiter(statement.getToken()));
-    int end = statement.getFinish();
-    // A statement's range includes its semicolon, but not a final quote.
-    if (end < source.length() && "'\"`".indexOf(source.charAt(end)) >= 0) {
-      end++;
-    } else if (source.charAt(end - 1) == ';') {
-      end--;
+  static int getStart(ExpressionStatement statement) {
+    return Token.descPosition(Token.withDelimiter(statement.getToken()));
+  }
+
+  private String rewriteProgram() {
+    if (entry == null) {
+      return rewriteStatements();
     }
-    String expression = source.substring(start, end);
-    // A directive such as 'use strict' must remain a statement.
-    return expression.matches("'[^']*'|\"[^\"]*\"")
-        ? source
-        : "%s;%s = (%s);%s"
-            .formatted(source.substring(0, start), RESULT_NAME, expression, source.substring(end));
+    if (entry.mayBeCalledInPlace(source)) {
+      return "throw new SyntaxError('Put a semicolon after the function `%s`, or parentheses around it.')"
+          .formatted(entry.getName());
+    }
+    return """
+        %s const $declared = %s;
+        %s
+        ;return {initial: $declared, final: %2$s, mayBeHelper: %s}"""
+        .formatted(
+            program.isStrict() ? "'use strict';" : "",
+            entry.getName(),
+            rewriteStatements(),
+            entry.mayBeHelper());
+  }
+
+  private String rewriteStatements() {
+    StringBuilder body = new StringBuilder();
+    int position = 0;
+    NavigableMap<Integer, ExpressionStatement> statementsByStart = findExpressionStatements();
+    for (ExpressionStatement statement : statementsByStart.values()) {
+      // A directive must remain a statement. A destructuring declaration has no value.
+      if ((statement.getExpression() instanceof LiteralNode<?> literal && literal.isString())
+          || statement.getExpression().isTokenType(TokenType.ASSIGN_INIT)) {
+        continue;
+      }
+      int start = getStart(statement);
+      int end = statement.getFinish();
+      // A statement's range includes its semicolon, but not a final quote.
+      if (end < source.length()
+          && !statementsByStart.containsKey(end)
+          && "'\"`".indexOf(source.charAt(end)) >= 0) {
+        end++;
+      }
+      String expression = source.substring(start, source.charAt(end - 1) == ';' ? end - 1 : end);
+      // Release 0.5.0 did not run an export, and `module` is undefined.
+      String format =
+          entry != null && entry.isExportedBy(statement)
+              ? "try {$record(%s, (%s))} catch {}"
+              : "{$record(%s, (%s))}";
+      body.append(source, position, start)
+          .append(format.formatted(isExplicit(statement), expression));
+      position = end;
+    }
+    return body.append(source, position, source.length()).toString();
+  }
+
+  /** Omits those of functions and finally blocks, which give the program no value. */
+  private NavigableMap<Integer, ExpressionStatement> findExpressionStatements() {
+    NavigableMap<Integer, ExpressionStatement> statementsByStart = new TreeMap<>();
+    Set<Block> finallyBlocks = new HashSet<>();
+    program.accept(
+        new NodeVisitor<>(new LexicalContext()) {
+          @Override
+          public boolean enterFunctionNode(FunctionNode function) {
+            return function.isProgram();
+          }
+
+          @Override
+          public boolean enterTryNode(TryNode node) {
+            finallyBlocks.add(node.getFinallyBody());
+            return true;
+          }
+
+          @Override
+          public boolean enterBlock(Block block) {
+            return !finallyBlocks.contains(block);
+          }
+
+          @Override
+          public boolean enterExpressionStatement(ExpressionStatement statement) {
+            statementsByStart.put(getStart(statement), statement);
+            return false;
+          }
+        });
+    return statementsByStart;
+  }
+
+  private boolean isExplicit(ExpressionStatement statement) {
+    return FUNCTION_KEYWORD.matcher(source).region(getStart(statement), source.length()).lookingAt()
+        || isLiteralOrReference(statement.getExpression())
+        || ((entry == null || entry.precedes(statement))
+            && statement.getExpression() instanceof CallNode call
+            && returnsFunctionLiteral(call.getFunction()));
+  }
+
+  private static boolean isLiteralOrReference(Expression expression) {
+    return switch (expression) {
+      case FunctionNode _, IdentNode _, LiteralNode<?> _ -> true;
+      case BaseNode member -> isLiteralOrReference(member.getBase());
+      case BinaryNode sequence when sequence.isTokenType(TokenType.COMMARIGHT) ->
+          isLiteralOrReference(sequence.getRhs());
+      default -> false;
+    };
+  }
+
+  private boolean returnsFunctionLiteral(Expression callee) {
+    return switch (callee) {
+      case FunctionNode function ->
+          function.getVarDeclarationBlock().getLastStatement() instanceof ReturnNode last
+              && last.getExpression() instanceof FunctionNode;
+      case IdentNode name ->
+          program.getBody().getStatements().stream()
+              .anyMatch(
+                  statement ->
+                      statement instanceof VarNode node
+                          && node.getName().getName().equals(name.getName())
+                          && node.getInit() instanceof FunctionNode function
+                          && returnsFunctionLiteral(function));
+      default -> false;
+    };
   }
 }

@@ -5,6 +5,7 @@
   'use strict';
   const MAX_ROW_COUNT = 10000;
   const MAX_REASON_LENGTH = 4096;
+  const AMBIGUITY_REASON = 'The source is ambiguous. End it with the function itself, or with a statement that is only its name.';
   const { parse, stringify } = JSON;
   const { keys: listKeys, defineProperty } = Object;
   const { deleteProperty, set: setProperty } = Reflect;
@@ -109,17 +110,66 @@
       ? rows : { status: 'ABORTED', output: `The function emitted over ${MAX_ROW_COUNT} rows.` };
   }
 
-  function callScript(argumentsJson) {
-    let userFunction;
-    try {
-      createFunction ??= compileFactory('', factoryBody);
-      userFunction = createFunction()();
-      if (typeof userFunction !== 'function') {
-        throw new TypeError('The source is no function.');
+  // Runs the source, and returns each distinct function that it can stand for: its value, as in
+  // CouchDB, and that of any explicit statement or else its last declaration, as in release 0.5.0.
+  function listCandidates() {
+    const candidates = [];
+    const addCandidate = (value) => {
+      if (typeof value === 'function' && !candidates.includes(value)) {
+        candidates.push(value);
       }
-    } catch (thrown) {
-      return { status: 'ABORTED', output: `The function does not compile: ${describeValue(thrown)}` };
+    };
+    let lastValue;
+    let isLastExplicit = false;
+    createFunction ??= compileFactory('$record', factoryBody);
+    const declaration = createFunction()((isExplicit, value) => {
+      lastValue = value;
+      isLastExplicit = isExplicit;
+      if (isExplicit) {
+        addCandidate(value);
+      }
+    });
+    if (declaration && candidates.length === 0 && !isLastExplicit) {
+      if (declaration.mayBeHelper && typeof lastValue !== 'function') {
+        throw AMBIGUITY_REASON;
+      }
+      addCandidate(declaration.initial);
+      addCandidate(declaration.final);
     }
+    addCandidate(lastValue);
+    if (candidates.length === 0) {
+      throw new TypeError('The source is no function.');
+    }
+    return candidates;
+  }
+
+  function describeCompileError(thrown) {
+    return { status: 'ABORTED', output: `The function does not compile: ${describeValue(thrown)}` };
+  }
+
+  function callSecondValidation(argumentsJson) {
+    try {
+      // The first call may have changed its arguments, and the source's variables and modules.
+      loadedModules = null;
+      listCandidates().pop().apply(modules, parse(argumentsJson));
+      return '';
+    } catch {
+      return describeCompileError(AMBIGUITY_REASON);
+    }
+  }
+
+  function callScript(argumentsJson) {
+    let candidates;
+    try {
+      candidates = listCandidates();
+    } catch (thrown) {
+      return describeCompileError(thrown);
+    }
+    // If an earlier release has stored an ambiguous validation, a write must pass both functions.
+    if (candidates.length > (kind === 'VALIDATION' && argumentsJson !== '' ? 2 : 1)) {
+      return describeCompileError(AMBIGUITY_REASON);
+    }
+    const userFunction = candidates[0];
     if (argumentsJson === '') {
       return '';
     }
@@ -131,6 +181,9 @@
       const result = userFunction.apply(modules, values);
       if (kind === 'REDUCE') {
         return encodeValue(result);
+      }
+      if (candidates.length === 2) {
+        return callSecondValidation(argumentsJson);
       }
       return kind === 'FILTER' && result ? 'true' : '';
     } catch (thrown) {

@@ -8,6 +8,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptResult;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,25 +38,14 @@ class FunctionSemanticsTest {
         "doc => [doc].map(getCode).forEach((code) => emit(code)); HELPER",
         "function (doc) { emit(doc[name]); }; var name = 'code';",
         "name = 'code', function (doc) { emit(doc[name]); }",
-        "var api = {}; api.read = (doc) => doc.code; function map(doc) { emit(api.read(doc)); }",
-        "function visit(doc) { doc.parts?.forEach(map); } function map(doc) { emit(doc.code); visit(doc); }",
         "function apply(map, doc) { map(doc); } function map(doc) { emit(doc.code); }",
         "function map(doc) { emit(doc[name]); } var name = 'code';",
-        "String.x || (String.x = function () {}); function map(doc) { emit(doc.code); }",
-        "function Rules() {} Object.assign(Rules, {map: 1}); function map(doc) { emit(doc.code); }",
-        "var a, b; a = 1, b = function () {}; function map(doc) { emit(doc.code); }",
-        "(function () { return (doc) => emit(getCode(doc)); })(); HELPER",
         "function (doc) { emit(doc.code); } HELPER",
         "var map = function (doc) { emit(getCode(doc)); }; map; HELPER",
         "var map = function (doc) { emit(doc.code); }; map; HELPER",
-        "map = function (doc) { emit(getCode(doc)); }; HELPER",
-        "var api = {}; api.map = (doc) => emit(getCode(doc)); HELPER",
         "var api = {map: (doc) => emit(getCode(doc))}; api.map; HELPER",
         "var api = {map: (doc) => emit(doc.code)}; api['map']; HELPER",
-        "const map = (doc) => emit(getCode(doc)); map.bind(null); HELPER",
-        "const wrap = (read) => (doc) => emit(read(doc)); map = wrap(getCode); HELPER",
         "var api = {}; api.map = map; function map(doc) { emit(doc.code); }",
-        "var api = {}; api.visit = (doc) => doc.parts?.forEach(map); function map(doc) { emit(doc.code); api.visit(doc); }",
         "map.cache = {name: map.name}; function map(doc) { emit(doc.code); }",
         "(function () { return function (doc) { emit(doc.code); }; })()",
         "'use strict'; function map(doc) { try { undeclared = 1; } catch { emit(doc.code); } }",
@@ -64,6 +54,17 @@ class FunctionSemanticsTest {
         "doc => emit(doc.code) || 'text'",
         "doc => emit(doc.code) || `${doc}`;",
         "doc => emit(doc.code) || /;/",
+        "HELPER if (true) { (function (doc) { emit(getCode(doc)); }) }",
+        "HELPER try { (doc) => emit(getCode(doc)) } finally { getCode }",
+        "HELPER;(function () { return (doc) => emit(getCode(doc)); })()",
+        "HELPER; (doc) => emit(doc.code)",
+        "function create(name) { return (doc) => emit(doc[name]); } create('code')",
+        "var map = (doc) => emit(doc[name]); map; const {name} = {name: 'code'};",
+        "var name; name = 'code';'text';(doc) => emit(doc[name])",
+        "HELPER function map(doc) { emit(getCode(doc)); }; module.exports = map;",
+        "HELPER function map(doc) { emit(getCode(doc)); }; exports = {map};",
+        "HELPER function map(doc) { emit(getCode(doc)); }; var name = map.name;",
+        "if (!String.x) { String.x = 1; } function map(doc) { emit(doc.code); }",
         "`${0}`, doc => emit(doc.code) // A comment"
       })
   void callsTheLastExpressionOfTheSource(String source) {
@@ -80,6 +81,9 @@ class FunctionSemanticsTest {
         "HELPER; const map = (doc) => emit(getCode(doc));",
         "var api = {}; api.absent; HELPER",
         "HELPER 1",
+        "HELPER; module.exports = (doc) => emit(doc.code);",
+        "var map = (doc) => emit(read(doc)); HELPER; var api = {getCode}; var read = api.getCode;",
+        "function create(name) { return (doc) => emit(doc[name]); }(String('code'))",
         "",
         "() => {"
       })
@@ -92,6 +96,51 @@ class FunctionSemanticsTest {
         .isInstanceOfSatisfying(
             DatabaseException.class,
             error -> assertThat(ScriptResult.isScriptError(error)).isFalse());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var api = {}; api.read = (doc) => doc.code; function map(doc) { emit(api.read(doc)); }",
+        "function visit(doc) { doc.parts?.forEach(map); } function map(doc) { emit(doc.code); visit(doc); }",
+        "String.x || (String.x = function () {}); function map(doc) { emit(doc.code); }",
+        "function Rules() {} Object.assign(Rules, {map: 1}); function map(doc) { emit(doc.code); }",
+        "var a, b; a = 1, b = function () {}; function map(doc) { emit(doc.code); }",
+        "(function () { return (doc) => emit(getCode(doc)); })(); HELPER",
+        "map = function (doc) { emit(getCode(doc)); }; HELPER",
+        "var api = {}; api.map = (doc) => emit(getCode(doc)); HELPER",
+        "const map = (doc) => emit(getCode(doc)); map.bind(null); HELPER",
+        "const wrap = (read) => (doc) => emit(read(doc)); map = wrap(getCode); HELPER",
+        "var api = {}; api.visit = (doc) => doc.parts?.forEach(map); function map(doc) { emit(doc.code); api.visit(doc); }",
+        "var api = {}; HELPER function map(doc) { emit(getCode(doc)); }; api.map = map; api.read = getCode",
+        "function (doc) { emit(read(doc)); }; read = (doc) => doc.code"
+      })
+  void refusesAnAmbiguousSource(String source) {
+    ScriptResult result = callMap(source.replace("HELPER", HELPER));
+
+    assertThat(result.status()).isEqualTo(ScriptResult.Status.ABORTED);
+    assertThat(result.output()).asString(UTF_8).contains("does not compile", "ambiguous");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "String.x || (String.x = function () {}); function validate(doc) BODY",
+        "var api = {}; api.clear = (doc) => { delete doc.bad; }; function validate(doc) BODY",
+        "function validate(doc) BODY; validate.describe = function () {};",
+        "var isActive = true; validate = function (doc) { if (isActive) BODY }; function stop(doc) { isActive = doc.bad = false; }",
+        "(function () { return function (doc) BODY; })(); function isValid(doc) { return !doc.bad; }"
+      })
+  void storedAmbiguousValidationAdmitsOnlyWhatBothFunctionsAdmit(String source) {
+    String program = source.replace("BODY", "{ if (doc.bad) throw {forbidden: 'invalid'}; }");
+
+    List<ScriptResult.Status> statuses =
+        Stream.of("", "[{}]", "[{\"bad\":true}]")
+            .map(input -> callScript(Script.Kind.VALIDATION, program, input).status())
+            .toList();
+
+    assertThat(statuses).startsWith(ScriptResult.Status.ABORTED, ScriptResult.Status.RETURNED);
+    assertThat(statuses.getLast()).isNotEqualTo(ScriptResult.Status.RETURNED);
   }
 
   @ParameterizedTest
@@ -123,10 +172,12 @@ class FunctionSemanticsTest {
   }
 
   private static ScriptResult callMap(String source) {
+    return callScript(Script.Kind.MAP, source, "[{\"code\":7,\"list\":[2,1]}]");
+  }
+
+  private static ScriptResult callScript(Script.Kind kind, String source, String input) {
     return ScriptProcessPool.INSTANCE
-        .callPrefix(
-            new Script(1, Script.Kind.MAP, source, Script.NO_MODULES),
-            List.of("[{\"code\":7,\"list\":[2,1]}]".getBytes(UTF_8)))
+        .callPrefix(new Script(1, kind, source, Script.NO_MODULES), List.of(input.getBytes(UTF_8)))
         .getFirst();
   }
 }
