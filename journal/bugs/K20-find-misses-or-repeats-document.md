@@ -20,6 +20,8 @@ unless so many rows were removed that the second scan passed the end of the firs
 Each streamed page reads that file up to its own end, and adds the rows that it lacks, if `SupersededRowFilter` permits: the document still matches, is not blocked and has no purge, and no order covers that content.
 A key whose row ranks after the last one of the `limit` is no omission. The first version lacked that rule, and failed the random test with a `limit`.
 
+A document that the filter finds without a match is no omission either. An independent test, run by a model, found that its key stayed expected, so the response failed if it matched again.
+
 **Still incomplete.** The response fails as before if the filter refuses a needed row, below feature level 6, without disk space, beyond 4 MiB of rows that moved during the first scan or out of one page,
 after a [restart for `skip`](N341-sorted-find-with-skip-loses-rows.md), and for the skipped matches before the last 256. For an erased revision no response is right.
 Untried: testing the covers against the spooled revision, so that an earlier purge of the id refuses nothing.

@@ -346,7 +346,8 @@ public final class FindReader {
         .thenCompose(missing -> supersededRows.selectRows(database, missing, this::matchesQuery))
         .thenCompose(
             moved -> {
-              matches.addAll(moved);
+              moved.unmatchedKeys().forEach(expected::removeKey);
+              matches.addAll(moved.rows());
               List<Document> documents = emitRows(acceptMatches(matches, boundary));
               return remainingRowCount > 0
                   ? CompletableFuture.completedFuture(documents)

@@ -40,18 +40,29 @@ public record SupersededRowFilter(
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
   /**
-   * Returns those {@code rows} that may be sent now, and whose current state {@code isMatch}.
-   * Returns none below feature level 6, where no shard tests content against its orders.
+   * @param rows those that may be sent now, and whose current state matches
+   * @param unmatchedKeys the documents whose current state does not match, so a result may omit
+   *     them
    */
-  CompletableFuture<List<Match>> selectRows(
+  record Selection(List<Match> rows, List<DocumentKey> unmatchedKeys) {}
+
+  /** Selects no row below feature level 6, where no shard tests content against its orders. */
+  CompletableFuture<Selection> selectRows(
       DatabaseInfo database, List<Match> rows, Predicate<Document> isMatch) {
     if (rows.isEmpty() || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-      return completedFuture(List.of());
+      return completedFuture(new Selection(List.of(), List.of()));
     }
     List<Match> selected = new ArrayList<>();
+    List<DocumentKey> unmatchedKeys = new ArrayList<>();
     return Futures.runInSequence(
             rows.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
-            window -> selectCurrentMatches(database, window, isMatch).thenAccept(selected::addAll))
+            window ->
+                selectCurrentMatches(database, window, isMatch)
+                    .thenAccept(
+                        selection -> {
+                          selected.addAll(selection.rows());
+                          unmatchedKeys.addAll(selection.unmatchedKeys());
+                        }))
         .thenCompose(
             _ ->
                 readRuleMatches.apply(
@@ -66,10 +77,11 @@ public record SupersededRowFilter(
               // The query fails only if it needs one of these rows.
               DatabaseException.requireStatus(failure, 503);
               return List.of();
-            });
+            })
+        .thenApply(permitted -> new Selection(permitted, unmatchedKeys));
   }
 
-  private CompletableFuture<List<Match>> selectCurrentMatches(
+  private CompletableFuture<Selection> selectCurrentMatches(
       DatabaseInfo database, List<Match> rows, Predicate<Document> isMatch) {
     return Futures.collectAll(
             rows.stream().map(row -> documents.read(database, row.document().id(), false)).toList())
@@ -79,13 +91,16 @@ public record SupersededRowFilter(
                     () -> {
                       HoldSet holds = metadata.getCurrent().getCurrentState(database).getHolds();
                       List<Match> selected = new ArrayList<>();
+                      List<DocumentKey> unmatchedKeys = new ArrayList<>();
                       for (int index = 0; index < rows.size(); index++) {
                         Document state = states.get(index);
-                        if (state.covers().isEmpty() && isMatch.test(holds.omitIfBlocked(state))) {
+                        if (!isMatch.test(holds.omitIfBlocked(state))) {
+                          unmatchedKeys.add(rows.get(index).document().key());
+                        } else if (state.covers().isEmpty()) {
                           selected.add(rows.get(index));
                         }
                       }
-                      return selected;
+                      return new Selection(selected, unmatchedKeys);
                     }));
   }
 

@@ -140,6 +140,23 @@ class StreamedFindTest {
   }
 
   @Test
+  void resultIsCompleteIfADocumentStopsMatchingAndMatchesAgainBeforeTheSentRows() {
+    String id = IDS.get(IDS.size() - 2);
+    FindReader reader = openReader(false, 0, 999);
+    readRowsBeyond(reader, 0);
+    assertThat(rows).hasSizeLessThan(IDS.indexOf(id));
+
+    cluster.write(id, "{}");
+    readRowsBeyond(reader, IDS.indexOf(id));
+    writeRank(id, 0, "moved");
+    readRowsBeyond(reader, IDS.size());
+
+    assertThat(rows)
+        .extracting(row -> new String(row.id(), UTF_8))
+        .isEqualTo(IDS.stream().filter(other -> !other.equals(id)).toList());
+  }
+
+  @Test
   void fullSpoolFailsNoResultWithoutAMovedDocument() {
     spool.capacityBytes = 3 << 20;
 
@@ -191,11 +208,13 @@ class StreamedFindTest {
   /** Runs {@code update} after the first batch that has rows. */
   private void readRowsWithUpdate(Runnable update) {
     FindReader reader = openReader(false, 0, 999);
-    while (rows.isEmpty()) {
-      rows.addAll(cluster.await(reader.readBatch()));
-    }
+    readRowsBeyond(reader, 0);
     update.run();
-    while (!reader.isFinished()) {
+    readRowsBeyond(reader, Integer.MAX_VALUE);
+  }
+
+  private void readRowsBeyond(FindReader reader, int rowCount) {
+    while (rows.size() <= rowCount && !reader.isFinished()) {
       rows.addAll(cluster.await(reader.readBatch()));
     }
   }
