@@ -237,7 +237,7 @@ class LegalHoldApiTest extends ThreeNodeTestBase {
     sendRequest("PUT", "c2:d", "{'year':2010}", 201);
     assertThat(sendRequest("GET", "_design/report/_view/rows", null, 500).toString())
         .contains("rows")
-        .doesNotContain("c1:b");
+        .doesNotContain("c1:b", "c2:d");
   }
 
   private void defineView(String statements) {

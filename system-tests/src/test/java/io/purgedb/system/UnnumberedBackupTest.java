@@ -31,12 +31,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Orders by id, and the restore of a backup of format 2, which only its header dates. */
+/** Orders by id, and the restore of a backup of format 2 or 3, which only its header dates. */
 class UnnumberedBackupTest extends BackupTestBase {
   private static final long LEGACY_TIMELINE = 1;
   private static final String ORDER_ID = "0123456789abcdef0123456789ab";
 
   private BackupProtocol.Header header;
+  private int formatVersion = 2;
 
   @BeforeEach
   void readHeader() throws Exception {
@@ -145,6 +146,8 @@ class UnnumberedBackupTest extends BackupTestBase {
          "saved_at":"%2$s","erased_at":"%2$s","target_count":2,"matched_count":2,"purged_count":2,
          "shards":[0,1],"owed":[],"unerased_disks":[]}"""
             .formatted(ORDER_ID, header.time().plusSeconds(savedAfterSeconds));
+    // The last format whose writer read the receipts after the documents.
+    formatVersion = 3;
     writeBackup(
         backup, header.time(), List.of(createRecord("erasure/receipt/" + ORDER_ID, receipt)));
     node.runCommand(0, "restore", backup, "--replace");
@@ -196,7 +199,7 @@ class UnnumberedBackupTest extends BackupTestBase {
     CRC32C checksum = new CRC32C();
     try (DataOutputStream output = new DataOutputStream(Files.newOutputStream(Path.of(path)))) {
       output.writeBytes("PurgeDB\n");
-      output.writeInt(2);
+      output.writeInt(formatVersion);
       for (byte[] frame :
           List.of(
               encodeFrame('B', BackupProtocol.encodeBody(BackupProtocol.HEADER, fileHeader)),
