@@ -6,7 +6,8 @@ import java.util.function.Predicate;
 /**
  * The ids of the orders with which restores repeat a released one, because they lack its {@link
  * io.purgedb.model.DiscardedHistory}. A repetition's rule has no selector, so it removes nothing.
- * While it is ENFORCED, the released rule gives no new exemption to a replicated revision.
+ * While it is ENFORCED, a replicated revision is exempt from the released rule only if it descends
+ * from a write that followed the release.
  */
 public final class RestoreRepetitions {
   /** Differs from the salts of handovers and repairs. */

@@ -115,8 +115,8 @@ public record RuleAdmission(RuleSet rules) {
   /**
    * Returns {@code write} with the exemptions that it inherits from its newest stored ancestor. The
    * first leaf of a document, and a descendant of a leaf, also get one for each RELEASED rule that
-   * they would violate, unless they are replicated and may branch from a {@link DiscardedHistory},
-   * or one of the rule's {@link RestoreRepetitions} stands. Needs full history if {@link
+   * they match, unless they are replicated and may branch from a {@link DiscardedHistory}, or one
+   * of the rule's {@link RestoreRepetitions} stands. Needs full history if {@link
    * Mutation#needsFullHistory} says so.
    */
   public Mutation.AddLeaf addExemptions(Document document, Mutation.AddLeaf write) {
@@ -133,7 +133,7 @@ public record RuleAdmission(RuleSet rules) {
       document.leaves().stream()
           .filter(leaf -> junction == null || leaf.contains(junction))
           .flatMap(leaf -> leaf.exemptions().stream())
-          .filter(exemption -> exemption.generation() <= junctionGeneration)
+          .filter(exemption -> isInherited(exemption, junctionGeneration, write))
           .forEach(exemptions::add);
     }
     boolean isNewRevision = !write.path().getFirst().equals(junction);
@@ -146,13 +146,22 @@ public record RuleAdmission(RuleSet rules) {
       if (generation == junctionGeneration
           || !write.isReplicated()
           || DiscardedHistory.continuesHistory(document.covers(), write)) {
-        rules.findViolatedRules(toRevision(write), List.copyOf(exemptions), (_, _) -> {}).stream()
+        rules.findMissingExemptions(toRevision(write), List.copyOf(exemptions)).stream()
             .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)
             .filter(ruleId -> findStandingRepetition(ruleId, write) == null)
             .forEach(ruleId -> exemptions.add(new Exemption(ruleId, generation)));
       }
     }
     return exemptions.isEmpty() ? write : write.withExemptions(List.copyOf(exemptions));
+  }
+
+  /**
+   * A restore may have discarded superseded children of the revision that {@code exemption} names.
+   */
+  private boolean isInherited(Exemption exemption, int junctionGeneration, Mutation.AddLeaf write) {
+    return exemption.generation() < junctionGeneration
+        || (exemption.generation() == junctionGeneration
+            && findStandingRepetition(exemption.ruleId(), write) == null);
   }
 
   private static boolean hasExemption(Document document) {

@@ -283,8 +283,13 @@ public final class RuleSet {
    * nothing. Neither does one whose evaluation fails.
    */
   public List<RuleId> findViolatedRules(byte[] id, Leaf leaf) {
-    return findViolatedRules(
-        new IncomingRevision(id, leaf.revision(), leaf.content()), leaf.exemptions(), (_, _) -> {});
+    List<RuleId> ruleIds =
+        findMatches(
+            new IncomingRevision(id, leaf.revision(), leaf.content()),
+            ruleId -> isExempt(leaf, ruleId),
+            (_, _) -> {},
+            EvaluationListener.NONE);
+    return excludeDeferringRules(ruleIds, id);
   }
 
   /**
@@ -304,33 +309,47 @@ public final class RuleSet {
       Leaf leaf,
       BiConsumer<RuleId, DatabaseException> failureHandler,
       EvaluationListener listener) {
+    Predicate<RuleId> isExempt = id -> isExempt(leaf, id);
     List<RuleId> ruleIds =
         new ArrayList<>(
-            findViolatedRules(
-                new IncomingRevision(document, leaf), leaf.exemptions(), failureHandler, listener));
+            findMatches(new IncomingRevision(document, leaf), isExempt, failureHandler, listener));
     if (!plainEntries.isEmpty() && IncomingRevision.isSelectable(document.id())) {
       ruleIds.addAll(
           findPlainMatches(
               selectPlainEntries(index.hashPartition(document.id())),
               selector -> readsConflicts(selector) && selector.matches(document, leaf),
-              leaf.exemptions(),
+              isExempt,
               failureHandler));
-      removeDeferringRules(ruleIds, document.id());
     }
     Collections.sort(ruleIds);
-    return ruleIds;
+    return excludeDeferringRules(ruleIds, document.id());
   }
 
+  /**
+   * A write needs an exemption from each rule itself, whose phase may differ from a related one's.
+   */
   List<RuleId> findViolatedRules(
       IncomingRevision revision,
       List<Exemption> exemptions,
       BiConsumer<RuleId, DatabaseException> failureHandler) {
-    return findViolatedRules(revision, exemptions, failureHandler, EvaluationListener.NONE);
+    return excludeDeferringRules(
+        findMatches(
+            revision, id -> hasExemption(exemptions, id), failureHandler, EvaluationListener.NONE),
+        revision.id());
   }
 
-  private List<RuleId> findViolatedRules(
+  /**
+   * Returns the rules that match {@code revision} and are not in {@code exemptions}. That includes
+   * those that defer it, because another instance of the order may lack that target.
+   */
+  List<RuleId> findMissingExemptions(IncomingRevision revision, List<Exemption> exemptions) {
+    return findMatches(
+        revision, id -> hasExemption(exemptions, id), (_, _) -> {}, EvaluationListener.NONE);
+  }
+
+  private List<RuleId> findMatches(
       IncomingRevision revision,
-      List<Exemption> exemptions,
+      Predicate<RuleId> isExempt,
       BiConsumer<RuleId, DatabaseException> failureHandler,
       EvaluationListener listener) {
     if (!hasSelector() || !IncomingRevision.isSelectable(revision.id())) {
@@ -343,7 +362,7 @@ public final class RuleSet {
           index.findMatches(
               revision,
               partitionHash,
-              id -> hasHashedSelector(id) && !isExempt(exemptions, id),
+              id -> hasHashedSelector(id) && !isExempt.test(id),
               listener));
     }
     Map<RuleId, RuleIndex.PlainEntry> entries = selectPlainEntries(partitionHash);
@@ -356,23 +375,23 @@ public final class RuleSet {
           findPlainMatches(
               entries,
               selector -> !readsConflicts(selector) && selector.matches(tree),
-              exemptions,
+              isExempt,
               failureHandler));
     }
     if (isEmptyTombstone(revision.content())) {
       // An undecided order must still find, and purge, the tombstones that exist.
       ruleIds.removeIf(id -> isDecided(id) && !readsTombstoneMember(id));
     }
-    removeDeferringRules(ruleIds, revision.id());
     Collections.sort(ruleIds);
     return ruleIds;
   }
 
-  private void removeDeferringRules(List<RuleId> ruleIds, byte[] documentId) {
-    if (!ruleIds.isEmpty() && !deferredTargetsById.isEmpty()) {
-      long idHash = Routing.hashId(index.getHasher().hashKey(), documentId);
-      ruleIds.removeIf(id -> getDeferredTargets(id).containsIdHash(idHash));
+  private List<RuleId> excludeDeferringRules(List<RuleId> ruleIds, byte[] documentId) {
+    if (ruleIds.isEmpty() || deferredTargetsById.isEmpty()) {
+      return ruleIds;
     }
+    long idHash = Routing.hashId(index.getHasher().hashKey(), documentId);
+    return ruleIds.stream().filter(id -> !getDeferredTargets(id).containsIdHash(idHash)).toList();
   }
 
   private static boolean isEmptyTombstone(Content content) {
@@ -407,13 +426,13 @@ public final class RuleSet {
   private static List<RuleId> findPlainMatches(
       Map<RuleId, RuleIndex.PlainEntry> entries,
       Predicate<Selector> isMatch,
-      List<Exemption> exemptions,
+      Predicate<RuleId> isExempt,
       BiConsumer<RuleId, DatabaseException> failureHandler) {
     List<RuleId> ruleIds = new ArrayList<>(0);
     entries.forEach(
         (id, entry) -> {
           try {
-            if (!isExempt(exemptions, id) && isMatch.test(entry.selector())) {
+            if (!isExempt.test(id) && isMatch.test(entry.selector())) {
               ruleIds.add(id);
             }
           } catch (DatabaseException failure) {
@@ -432,10 +451,18 @@ public final class RuleSet {
     return selector.getMemberNames().contains(CONFLICTS_MEMBER);
   }
 
-  /** A database that has an order from a handover grants its exemptions under the repetition. */
-  private static boolean isExempt(List<Exemption> exemptions, RuleId id) {
+  /**
+   * After a handover, the former primary's leaves name an order and the new primary's its
+   * repetition. A restore can bring either to the other's rule.
+   */
+  private boolean isExempt(Leaf leaf, RuleId id) {
+    List<Exemption> exemptions = leaf.exemptions();
     return !exemptions.isEmpty()
-        && (hasExemption(exemptions, id) || hasExemption(exemptions, id.deriveHandoverId()));
+        && (hasExemption(exemptions, id)
+            || hasExemption(exemptions, id.deriveHandoverId())
+            || (findPhase(id) == RulePhase.RELEASED
+                && exemptions.stream()
+                    .anyMatch(exemption -> exemption.ruleId().deriveHandoverId().equals(id))));
   }
 
   private static boolean hasExemption(List<Exemption> exemptions, RuleId id) {

@@ -26,6 +26,8 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Exemption;
 import io.purgedb.model.Mutation;
+import io.purgedb.model.Revision;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.RuleAdmission.Blocked;
 import io.purgedb.rule.RuleAdmission.Forbidden;
@@ -39,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RuleAdmissionTest {
   private static final Document PARENT = updateWinner(ABSENT, OTHER);
   private static final RuleAdmission AFTER_RELEASE = new RuleAdmission(createRuleSet(RELEASED));
+  private static final RuleId RESTORE_ID = RestoreRepetitions.findUnreleasedId(RULE_ID, _ -> false);
 
   @Test
   void matchingWriteDependsOnThePhase() {
@@ -138,12 +141,80 @@ class RuleAdmissionTest {
     assertThat(findRefusal(RELEASED, exempt, createBranch(exempt, List.of(), 1, MATCH))).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordinaryWriteAdmitsNoEarlierBranchWhileARestoreRepeatsTheOrder(boolean isInBackup) {
+    RuleSet rules = createRepeatedRuleSet();
+    RuleAdmission admission = new RuleAdmission(rules);
+    Document restored = isInBackup ? PARENT : ABSENT;
+    List<Revision> ancestors = isInBackup ? getWinnerPath(PARENT) : List.of();
+    Document written = applyWrite(admission, restored, createUpdate(restored, MATCH, 1000));
+    List<Revision> laterPath = getWinnerPath(written);
+    Mutation.AddLeaf sibling = createPush(written, ancestors, OTHER);
+    Document updated = applyWrite(admission, written, createUpdate(written, MATCH, 1000));
+    Document current = applyWrite(admission, updated, sibling);
+
+    assertThat(List.of(ancestors, sibling.path()))
+        .map(path -> findRefusal(admission, current, createPush(current, path, MATCH)))
+        .allMatch(refusal -> refusal instanceof Forbidden each && each.ruleId().equals(RESTORE_ID));
+    assertThat(findRefusal(admission, current, createPush(current, laterPath, MATCH))).isNull();
+    rules.mergeRule(new Rule(RESTORE_ID, RELEASED, new RuleSelector.None()));
+    assertThat(findRefusal(admission, current, createPush(current, ancestors, MATCH))).isNull();
+  }
+
+  @Test
+  void releasedRepetitionOfAHandoverAdmitsNoWriteThatItsOriginalForbids() {
+    Mutation.AddLeaf push = createPush(ABSENT, List.of(), MATCH);
+
+    for (RuleSet rules : List.of(createRuleSet(ENFORCED), createRepeatedRuleSet())) {
+      rules.mergeRule(new Rule(RULE_ID.deriveHandoverId(), RELEASED, hashSelector(MATCH)));
+
+      assertThat(findRefusal(new RuleAdmission(rules), ABSENT, push)).isInstanceOf(Forbidden.class);
+    }
+  }
+
+  @Test
+  void recreatedDeferredTargetSurvivesAnInstanceOfTheRuleWithoutThatTarget() {
+    RuleSet deferring = createRuleSet(RELEASED);
+    deferring.mergeRule(
+        new Rule(RULE_ID, ENFORCED, new RuleSelector.None())
+            .withDeferredTargets(new DeferredTargets(List.of(ABSENT.key()), true)));
+    Document purged = ABSENT.applyCovers(Covers.createClosed(0, 1, RULE_ID));
+
+    Document recreated =
+        applyWrite(new RuleAdmission(deferring), purged, createUpdate(purged, MATCH, 1000));
+
+    assertThat(createRuleSet(RELEASED).removeViolations(recreated).leaves()).hasSize(1);
+  }
+
+  /** Only its content stamp shows that a write is replicated. */
+  private static Mutation.AddLeaf createPush(
+      Document document, List<Revision> ancestors, String body) {
+    return createBranch(document, ancestors, 1, body).withContentStamp(1);
+  }
+
+  private static RuleSet createRepeatedRuleSet() {
+    RuleSet rules = createRuleSet(RELEASED);
+    rules.mergeRule(new Rule(RESTORE_ID, ENFORCED, new RuleSelector.None()));
+    return rules;
+  }
+
+  private static Document applyWrite(
+      RuleAdmission admission, Document document, Mutation.AddLeaf write) {
+    assertThat(findRefusal(admission, document, write)).isNull();
+    return admission.addExemptions(document, write).applyTo(document);
+  }
+
   private static Document applyAfterRelease(Document document, Mutation.AddLeaf write) {
     return AFTER_RELEASE.addExemptions(document, write).applyTo(document);
   }
 
   private static Refusal findRefusal(RulePhase phase, Document document, Mutation.AddLeaf write) {
-    RuleAdmission admission = new RuleAdmission(createRuleSet(phase));
+    return findRefusal(new RuleAdmission(createRuleSet(phase)), document, write);
+  }
+
+  private static Refusal findRefusal(
+      RuleAdmission admission, Document document, Mutation.AddLeaf write) {
     return admission.findRefusal(document, admission.addExemptions(document, write));
   }
 }

@@ -102,6 +102,21 @@ class RuleMergeTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"BLOCKED", "ENFORCED", "RELEASED"})
+  void exemptionFromTheOriginalCountsOnlyForAReleasedRepetition(RulePhase phase) {
+    Document exempt =
+        createUpdate(PARENT, MATCH, 1000)
+            .withExemptions(List.of(new Exemption(RULE_ID, 1)))
+            .applyTo(PARENT);
+    Rule repetition = new Rule(RULE_ID.deriveHandoverId(), phase, Rules.hashSelector(MATCH));
+
+    assertThat(
+            new RuleSet(Rules.HASH_KEY, List.of(repetition))
+                .findViolatedRules(Rules.ID, exempt.getWinner()))
+        .hasSize(phase == RulePhase.RELEASED ? 0 : 1);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"BLOCKED", "ENFORCED"})
   void parentBelowTheStemVersionReturns(RulePhase phase) {
     Mutation.AddLeaf conflict = createBranch(CHILD, List.of(), 1, OTHER);

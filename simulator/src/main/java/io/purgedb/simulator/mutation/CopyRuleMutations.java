@@ -145,7 +145,7 @@ final class CopyRuleMutations {
           new SourceMutation(
               "EXEMPTION_GENERATION",
               "RuleReleaseTest#onlyBranchesOfRevisionsFromAfterTheReleaseMayMatch",
-              new Patch(ADMISSION, "exemption.generation() <= junctionGeneration", "true")),
+              new Patch(ADMISSION, "isInherited(exemption, junctionGeneration, write)", "true")),
           new SourceMutation(
               "RULES_LOADED_BEFORE_SERVICE",
               "RuleStorageTest#restartedCopiesAcceptNoWriteBeforeTheirRulesAreLoaded",
