@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.analysis.Query;
 import io.purgedb.index.feed.IndexStatus;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.view.ViewDefinition;
 import io.purgedb.index.view.ViewPage;
 import io.purgedb.model.DatabaseException;
@@ -14,6 +17,7 @@ import io.purgedb.script.Script;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,29 +32,64 @@ class BuildErasureTest {
 
   @Test
   void queuedQueryOfALaggingViewOmitsNoLiveDocument() {
+    checkQueuedQueries(
+        createView(COUNT_FUNCTION),
+        400,
+        fixture -> fixture.startViewScan(INDEX_ID, 0).thenApply(ViewPage::totalRowCount));
+  }
+
+  @Test
+  void queuedQueryOfALaggingTextIndexOmitsNoLiveDocument() {
+    checkQueuedQueries(
+        IndexFixture.DEFINITION,
+        2000,
+        fixture ->
+            fixture
+                .startSearch(Query.parse("first OR second"), null, 1)
+                .thenApply(SearchResult::totalHitCount));
+  }
+
+  @Test
+  void queuedQueryOfALaggingJsonIndexOmitsNoLiveDocument() {
+    checkQueuedQueries(
+        new IndexDefinition(INDEX_ID, "_design/a", "a", IndexDefinition.Type.JSON, List.of("text")),
+        2000,
+        fixture ->
+            fixture
+                .manager
+                .scanOrdinals(fixture.copy, INDEX_ID, IdRange.ALL)
+                .thenApply(ordinals -> (long) ordinals.length));
+  }
+
+  /** Updates live documents with an earlier purge, while queries wait for their turn to read. */
+  private static void checkQueuedQueries(
+      IndexDefinition index,
+      int queryCount,
+      Function<IndexFixture, CompletableFuture<Long>> startCount) {
     IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(40, 0, 1000));
-    fixture.setDefinitions(List.of(createView(COUNT_FUNCTION)));
-    List<String> ids = IntStream.range(0, 600).mapToObj(index -> "visit" + index).toList();
+    fixture.setDefinitions(List.of(index));
+    List<String> ids = IntStream.range(0, 600).mapToObj(number -> "visit" + number).toList();
     ids.forEach(fixture::purge);
     ids.forEach(id -> fixture.write(id, "first"));
     fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
     delayOffloadedTasks(fixture);
 
-    // The view is current now, but these queries read it one after the other.
-    List<CompletableFuture<ViewPage>> queries =
-        Stream.generate(() -> startCount(fixture)).limit(400).toList();
+    // The index is current now, but only a few of these queries read it at a time.
+    List<CompletableFuture<Long>> queries =
+        Stream.generate(() -> startCount.apply(fixture)).limit(queryCount).toList();
     ids.forEach(id -> fixture.write(id, "second"));
     fixture.scheduler.runUntil(() -> queries.stream().allMatch(CompletableFuture::isDone));
 
     assertThat(queries)
-        .filteredOn(CompletableFuture::isCompletedExceptionally)
-        .allMatch(query -> DatabaseException.hasStatus(query.exceptionNow(), 503));
-    assertThat(queries)
         .filteredOn(query -> !query.isCompletedExceptionally())
-        .extracting(query -> query.resultNow().totalRowCount())
+        .extracting(CompletableFuture::resultNow)
         .containsOnly((long) ids.size());
-    fixture.scheduler.runUntil(() -> fixture.getStatus(INDEX_ID).pendingChangeCount() == 0);
-    assertThat(fixture.await(startCount(fixture)).totalRowCount()).isEqualTo(ids.size());
+    assertThat(queries)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isNotEmpty()
+        .allMatch(query -> DatabaseException.hasStatus(query.exceptionNow(), 503));
+    fixture.scheduler.runUntil(() -> fixture.getStatus(index.id()).pendingChangeCount() == 0);
+    assertThat(fixture.await(startCount.apply(fixture))).isEqualTo(ids.size());
   }
 
   @ParameterizedTest
@@ -120,9 +159,5 @@ class BuildErasureTest {
     fixture.process.setOffloadInterceptor(
         (_, task) -> fixture.scheduler.schedule(Duration.ofMillis(100).toNanos(), task));
     fixture.storeDisk.setCacheMissRate(0);
-  }
-
-  private static CompletableFuture<ViewPage> startCount(IndexFixture fixture) {
-    return fixture.startViewScan(INDEX_ID, 0);
   }
 }

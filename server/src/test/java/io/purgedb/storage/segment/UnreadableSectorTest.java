@@ -96,8 +96,11 @@ class UnreadableSectorTest {
     fixture.hasIntactPeers = true;
 
     fixture.open();
-    fixture.runMaintenance();
+    fixture.scheduler.runUntil(() -> !fixture.store.isAwaitingStartPermit());
 
+    // No commit has run yet, so only the cleanup of the start can have erased the record.
+    assertThat(fixture.fileSystem.findFilesContaining("body-c")).isEmpty();
+    fixture.runMaintenance();
     assertThat(fixture.getShard().getContinuityId()).isNotEqualTo(continuityId);
     assertThat(fixture.load("b").leaves()).hasSize(1);
     assertThat(fixture.fileSystem.findFilesContaining("body-c")).isEmpty();
