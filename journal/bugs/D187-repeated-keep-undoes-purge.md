@@ -6,8 +6,8 @@
 
 **Cause.** The kept root had no relation to the backup's leaf, so its purge proved nothing about that leaf.
 
-**Fix.** The kept root carries the hash of the leaf's branch, in the field in which a replicated tree carries that of its root. The purge of its last descendant, or of the root by name, records that hash.
-A restore then counts the branch as purged, also in an earlier backup and if it was ambiguous. A rejoin keeps leaves through the same function.
+**Fix.** The kept root carries a hash that stands for the leaf, in the field in which a replicated tree carries that of its root, and its purge records that hash.
+The first version hashed the oldest revision of the leaf's own branch. [D260](D260-kept-root-identity.md) describes its gaps and the present design. A rejoin keeps leaves through the same function.
 
 **Cost.** 4 bytes in each leaf of a kept tree. A root that 0.5.0 kept has no hash.
 

@@ -1,7 +1,12 @@
 package io.purgedb.model;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -12,10 +17,13 @@ import java.util.stream.Stream;
  *     epochs that its purges ended
  * @param removedLives the timeline and epoch of each life that a purge on another timeline found
  *     and removed, sorted and distinct. The root hash of a replicated tree stands for its unknown
- *     timeline, with the value 0. The hash of one purged revision has the value 1
+ *     timeline, with the value 0. The hash of one purged revision has the value 1. A larger value
+ *     is the target of a link of {@link KeptRoots} from that hash, without its sign bit
  */
 public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives) {
   static final ForeignTimelines NONE = new ForeignTimelines(List.of(), List.of());
+
+  private static final int MIN_LINK_VALUE = 2;
 
   /** A timeline with an epoch or a number of epochs. */
   public record Entry(long timeline, int value) implements Comparable<Entry> {
@@ -39,13 +47,61 @@ public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives
   }
 
   static ForeignTimelines createRemovedRoot(int rootHash) {
-    return new ForeignTimelines(List.of(), List.of(new Entry(Integer.toUnsignedLong(rootHash), 0)));
+    return new ForeignTimelines(List.of(), List.of(createRootEntry(rootHash)));
   }
 
   static ForeignTimelines createRemovedRevisions(IntStream hashes) {
     return new ForeignTimelines(
         List.of(),
         hashes.mapToObj(ForeignTimelines::createRevisionEntry).sorted().distinct().toList());
+  }
+
+  /** Links each of {@code hashes} to the next: its purge implies that of the next. */
+  static ForeignTimelines createLinks(int... hashes) {
+    return new ForeignTimelines(
+        List.of(),
+        IntStream.range(1, hashes.length)
+            .mapToObj(
+                index ->
+                    new Entry(
+                        Integer.toUnsignedLong(hashes[index - 1]),
+                        Math.max(MIN_LINK_VALUE, hashes[index] & Integer.MAX_VALUE)))
+            .sorted()
+            .distinct()
+            .toList());
+  }
+
+  boolean hasLink(int source, int target) {
+    return removedLives.containsAll(createLinks(source, target).removedLives);
+  }
+
+  /**
+   * Returns the hashes to which links lead from the purged revisions and origins that {@code known}
+   * lacks.
+   */
+  Set<Integer> collectLinkedRevisions(ForeignTimelines known) {
+    Deque<Long> sources = new ArrayDeque<>();
+    for (Entry entry : removedLives) {
+      int hash = (int) entry.timeline;
+      if (entry.equals(KeptRoots.isOrigin(hash) ? createRootEntry(hash) : createRevisionEntry(hash))
+          && Collections.binarySearch(known.removedLives, entry) < 0) {
+        sources.add(entry.timeline);
+      }
+    }
+    Set<Integer> targets = new HashSet<>();
+    while (!sources.isEmpty()) {
+      long source = sources.remove();
+      int index = Collections.binarySearch(removedLives, new Entry(source, MIN_LINK_VALUE));
+      for (index = index < 0 ? ~index : index;
+          index < removedLives.size() && removedLives.get(index).timeline == source;
+          index++) {
+        int target = removedLives.get(index).value | Integer.MIN_VALUE;
+        if (targets.add(target)) {
+          sources.add(Integer.toUnsignedLong(target));
+        }
+      }
+    }
+    return targets;
   }
 
   boolean hasRemovedRevision(int hash) {
@@ -56,8 +112,12 @@ public record ForeignTimelines(List<Entry> epochCounts, List<Entry> removedLives
     return new Entry(Integer.toUnsignedLong(hash), 1);
   }
 
+  private static Entry createRootEntry(int rootHash) {
+    return new Entry(Integer.toUnsignedLong(rootHash), 0);
+  }
+
   boolean hasRemovedRoot(int rootHash) {
-    return removedLives.contains(new Entry(Integer.toUnsignedLong(rootHash), 0));
+    return removedLives.contains(createRootEntry(rootHash));
   }
 
   boolean hasRemovedLife(Leaf leaf) {

@@ -8,8 +8,8 @@ import java.util.Comparator;
  *
  * @param timeline the one of the {@link Timelines} on which the tree was created
  * @param legacyFields see {@link LegacyLeafFields}
- * @param rootHash the {@link Timelines#hashRoot} of a tree that arrived by replication, the {@link
- *     Timelines#hashKeptBranch} of one that a restore kept, or else 0
+ * @param rootHash the {@link Timelines#hashRoot} of a tree that arrived by replication, the origin
+ *     of one of the {@link KeptRoots}, or else 0
  */
 public record Lineage(
     long timeline,

@@ -75,7 +75,8 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
     List<Leaf> dropped = listConflicts(backup, covers);
     boolean hasConflict = !dropped.isEmpty();
     for (Leaf leaf : backup.leaves()) {
-      if (leaf.getPosition() <= covers.watermark()) {
+      if (leaf.getPosition() <= covers.watermark()
+          || KeptRoots.isLinkedToPurge(backup, leaf, covers)) {
         continue;
       }
       boolean isCovered = covers.covers(id, leaf);
@@ -84,7 +85,7 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
         candidates.add(leaf);
       } else if (!isCovered && liveLeaf != null) {
         candidates.add(liveLeaf.lineage().fork().isUnseen() ? leaf.withUnseenFork() : leaf);
-      } else if (!backup.isLocal() && !Timelines.wasKeptAndRemoved(backup, leaf, covers)) {
+      } else if (!backup.isLocal() && !KeptRoots.isOriginRemoved(backup, leaf, covers)) {
         // A local document has one branch, so its leaf is an ancestor.
         dropped.add(leaf);
       }
@@ -169,7 +170,7 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
   /**
    * Returns {@link #state} with the content of each dropped leaf as a new root. The roots have the
    * rank order of those leaves, whose own revisions remain refused. A purge of such a root counts
-   * as one of the leaf's branch, so that a repeated restore cannot keep that again.
+   * as one of the leaf, so that a repeated restore cannot keep that again.
    */
   public Document keepDroppedLeaves() {
     int generation = AncestryBound.computeRootGeneration(state);
@@ -179,30 +180,9 @@ public record RestoreMerge(Document state, Outcome outcome, byte[] id, List<Leaf
     }
     Document result = state;
     for (Leaf leaf : droppedLeaves.reversed()) {
-      Document next = addRoot(result, id, generation++, leaf);
-      result = assignRootHash(result, next, Timelines.hashKeptBranch(id, findBranchRoot(leaf)));
+      result = KeptRoots.keepLeaf(result, id, generation++, leaf);
     }
     return result;
-  }
-
-  /** Returns the oldest revision of the path of {@code leaf} that no other leaf has. */
-  private Revision findBranchRoot(Leaf leaf) {
-    List<Leaf> others = new ArrayList<>(state.leaves());
-    others.addAll(droppedLeaves);
-    others.removeIf(other -> other.revision().equals(leaf.revision()));
-    List<Revision> branch = Timelines.listOwnBranch(leaf, others);
-    return branch.isEmpty() ? leaf.revision() : branch.getLast();
-  }
-
-  /** Returns {@code next} with {@code rootHash} in the leaf that {@code previous} lacks. */
-  private static Document assignRootHash(Document previous, Document next, int rootHash) {
-    List<Leaf> leaves = new ArrayList<>(next.leaves());
-    leaves.replaceAll(
-        leaf ->
-            leaf.version() > previous.version()
-                ? leaf.withLineage(leaf.lineage().withRootHash(rootHash))
-                : leaf);
-    return next.withLeaves(leaves);
   }
 
   /** Returns {@code state} with the content and the exemptions of {@code leaf} as a new root. */

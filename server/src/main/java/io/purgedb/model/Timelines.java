@@ -3,7 +3,6 @@ package io.purgedb.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -103,9 +102,9 @@ public final class Timelines {
 
   /**
    * Returns what the purge of {@code named} removes from {@code previous} while the epoch stays
-   * open: the lives that it ends, and the revisions that it takes from the others. A later
-   * watermark replaces the exact covers, which are the only other evidence of that purge. The root
-   * stands for a life of the own timeline.
+   * open: the lives that it ends, and the revisions that it takes. A later watermark replaces the
+   * exact covers, which are the only other evidence of that purge. The root stands for a life of
+   * the own timeline.
    */
   static ForeignTimelines collectRemovals(
       Document previous, Document remaining, List<Revision> named) {
@@ -114,13 +113,8 @@ public final class Timelines {
     ForeignTimelines endedLives = ForeignTimelines.NONE;
     List<Revision> revisions = new ArrayList<>();
     for (Revision revision : named) {
-      Leaf descendant = remaining.findDescendant(revision);
-      if (descendant != null) {
+      if (remaining.findDescendant(revision) != null) {
         revisions.add(revision);
-        if (isKeptRoot(previous.id(), descendant, revision)) {
-          endedLives =
-              endedLives.merge(ForeignTimelines.createRemovedRoot(descendant.lineage().rootHash()));
-        }
       }
     }
     for (Leaf leaf : previous.leaves()) {
@@ -132,26 +126,21 @@ public final class Timelines {
                     ? ForeignTimelines.createRemovedRoot(
                         hashRoot(previous.id(), leaf.getOldestRevision()))
                     : ForeignTimelines.createRemovedLife(leaf));
-      } else if (remaining.findLeaf(leaf.revision()) == null) {
+      }
+      if (remaining.findLeaf(leaf.revision()) == null) {
         revisions.addAll(listOwnBranch(leaf, remaining.leaves()));
       }
     }
-    return endedLives.merge(
+    ForeignTimelines removals =
         ForeignTimelines.createRemovedRevisions(
-            revisions.stream().mapToInt(revision -> hashRoot(previous.id(), revision))));
-  }
-
-  /** Returns whether {@code revision}, an ancestor of {@code leaf}, replaces another branch. */
-  private static boolean isKeptRoot(byte[] id, Leaf leaf, Revision revision) {
-    int rootHash = leaf.lineage().rootHash();
-    return rootHash != 0
-        && revision.equals(leaf.getOldestRevision())
-        && leaf.getPath(Integer.MAX_VALUE).stream()
-            .noneMatch(ancestor -> hashRoot(id, ancestor) == rootHash);
+            revisions.stream().mapToInt(revision -> hashRoot(previous.id(), revision)));
+    return endedLives
+        .merge(removals)
+        .merge(KeptRoots.markSparedLeaves(previous, remaining, removals));
   }
 
   /** Returns the path of {@code leaf} up to its fork from {@code others}. Needs full history. */
-  static List<Revision> listOwnBranch(Leaf leaf, List<Leaf> others) {
+  private static List<Revision> listOwnBranch(Leaf leaf, List<Leaf> others) {
     return leaf.getPath(Integer.MAX_VALUE).stream()
         .takeWhile(revision -> others.stream().noneMatch(other -> other.contains(revision)))
         .toList();
@@ -166,15 +155,8 @@ public final class Timelines {
   }
 
   /**
-   * As {@link #hashRoot}, for the oldest revision of a branch that a restore kept as a new root.
-   */
-  static int hashKeptBranch(byte[] id, Revision oldest) {
-    return (int) ExactCover.computeKeyedHash(id, oldest).hashLow() | Integer.MIN_VALUE;
-  }
-
-  /**
    * Returns {@code covers} with the root of {@code removed}, if a purge here has removed the last
-   * leaf of a replicated tree.
+   * leaf with its root hash.
    */
   static Covers recordRootRemoval(Covers covers, Leaf removed, List<Leaf> remaining) {
     int rootHash = removed.lineage().rootHash();
@@ -210,21 +192,15 @@ public final class Timelines {
     return merged.timelines().hasRemovedLife(leaf)
         || merged.removesRevision(holder.id(), leaf.revision())
         || merged.timelines().hasRemovedRevision(hashRoot(holder.id(), leaf.revision()))
-        || hasNewRemovedRoot(holder, leaf, merged, revision -> hashRoot(holder.id(), revision))
-        || wasKeptAndRemoved(holder, leaf, merged);
-  }
-
-  /** Returns whether a purge removed a root under which a restore kept the branch of the leaf. */
-  static boolean wasKeptAndRemoved(Document holder, Leaf leaf, Covers merged) {
-    return hasNewRemovedRoot(
-        holder, leaf, merged, revision -> hashKeptBranch(holder.id(), revision));
+        || hasNewRemovedRoot(holder, leaf, merged)
+        || KeptRoots.isOriginRemoved(holder, leaf, merged)
+        || KeptRoots.isLinkedToPurge(holder, leaf, merged);
   }
 
   /** A removal that {@code holder} already records has spared {@code leaf}. */
-  private static boolean hasNewRemovedRoot(
-      Document holder, Leaf leaf, Covers merged, ToIntFunction<Revision> hashFunction) {
+  private static boolean hasNewRemovedRoot(Document holder, Leaf leaf, Covers merged) {
     return leaf.getPath(Integer.MAX_VALUE).stream()
-        .mapToInt(hashFunction)
+        .mapToInt(revision -> hashRoot(holder.id(), revision))
         .filter(merged.timelines()::hasRemovedRoot)
         .anyMatch(hash -> !holder.covers().timelines().hasRemovedRoot(hash));
   }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.ClusterModel.Defect;
 import io.purgedb.model.RestoreMerge.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -224,6 +225,102 @@ class TimelinesTest {
     assertThat(merge.keepDroppedLeaves().leaves())
         .map(Leaf::content)
         .containsExactly(backup.leaves().getLast().content());
+  }
+
+  @Test
+  void keepOmitsTheCommonAncestorOfKeptAndPurgedConflicts() {
+    Document purged = applyEdits(keepBackup(createSiblings()), PURGE);
+
+    assertThat(restoreAfterKeep(purged, applyEdits(ABSENT, CREATE)).leaves()).isEmpty();
+  }
+
+  @Test
+  void keepOmitsADocumentThatWasKeptTwiceAndPurgedSince() {
+    Document backup = applyEdits(ABSENT, CREATE);
+    Document first = Timelines.exportState(keepBackup(backup), 5);
+    Document entry = Timelines.exportState(RestoreMerge.createRegistryEntry(first), 5);
+    Document purged =
+        applyEdits(
+            Documents.restoreBackup(entry, Timelines.exportState(backup, 2)).keepDroppedLeaves(),
+            PURGE);
+
+    assertThat(restoreAfterKeep(purged, first).leaves()).isEmpty();
+  }
+
+  @Test
+  void keepOmitsAKeptAndPurgedDocumentWhoseBackupsShareNoRevision() {
+    Document older = applyEdits(ABSENT, CREATE);
+    Document stemmed = Documents.updateWinner(older, 200, 5);
+    assertThat(stemmed.findDescendant(older.getWinner().revision())).isNull();
+
+    assertThat(restoreAfterKeep(applyEdits(keepBackup(stemmed), PURGE), older).leaves()).isEmpty();
+    assertThat(restoreAfterKeep(applyEdits(keepBackup(older), PURGE), stemmed).leaves()).isEmpty();
+  }
+
+  @Test
+  void purgeOfAKeptRootThatSparesItsEditSparesALaterBackup() {
+    Document backup = applyEdits(ABSENT, CREATE);
+    Document later = Documents.updateWinner(backup, 1, 1000);
+    Document kept = keepBackup(backup);
+    Document purged =
+        applyEdits(
+            Documents.updateWinner(kept, 1, 1000),
+            Documents.createPurge(kept.getWinner().revision()));
+
+    assertThat(restoreAfterKeep(purged, backup).leaves()).isEmpty();
+    assertThat(restoreAfterKeep(purged, later).leaves()).hasSize(1);
+  }
+
+  @Test
+  void purgeOfOneOfTwoStoredCopiesOfAKeptLeafSparesTheOther() {
+    Document backup = applyEdits(ABSENT, CREATE);
+    Leaf leaf = Timelines.exportState(backup, 2).getWinner();
+    Document first = keepBackup(backup);
+    Document both = KeptRoots.keepLeaf(first, Documents.ID, 9, leaf);
+    Document purged = applyEdits(both, Documents.createPurge(both.getWinner().revision()));
+
+    assertThat(getLeafRevisions(restoreAfterKeep(purged, first)))
+        .isEqualTo(getLeafRevisions(first));
+  }
+
+  @Test
+  void purgeOfAKeptLeafSparesASiblingThatWasRestoredUnderItsOwnRevision() {
+    Document backup = Timelines.exportState(createSiblings(), 2);
+    Leaf sibling = backup.leaves().getLast();
+    Document restored = backup.withLeaves(new ArrayList<>(List.of(sibling)));
+    Document kept = KeptRoots.keepLeaf(restored, Documents.ID, 9, backup.getWinner());
+    Document purged = applyEdits(kept, Documents.createPurge(kept.getWinner().revision()));
+    Document entry =
+        applyEdits(Timelines.exportState(RestoreMerge.createRegistryEntry(purged), 3), PURGE);
+
+    assertThat(restoreAfterKeep(entry, backup).leaves())
+        .map(Leaf::content)
+        .containsExactly(sibling.content());
+  }
+
+  @Test
+  void keepOmitsAKeptAndPurgedRevisionThatADeviceCopiedToAnotherTimeline() {
+    Document created = applyEdits(ABSENT, CREATE);
+    Verdict.Admitted push =
+        (Verdict.Admitted)
+            EditRules.evaluate(ABSENT, createReplicate(created.getWinner().revision()), 1000);
+    Document pushed =
+        Timelines.exportState(
+            ((Mutation.AddLeaf) push.mutation()).withContentStamp(1).applyTo(ABSENT), 5);
+
+    assertThat(restoreAfterKeep(applyEdits(keepBackup(created), PURGE), pushed).leaves()).isEmpty();
+    assertThat(restoreAfterKeep(applyEdits(keepBackup(pushed), PURGE), created).leaves()).isEmpty();
+  }
+
+  private static Document keepBackup(Document backup) {
+    return mergeClusters(applyEdits(ABSENT, PURGE), backup).keepDroppedLeaves();
+  }
+
+  private static Document restoreAfterKeep(Document state, Document backup) {
+    return Documents.restoreBackup(
+            Timelines.exportState(RestoreMerge.createRegistryEntry(state), 4),
+            Timelines.exportState(backup, 2))
+        .keepDroppedLeaves();
   }
 
   private static Document createSiblings() {
