@@ -14,6 +14,6 @@ Its job waits until the link accepts no handover, and fails the order if the ori
 
 The phase `Accepted` was rejected: such an order cannot be released, and the placement of a hold and the next handover wait for it.
 
-**Tests.** `HandoverTest.unsentOrderFailsIfItsRejoinNeverEnds`. `releaseOfAnUnsentOrderDuringTheRejoinKeepsItsReceipt` expected the false `saved`, and now expects `running`.
+**Tests.** `HandoverTest.unsentOrderFailsIfItsRejoinNeverEnds` and `DeviceRegistryTest`. `releaseOfAnUnsentOrderDuringTheRejoinKeepsItsReceipt` expected the false `saved`, and now expects `running`.
 
 **Cost.** A new phase in the record, at feature level 6. Each waiting order reads the cached metadata once a second. Its release needs `confirm` if its partition has any device.

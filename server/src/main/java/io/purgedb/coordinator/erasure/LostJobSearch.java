@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * the open documents of an order whose record is in another shard. Thread-safe.
  */
 record LostJobSearch(OrderResources resources, OrderRecords records) {
-  /** Holds the last loss marker after which all records were read. */
-  private static final String DOCUMENT_NAME = "job/searched_loss";
+  /** Precedes a loss marker after which all records were read. A peer has its own markers. */
+  private static final String DOCUMENT_PREFIX = "job/searched_loss/";
 
   private static final MonotonicDocument.Format<Long> FORMAT =
       new MonotonicDocument.Format<>(
@@ -32,7 +32,8 @@ record LostJobSearch(OrderResources resources, OrderRecords records) {
     }
     long current = Long.parseLong(marker);
     MonotonicDocument<Long> document =
-        new MonotonicDocument<>(records.documents(), records.database(), DOCUMENT_NAME, FORMAT);
+        new MonotonicDocument<>(
+            records.documents(), records.database(), DOCUMENT_PREFIX + marker, FORMAT);
     return document
         .readValue()
         .thenCompose(
@@ -50,6 +51,22 @@ record LostJobSearch(OrderResources resources, OrderRecords records) {
   private CompletableFuture<?> markUnfinishedOrders() {
     return records
         .findOrders(null, UNERASED, Integer.MAX_VALUE, new ArrayList<>())
-        .thenCompose(orders -> resources.mapRecords(orders, records::markUnfinished));
+        .thenCompose(
+            orders ->
+                resources.mapRecords(
+                    orders, order -> storeFailure(order).thenCompose(records::markUnfinished)));
+  }
+
+  /**
+   * The job of a held order may wait for years, and a standby has no marker. The stored marker
+   * stays, so that the job still restores a lost rule.
+   */
+  private CompletableFuture<OrderRecord> storeFailure(OrderRecord order) {
+    return order.phase() instanceof OrderRecord.Saved
+            && OrderFailures.LOSS_ACCEPTED.equals(order.outcome().error())
+        ? records.updateRecord(
+            order.getId(),
+            stored -> stored.withOutcome(stored.applyLossMarker(records.getLossMarker()).outcome()))
+        : completedFuture(order);
   }
 }

@@ -87,6 +87,9 @@ final class StandbyFixture {
   /** The link loses each message that has one of these texts. */
   final Set<String> droppedTexts = new TreeSet<>();
 
+  /** As {@link #droppedTexts}, also for the messages and repetitions that are in flight. */
+  final Set<String> undeliveredTexts = new TreeSet<>();
+
   /** The link delivers each message that has one of these texts, and loses its response. */
   final Set<String> unansweredTexts = new TreeSet<>();
 
@@ -153,6 +156,7 @@ final class StandbyFixture {
   private void endLinkFaults() {
     lossRate = 0;
     droppedTexts.clear();
+    undeliveredTexts.clear();
     unansweredTexts.clear();
   }
 
@@ -486,9 +490,11 @@ final class StandbyFixture {
       }
       Supplier<CompletableFuture<byte[]>> delivery =
           () ->
-              getPeer()
-                  .callAnyNode(
-                      services -> services.standbys().getResponder().answerMessage(message));
+              undeliveredTexts.stream().anyMatch(text::contains)
+                  ? new CompletableFuture<>()
+                  : getPeer()
+                      .callAnyNode(
+                          services -> services.standbys().getResponder().answerMessage(message));
       crossLink()
           .thenCompose(
               _ -> {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
@@ -289,6 +290,30 @@ final class StandbyLinkTest {
 
     fixture.pollUntil(() -> east.readReceipt(orderId).erasedAt() != null);
     assertThat(east.readReceipt(orderId).error()).isNull();
+  }
+
+  @Test
+  void heldOrderThatALossHasFailedStaysFailedAfterAPromotion() {
+    east.saveBody("a", "first");
+    east.placeHold("a");
+    String orderId = east.saveOrder(selectBody("first"), true);
+    east.waitForState(orderId, Receipt.State.HELD);
+    recordLoss(east);
+    fixture.scheduler.runFor(Duration.ofSeconds(10));
+    fixture.addStandby();
+
+    west.runCommand(standbys -> standbys.promoteStandby(NAME));
+
+    assertThat(west.readReceipt(orderId).error()).contains("A loss of saved changes");
+    east.runCommand(standbys -> standbys.promoteStandby(NAME));
+    assertThat(east.readReceipt(orderId).error()).contains("A loss of saved changes");
+  }
+
+  private static void recordLoss(Region region) {
+    region.runRequest(
+        services ->
+            AcceptedLosses.recordLosses(services.node().metadata, List.of(NAME))
+                .thenApply(_ -> true));
   }
 
   @Test

@@ -167,7 +167,7 @@ final class StandbyTest {
     fixture.pollUntil(() -> west.hasText("unsent"));
     fixture.lossRate = 1;
     // A delayed repetition must not give a second copy the state while the promotion waits.
-    fixture.droppedTexts.add("unsent");
+    fixture.undeliveredTexts.add("unsent");
     SimulatedNode holder =
         west.cluster.nodes.stream()
             .filter(node -> node.disk.containsText("unsent"))
@@ -179,7 +179,7 @@ final class StandbyTest {
     west.saveBody("a", "promoted");
     west.cluster.network.releaseHeldMessages();
     holder.start();
-    healLink();
+    fixture.healLink();
 
     assertThat(west.readBodies("a")).contains("promoted");
   }
