@@ -12,7 +12,7 @@
 
 **Cost** (reasoned, not measured). A registration waits up to 0.8 s for a peer.
 
-**Test.** `PurgeFeedTest.newConsumerDoesNotWaitForTheIdsOfAnInheritedRegistry`.
+**Test.** `PurgeFeedTest.newConsumerDoesNotWaitForTheIdsOfAnInheritedRegistry`. `expectedFailureNewConsumerWaitsForAnUnconfirmedInheritedRegistry` shows the remainder.
 
 **Rejected for the remainder** (reasoned, not run). Skipping unconfirmed records without ids: a selector order can store one on a single copy, and be saved after the registration.
 Refusing the registration would also refuse it during a burst of purges. What remains to try is to record the copy's sequence at the end of the registry's transfer.

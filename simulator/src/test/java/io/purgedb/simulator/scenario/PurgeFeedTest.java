@@ -3,8 +3,10 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.WaitingMove;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -14,12 +16,14 @@ import io.purgedb.model.Edit;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.MergePolicy;
+import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -391,6 +395,24 @@ class PurgeFeedTest {
     consumeFeed(0);
 
     assertThat(deliveredIds).containsOnly("later");
+  }
+
+  @SeededTest
+  void expectedFailureNewConsumerWaitsForAnUnconfirmedInheritedRegistry(long seed) {
+    fixture = new ErasureFixture(seed, 1);
+    purgeNewDocuments(0, "former");
+    SuppressionFixture databases = new SuppressionFixture(fixture.cluster);
+    DatabaseInfo deleted = databases.deleteDatabase();
+    fixture.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != SyncProtocol.PULL.id());
+    databases.recreateDatabase(deleted);
+    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    fixture.network.setFilter((_, _, _) -> true);
+    fixture.getNode(2).crashProcess();
+    fixture.runForSeconds(10);
+
+    KnownBugs.expectFailure(
+        "N133", () -> assertThatCode(() -> consumeFeed(0)).doesNotThrowAnyException());
   }
 
   @SeededTest
