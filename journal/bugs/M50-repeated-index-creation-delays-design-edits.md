@@ -6,10 +6,13 @@
 
 **Cause.** Each such request submitted a fence, and a fence makes every `SetIndexes` of the database that is in flight start again.
 
-**Fix.** A request that saves nothing fences each state of a design document once on each node (`PublishedRevisions`). Continuous writes of a design document still delay the edits of others; a fence for each document would need a new metadata format.
+**Fix.** A request that saves nothing fences each state of a design document once on each node (`PublishedRevisions`).
 
 **Test.** `DesignFenceTest.confirmationSubmitsOneCommandForEachRevision` and `failedConfirmationIsNotCached`.
 
 **Cost.** Up to 4,096 cache entries on each node.
 
-**What remains to try.** From feature level 6, `SetIndexes` could compare and raise one of 256 versions, selected by a hash of the design document's id, and a fence could name that bucket. No property would then hold an id.
+**Continuous writes** of one design document still delayed the edits of the others. From feature level 6, `SetIndexes` compares and raises one of 64 versions, which the keyed hash of the id selects (`IndexVersions`), so no property holds an id.
+A fence names its buckets as a bit mask, so concurrent fences of one node still share a command. `DesignFenceTest.writesOfOneDesignDocumentDoNotRestartTheCommandOfAnother` and `concurrentWritesFenceEachOfTheirDocuments` test that.
+
+The cost is up to 64 small properties for each database. Two documents share a bucket with a probability of 1/64, and then delay each other as before.

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -60,6 +61,9 @@ public final class IndexArbiter {
   private final PeerHealth health;
   private final SingleFlight<Long, ClusterMetadata> fences = new SingleFlight<>();
 
+  /** The buckets that the next fence of each database raises, by database id. */
+  private final Map<Long, Long> pendingBucketMasks = new HashMap<>();
+
   /** Completing a future releases the reservation with that id. Used only on the loop. */
   private final Map<Long, CompletableFuture<Void>> releases = new HashMap<>();
 
@@ -84,18 +88,25 @@ public final class IndexArbiter {
   }
 
   /**
-   * Makes every {@link SetIndexes} that was prepared before this call fail with status 409, unless
-   * it has committed. Returns a later state, before which no node serves the database.
+   * Makes every {@link SetIndexes} of the {@link IndexVersions} {@code bucketMask} that was
+   * prepared before this call fail with status 409, unless it has committed. Returns a later state,
+   * before which no node serves the database.
    */
-  public CompletableFuture<ClusterMetadata> fenceEarlierChanges(long databaseId) {
-    // No design document has the empty id, so the command only raises the version of the indexes.
-    SetIndexes fence = new SetIndexes(databaseId, "", List.of(), Long.MAX_VALUE);
-    return CompletableFuture.completedFuture(fence)
+  public CompletableFuture<ClusterMetadata> fenceEarlierChanges(long databaseId, long bucketMask) {
+    return CompletableFuture.completedFuture(bucketMask)
         .thenComposeAsync(
-            _ ->
-                fences.joinNextOperation(
-                    databaseId, () -> metadata.submit(fence).whenCompleteAsync((_, _) -> {}, loop)),
+            _ -> {
+              pendingBucketMasks.merge(databaseId, bucketMask, (first, second) -> first | second);
+              return fences.joinNextOperation(databaseId, () -> submitFence(databaseId));
+            },
             loop);
+  }
+
+  private CompletableFuture<ClusterMetadata> submitFence(long databaseId) {
+    long bucketMask = Objects.requireNonNull(pendingBucketMasks.remove(databaseId));
+    return metadata
+        .submit(IndexVersions.createFence(databaseId, bucketMask))
+        .whenCompleteAsync((_, _) -> {}, loop);
   }
 
   private CompletableFuture<Boolean> serveReservation(Request request) {

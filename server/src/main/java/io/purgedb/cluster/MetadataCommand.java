@@ -125,8 +125,9 @@ public sealed interface MetadataCommand {
    *
    * @param readVersion the {@link ClusterMetadata#version} that the caller saw before it read the
    *     design document. The command fails with 409 {@code conflict} if a {@code SetIndexes} for
-   *     this database was applied after that version, so an older design document never replaces a
-   *     newer one's definitions. {@link Long#MAX_VALUE} makes the command unconditional.
+   *     the same {@link IndexVersions} was applied after that version, so an older design document
+   *     never replaces a newer one's definitions. {@link Long#MAX_VALUE} makes the command
+   *     unconditional.
    */
   record SetIndexes(
       long databaseId, String designDocumentId, List<IndexDefinition> indexes, long readVersion)

@@ -6,6 +6,7 @@ import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.FeatureLevels;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +74,9 @@ public final class MetadataLimits {
           checkChange(previous, conditional.command(), next);
       case MetadataCommand.CreateDatabase _, MetadataCommand.SetConsumer _ ->
           checkStateGrowth(previous, next, MAX_STATE_BYTES);
+      // A fence or a removal adds only to the bounded IndexVersions, and a purge depends on it.
+      case SetIndexes set
+          when set.indexes().isEmpty() && previous.hasFeatureLevel(FeatureLevels.LEVEL_6) -> {}
       // A backup may hold more indexes than a database can gain by edits.
       case SetIndexes set when next.getDatabase(set.databaseId()).getState().isStaging() ->
           checkStateGrowth(previous, next, MAX_STATE_BYTES_WITH_RESERVE);

@@ -373,10 +373,7 @@ final class MetadataRules {
 
   private static ClusterMetadata setIndexes(ClusterMetadata state, SetIndexes command) {
     DatabaseInfo database = getDatabase(state, command.databaseId());
-    if (Long.parseLong(database.properties().getOrDefault(INDEXES_VERSION, "0"))
-        > command.readVersion()) {
-      throw DatabaseException.createConflict();
-    }
+    Map<String, String> properties = IndexVersions.raiseVersions(state, database, command);
     checkRange("The number of indexes", command.indexes().size(), 0, MAX_INDEX_COUNT);
     if (command.indexes().stream().map(index -> index.type() + index.name()).distinct().count()
         < command.indexes().size()) {
@@ -394,8 +391,6 @@ final class MetadataRules {
               .findFirst()
               .orElse(copyIndex(requested, nextId++, owner)));
     }
-    Map<String, String> properties =
-        replaceEntry(database.properties(), INDEXES_VERSION, Long.toString(version));
     return updateDatabase(state, database, database.revsLimit(), List.copyOf(indexes), properties);
   }
 

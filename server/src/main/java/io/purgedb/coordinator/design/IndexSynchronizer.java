@@ -5,6 +5,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexArbiter;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.IndexReservations;
+import io.purgedb.cluster.IndexVersions;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
@@ -115,7 +116,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
 
   /**
    * As {@link #publishIndexes}, for a request that saved nothing. It needs no command if this node
-   * has published the same revisions, because each command restarts the others of the database.
+   * has published the same revisions, because each command restarts the others of its bucket.
    */
   public CompletableFuture<?> confirmIndexes(DatabaseInfo database, String designId) {
     return documents
@@ -140,7 +141,7 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
   public CompletableFuture<?> publishPurgesByKey(
       DatabaseInfo database, Predicate<DocumentKey> isPurged) {
     return arbiter
-        .fenceEarlierChanges(database.id())
+        .fenceEarlierChanges(database.id(), IndexVersions.ALL_BUCKETS)
         .thenCompose(state -> publishIndexesByKey(database, isPurged, state));
   }
 
@@ -184,7 +185,8 @@ public final class IndexSynchronizer implements DocumentService, EditStage {
                 return CompletableFuture.completedFuture(current);
               }
               return arbiter
-                  .fenceEarlierChanges(current.id())
+                  .fenceEarlierChanges(
+                      current.id(), IndexVersions.computeBucketMask(current, designId))
                   .thenCompose(
                       next ->
                           DesignDocuments.hasIndexes(

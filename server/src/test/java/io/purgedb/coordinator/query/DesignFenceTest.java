@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.IndexVersions;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.model.Edit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,6 +38,33 @@ final class DesignFenceTest {
     assertThat(cluster.awaitFailure(cluster.metadata.submit(delayedRemoval)).getStatus())
         .isEqualTo(409);
     assertThat(cluster.getDatabase().indexes()).hasSize(1).isEqualTo(validation);
+  }
+
+  @Test
+  void writesOfOneDesignDocumentDoNotRestartTheCommandOfAnother() {
+    String otherId = findIdOfOtherBucket();
+    MetadataCommand otherCommand = createRemoval(otherId);
+
+    cluster.write(DESIGN_ID, VALIDATION);
+    cluster.write(DESIGN_ID, VALIDATION);
+
+    assertThat(cluster.metadata.submit(otherCommand)).isCompleted();
+  }
+
+  @Test
+  void concurrentWritesFenceEachOfTheirDocuments() {
+    List<String> ids = IntStream.range(0, 8).mapToObj(index -> DESIGN_ID + index).toList();
+    ids.forEach(id -> cluster.write(id, VALIDATION));
+    List<MetadataCommand> delayedRemovals = ids.stream().map(this::createRemoval).toList();
+
+    ids.stream()
+        .map(id -> cluster.getQueries(1).synchronizeIndexes(cluster.getDatabase(), id))
+        .toList()
+        .forEach(cluster::await);
+
+    for (MetadataCommand removal : delayedRemovals) {
+      assertThat(cluster.awaitFailure(cluster.metadata.submit(removal)).getStatus()).isEqualTo(409);
+    }
   }
 
   @Test
@@ -87,5 +116,19 @@ final class DesignFenceTest {
           cluster.getQueries(1).synchronizeIndexes(cluster.getDatabase(), DESIGN_ID);
       assertThat(cluster.awaitFailure(confirmation).getStatus()).isEqualTo(503);
     }
+  }
+
+  private MetadataCommand createRemoval(String designId) {
+    return new MetadataCommand.SetIndexes(
+        cluster.getDatabase().id(), designId, List.of(), cluster.metadata.getCurrent().version());
+  }
+
+  private String findIdOfOtherBucket() {
+    long bucketMask = IndexVersions.computeBucketMask(cluster.getDatabase(), DESIGN_ID);
+    return IntStream.range(0, 100)
+        .mapToObj(index -> DESIGN_ID + index)
+        .filter(id -> IndexVersions.computeBucketMask(cluster.getDatabase(), id) != bucketMask)
+        .findFirst()
+        .orElseThrow();
   }
 }
