@@ -3,6 +3,7 @@ package io.purgedb.cluster;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -15,12 +16,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AcceptedLosses {
   private static final String PROPERTY = DatabaseProperty.ACCEPTED_LOSS.getPropertyName();
+  private static final String DEMOTION_PROPERTY =
+      DatabaseProperty.LOSS_AT_DEMOTION.getPropertyName();
 
   private AcceptedLosses() {}
 
   /** Returns a value that changes with every accepted loss, or null if there was none. */
   public static @Nullable String getMarker(DatabaseInfo database) {
     return database.properties().get(PROPERTY);
+  }
+
+  /**
+   * As {@link #getMarker}, but null if every loss precedes the last demotion. The orders that the
+   * peer has saved since then have its marker, and their purges follow those losses.
+   */
+  public static @Nullable String getMarkerSinceDemotion(DatabaseInfo database) {
+    String marker = getMarker(database);
+    return Objects.equals(marker, database.properties().get(DEMOTION_PROPERTY)) ? null : marker;
+  }
+
+  static void recordDemotion(Map<String, String> properties) {
+    String marker = properties.get(PROPERTY);
+    if (marker != null) {
+      properties.put(DEMOTION_PROPERTY, marker);
+    }
   }
 
   /** Call it before the databases {@code names} serve again. Does nothing below feature level 6. */

@@ -24,6 +24,8 @@ public enum DatabaseProperty {
   DETACHED_PEER(LinkRules.DETACHED_PEER_PROPERTY),
   /** See {@link AcceptedLosses}. */
   ACCEPTED_LOSS("_accepted_loss"),
+  /** The value of {@link #ACCEPTED_LOSS} when the database last became a standby. */
+  LOSS_AT_DEMOTION("_loss_at_demotion"),
   /** A field that erasure orders have used. It only makes later orders faster. */
   ERASURE_FIELD("erasure_field/"),
   /** The epoch second at which the last finished backup started. */

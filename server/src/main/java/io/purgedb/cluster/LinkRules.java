@@ -124,6 +124,12 @@ public final class LinkRules {
         && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
       properties.put(FORMER_LINK_PROPERTY, link.term() + " " + link.linkId());
     }
+    if (current.isServing()
+        && command.state() instanceof Linked next
+        && next.phase().acceptsStream()
+        && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      AcceptedLosses.recordDemotion(properties);
+    }
     // A consumer cannot read a standby, and would miss the purges of the other cluster.
     if (command.state().isServing() != current.isServing()
         && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {

@@ -85,7 +85,7 @@ public enum PropertyTransfer {
             case NEWER_FILE, DELETION -> Policy.UNION;
           };
       // It goes with the records of unfinished orders. A standby has its own copies.
-      case ACCEPTED_LOSS ->
+      case ACCEPTED_LOSS, LOSS_AT_DEMOTION ->
           switch (this) {
             case BACKUP, RESHARD -> Policy.SOURCE;
             case NEWER_FILE, REPLACEMENT, DELETION -> Policy.UNION;

@@ -186,6 +186,7 @@ public final class Revocations {
           METADATA_LOSS,
           RELEASED_HOLD,
           ACCEPTED_LOSS,
+          LOSS_AT_DEMOTION,
           ERASURE_FIELD,
           BACKUP_TIME,
           REGISTRY_EXPORT_TIME,

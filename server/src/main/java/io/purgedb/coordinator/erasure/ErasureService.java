@@ -340,7 +340,7 @@ public final class ErasureService {
   public CompletableFuture<Receipt> readReceipt(DatabaseInfo database, String orderId) {
     OrderRecords records = openRecords(database);
     return readRecord(records, orderId)
-        .thenApply(order -> order.applyLossMarker(records.getLossMarker()))
+        .thenApply(order -> order.applyLossMarker(records.getLossMarkerSinceDemotion()))
         .thenCompose(order -> createReceipts(database, List.of(order)))
         .thenApply(List::getFirst);
   }

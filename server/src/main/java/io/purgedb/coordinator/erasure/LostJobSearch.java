@@ -66,7 +66,9 @@ record LostJobSearch(OrderResources resources, OrderRecords records) {
             && OrderFailures.LOSS_ACCEPTED.equals(order.outcome().error())
         ? records.updateRecord(
             order.getId(),
-            stored -> stored.withOutcome(stored.applyLossMarker(records.getLossMarker()).outcome()))
+            stored ->
+                stored.withOutcome(
+                    stored.applyLossMarker(records.getLossMarkerSinceDemotion()).outcome()))
         : completedFuture(order);
   }
 }

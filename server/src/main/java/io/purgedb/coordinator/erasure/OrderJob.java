@@ -239,7 +239,7 @@ final class OrderJob
    * released.
    */
   private CompletableFuture<Event> failIfLossAccepted(OrderRecord order, Event event) {
-    String marker = records.getLossMarker();
+    String marker = records.getLossMarkerSinceDemotion();
     if (order.applyLossMarker(marker).equals(order)) {
       return completedFuture(event);
     }

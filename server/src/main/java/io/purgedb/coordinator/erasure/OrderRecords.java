@@ -124,8 +124,16 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Read it before the purges that it is to precede. */
   @Nullable String getLossMarker() {
-    return AcceptedLosses.getMarker(
-        queries.getMetadata().getCurrent().findDatabase(database.id()).orElse(database));
+    return AcceptedLosses.getMarker(getLastKnownDatabase());
+  }
+
+  /** Returns the argument for {@link OrderRecord#applyLossMarker}. */
+  @Nullable String getLossMarkerSinceDemotion() {
+    return AcceptedLosses.getMarkerSinceDemotion(getLastKnownDatabase());
+  }
+
+  private DatabaseInfo getLastKnownDatabase() {
+    return queries.getMetadata().getCurrent().findDatabase(database.id()).orElse(database);
   }
 
   OrderRecord.Saved createSavedPhase(
@@ -398,7 +406,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return pageRead.thenCompose(
         page -> {
           page.orders().stream()
-              .map(order -> order.applyLossMarker(getLossMarker()))
+              .map(order -> order.applyLossMarker(getLossMarkerSinceDemotion()))
               .filter(order -> filter.acceptsReceipt(Receipt.describeOrder(order)))
               .limit((long) limit - matches.size())
               .forEach(matches::add);

@@ -293,6 +293,23 @@ final class StandbyLinkTest {
   }
 
   @Test
+  void failbackToAClusterWithAnEarlierLossKeepsAHeldOrder() {
+    east.saveBody("a", "first");
+    recordLoss(east);
+    fixture.addStandby();
+    west.runCommand(standbys -> standbys.promoteStandby(NAME));
+    west.placeHold("a");
+    String orderId = west.saveOrder(selectBody("first"), true);
+    west.waitForState(orderId, Receipt.State.HELD);
+
+    east.runCommand(standbys -> standbys.promoteStandby(NAME));
+
+    assertThat(east.readReceipt(orderId).state()).isEqualTo(Receipt.State.HELD);
+    recordLoss(east);
+    east.waitForState(orderId, Receipt.State.FAILED);
+  }
+
+  @Test
   void heldOrderThatALossHasFailedStaysFailedAfterAPromotion() {
     east.saveBody("a", "first");
     east.placeHold("a");
