@@ -8,7 +8,7 @@
 
 **Fix.** After a clean audit, an order reads the receipts of the later unfinished orders. If one has a selector, or names an id that was already purged, the order repeats the barrier and the audit.
 
-**What remains.** It does so once, so an order that is submitted during the repeat is covered only by its own receipt. No complete fix exists: under a stream of orders that name one id,
+**Limit of that fix.** It does so once, so an order that is submitted during the repeat is covered only by its own receipt. No complete fix exists: under a stream of orders that name one id,
 some file holds it at every moment. A saved order has no ids left to compare, so unbounded repeats would let any such stream block all receipts.
 
 Storing [keys in place of ids](P37-stalled-order-retains-purged-ids.md) does not help here: each repeated order purges the id again, and the purge feed must deliver it from a new purge record.
@@ -18,9 +18,7 @@ selector orders, because a digest cannot be compared with a range or a pattern. 
 
 **Cost** (reasoned, not measured). One listing for each group of finished orders, and one read for each later unfinished order. Under a stream of selector orders or repeated ids, `erased` takes about twice as long.
 
-**In 0.6.0.** Release 0.5.0 removed that barrier, although a `leaves_only` selector is still text, and the fix of [N402](N402-order-omits-a-purged-id-from-the-feed.md) added ids as text.
+**In 0.6.0.** Release 0.5.0 removed that barrier, because an order by ids [stores no id](P37-stalled-order-retains-purged-ids.md). But a `leaves_only` selector may still have text.
 From feature level 6, each such order has an entry under `erasure/plain/`. After a clean audit, an order lists the entries once, waits until those orders have purged their text, and audits their shards (`PlainRequestBarrier`).
 Each group of finished orders costs one listing, which needs a quorum of every shard. A `leaves_only` order that waits for a stopped node delays all receipts of its database, which owe `await_order`.
-The tests are `FeedIdRetentionTest` and `OrderEvidenceTest.orderWaitsForALeavesOnlyOrderWhoseSelectorNamesItsId`.
-
-**Tests of the first fix.** `OrderEvidenceTest.orderWaitsForALaterOrderThatHoldsItsId`. `orderIsErasedUnderAStreamOfOrdersWithItsId` shows progress, and the remainder as an expected failure.
+The tests are `OrderEvidenceTest.orderIsErasedUnderAStreamOfOrdersWithItsId` and `OrderEvidenceTest.orderWaitsForALeavesOnlyOrderWhoseSelectorNamesItsId`.

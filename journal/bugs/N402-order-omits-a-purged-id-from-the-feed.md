@@ -16,7 +16,7 @@ The first version of that exemption ignored which revision the other purge cover
 **The 410.** Such a record had an id on no copy, so a consumer read all three, and got 410 if one had rebooted: 8 of 8 seeds. The proposal now gives the record a hidden id,
 which the feed skips. Two copies agreed that there was no leaf, so every saved revision has an earlier record.
 
-**In 0.6.0.** From feature level 6, the request stores the ids without a revision while the database has a consumer, so a resumed order delivers them. They stay in that request until the order is saved,
-so [another order's receipt waits](N37-later-order-holds-id.md) for it. The check now requires every id of an order by ids, unless another order may have purged it: delivering that id would store it again.
+**In 0.6.0.** While the database has a consumer, the submission [purges the ids without a revision](P37-stalled-order-retains-purged-ids.md) before it stores the order, so they are delivered although another node resumes it.
+Storing them in the request was tried first, and kept them beyond `erasure_deadline`. The check now requires every id of an order by ids, unless another order may have purged it: delivering that id would store it again.
 
 **Tests.** `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision`, `orderDeliversIdsThatWereAlreadyPurged` and `feedContinuesPastARepeatedOrderAndAReboot`.

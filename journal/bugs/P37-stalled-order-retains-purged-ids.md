@@ -2,25 +2,30 @@
 
 **Found by** a model that compared the documents with each other, and shown in the simulator.
 
-**Symptom.** An order had purged one id, and waited for the purge of another. Its stored list held both for as long as it waited.
+**Symptom.** An order had purged one id, and waited for the purge of another. Its stored request held both for as long as it waited.
 
-**Cause.** The list is purged only at `saved`.
+**Cause.** The request is purged only at `saved`. Removing ids from it earlier is a write, and an order usually stalls because a quorum is missing. So the request must not have them at all.
 
-**First response, withdrawn.** The guarantee exempted the list of every unfinished order.
+| Text in the request | Fix |
+|---|---|
+| The id of a stored document | The request has only its key. Each copy takes the id for its purge record from the document |
+| An id without a revision, which no copy can supply to the purge feed | If the database has a consumer, the submission purges the id before it stores the request. Only that purge record holds it, as long as a checkpoint needs it |
+| An equality in a `leaves_only` selector | From feature level 6 it is hashed, as in a legal hold (`PartlyHashedSelectors`) |
 
-**Fix.** For a document that exists, the order stores only its key. A resumed order purges by key, and each copy takes the id for its purge record from the document.
-A purge by key drops the indexes of the design document whose id has that key.
-Removing purged ids from the list was rejected: that is a write, and an order usually stalls because a quorum is missing.
+The early purge names no order, because nobody could release an order that is then never stored. It names the epoch that the submission read, so it does nothing after another purge, and writes no id after another order's `erased`.
+If the submission then ends in 5xx, the id is purged as by `_purge`, without a receipt, and so is a document that was created meanwhile.
 
-**What remains.** The guarantee still has two exceptions:
+**Withdrawn.** Twice the guarantee got an exception instead: for the list of every unfinished order, and during the development of 0.6.0 for the [ids of the feed](N402-order-omits-a-purged-id-from-the-feed.md).
 
-- A selector must stay readable until its scan ends, and may name an id.
-- No copy has an id that was already purged, and the purge feed must deliver it again. The order is a new write of that id.
+**What remains.** The exception of 0.5.0 for the selector of an unfinished `leaves_only` order still applies to:
 
-Two fixes of the second were examined, and not built. Storing only the key loses that delivery if the coordinator fails. Purging such ids before the order is stored
-would delay the 202 of a repeated large order by all its purges, and could purge a concurrent re-creation without any receipt.
+- A range or pattern that names an id. No fix exists: every copy must evaluate it until the order is applied, and whoever can evaluate a range finds its bound by bisection.
+- An equality that shares an `$or`, `$not` or `$elemMatch` with one, or a selector whose hashes exceed 12 MiB. Not tried: hashing single operands.
+- A database with a standby. Its peer may run 0.5.0, where a promotion would resume the order, match nothing and sign `erased`. The link does not know the peer's release, so this can end with the support of 0.5.0.
 
-**Cost** (reasoned, not measured). A target takes about 50 bytes, whatever its id. If an order is resumed after another request purged its target, the feed delivers the id only for that purge.
+Receipts [wait for such orders](N37-later-order-holds-id.md).
 
-**Tests.** `OrderEvidenceTest.stalledOrderRetainsNoIdThatItHasPurged`, `stalledOrderRetainsNoIdOfAPurgedDesignDocument` and `resumedOrderPurgesByKeyAndLogsTheId`.
-Each exception is an expected failure: `stalledOrderRetainsNoPurgedIdInItsSelector` and `stalledOrderRetainsNoIdThatWasAlreadyPurged`.
+**Cost** (reasoned). With a consumer, each id without a revision is purged twice, once before the 202, and may be delivered twice. A `leaves_only` scan hashes the members that its equalities read.
+
+**Tests.** `FeedIdRetentionTest.stalledOrderRetainsNoIdThatItsConsumerHasCommitted`, the `stalled` tests of `OrderEvidenceTest`, and the `partlyHashed` tests of `RuleSetTest`.
+The remainder is `OrderEvidenceTest.expectedFailureStalledLeavesOnlyOrderRetainsNoPurgedIdInARange`.

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -41,7 +42,7 @@ public final class RuleIndex {
   private static final HashedEntry[] NO_ENTRIES = {};
 
   /** A plain selector. The index holds it weakly, so it leaves the heap after its last rule set. */
-  record PlainEntry(RuleSelector.Plain source, Selector selector) {}
+  record PlainEntry(RuleSelector.Plain source, Selector selector, Set<String> hashedMemberNames) {}
 
   private record SelectorKey(RuleSelector.Hashed selector, long partitionHash) {}
 
@@ -175,7 +176,13 @@ public final class RuleIndex {
     Slot slot = slots.get(ordinal);
     PlainEntry entry = slot.plain == null ? null : slot.plain.get();
     if (entry == null) {
-      entry = new PlainEntry(source, Selector.parseExact(source.json()));
+      Selector selector = Selector.parseExact(source.json());
+      entry =
+          new PlainEntry(
+              source,
+              selector,
+              PartlyHashedSelectors.streamHashedMemberNames(selector.getCondition())
+                  .collect(Collectors.toUnmodifiableSet()));
       slot.plain = new WeakReference<>(entry);
     }
     return entry;

@@ -65,7 +65,10 @@ public sealed interface RuleSelector {
     }
   }
 
-  /** The selector of a {@code leaves_only} order, until every copy has enforced it. */
+  /**
+   * The selector of a {@code leaves_only} order, until every copy has enforced it. It may be one of
+   * the {@link PartlyHashedSelectors}.
+   */
   record Plain(byte[] json) implements RuleSelector {
     public Plain(JsonNode selector) {
       this(JsonMapper.shared().writeValueAsBytes(selector));

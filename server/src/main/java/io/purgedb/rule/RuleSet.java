@@ -317,7 +317,12 @@ public final class RuleSet {
       ruleIds.addAll(
           findPlainMatches(
               selectPlainEntries(index.hashPartition(document.id())),
-              selector -> readsConflicts(selector) && selector.matches(document, leaf),
+              selector ->
+                  readsConflicts(selector)
+                      && selector.matches(
+                          addHashedRevision(
+                              Selector.createTree(document, leaf, selector.getMemberNames()),
+                              new IncomingRevision(document, leaf))),
               isExempt,
               failureHandler));
     }
@@ -368,8 +373,13 @@ public final class RuleSet {
     Map<RuleId, RuleIndex.PlainEntry> entries = selectPlainEntries(partitionHash);
     if (!entries.isEmpty()) {
       JsonNode tree =
-          RevisionTrees.createTree(
-              revision.id(), revision.revision(), revision.content(), this::isReadByPlainSelector);
+          addHashedRevision(
+              RevisionTrees.createTree(
+                  revision.id(),
+                  revision.revision(),
+                  revision.content(),
+                  this::isReadByPlainSelector),
+              revision);
       entries.forEach((id, entry) -> listener.onEvaluation(id, entry.selector(), tree));
       ruleIds.addAll(
           findPlainMatches(
@@ -405,6 +415,7 @@ public final class RuleSet {
             name ->
                 plain != null
                     ? plain.selector().getMemberNames().contains(name)
+                        || plain.hashedMemberNames().contains(index.getHasher().hashName(name))
                     : index.readsMember(index.findOrdinal(id), name));
   }
 
@@ -445,6 +456,19 @@ public final class RuleSet {
   private boolean isReadByPlainSelector(String memberName) {
     return plainEntries.values().stream()
         .anyMatch(entry -> entry.selector().getMemberNames().contains(memberName));
+  }
+
+  /** Adds the member that {@link PartlyHashedSelectors} read to the object {@code tree}. */
+  private JsonNode addHashedRevision(JsonNode tree, IncomingRevision revision) {
+    if (!isReadByPlainSelector(PartlyHashedSelectors.HASHED_MEMBER)) {
+      return tree;
+    }
+    Predicate<String> isRead =
+        name ->
+            plainEntries.values().stream()
+                .anyMatch(entry -> entry.hashedMemberNames().contains(name));
+    return tree.asObject()
+        .set(PartlyHashedSelectors.HASHED_MEMBER, index.getHasher().hashRevision(revision, isRead));
   }
 
   private static boolean readsConflicts(Selector selector) {

@@ -1,6 +1,7 @@
 package io.purgedb.rule;
 
 import io.purgedb.selector.Condition;
+import io.purgedb.selector.FieldPath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +40,16 @@ public sealed interface TermCondition {
     return switch (condition) {
       case Condition.And and -> new AllOf(and.conditions().stream().map(mapOperand).toList());
       case Condition.Or or -> new AnyOf(or.conditions().stream().map(mapOperand).toList());
+      case Condition.Field field
+          when hasher != null
+              && pathHash == 0
+              && PartlyHashedSelectors.isHashedPath(field.path().names()) -> {
+        List<String> names = field.path().names();
+        yield fromCondition(
+            0,
+            new Condition.Field(new FieldPath(names.subList(1, names.size())), field.condition()),
+            null);
+      }
       case Condition.Field field -> {
         long fieldHash = pathHash;
         for (String name : field.path().names()) {

@@ -30,6 +30,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
+import io.purgedb.selector.ArrayPaths;
 import io.purgedb.selector.Selector;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,15 +115,22 @@ class RuleSetTest {
           .toList();
 
   @ParameterizedTest
-  @CsvSource({"false,BLOCKED", "true,BLOCKED", "false,ENFORCED", "true,ENFORCED"})
-  void violationsAreTheMatchesOfTheOriginalSelectors(boolean isHashed, RulePhase phase) {
+  @CsvSource({
+    "plain,BLOCKED", "hashed,BLOCKED", "partlyHashed,BLOCKED",
+    "plain,ENFORCED", "hashed,ENFORCED", "partlyHashed,ENFORCED"
+  })
+  void violationsAreTheMatchesOfTheOriginalSelectors(String form, RulePhase phase) {
     List<Rule> rules = new ArrayList<>();
     for (String selector : SELECTORS) {
       rules.add(
           new Rule(
               new RuleId(0, rules.size()),
               phase,
-              isHashed ? hashSelector(selector) : new RuleSelector.Plain(encodeJson(selector))));
+              switch (form) {
+                case "plain" -> new RuleSelector.Plain(encodeJson(selector));
+                case "hashed" -> hashSelector(selector);
+                default -> hashEqualities(selector);
+              }));
     }
     RuleSet allRules = new RuleSet(HASH_KEY, rules);
     for (String body : BODIES) {
@@ -155,6 +163,60 @@ class RuleSetTest {
             .isEqualTo(expectedIds);
       }
     }
+  }
+
+  @Test
+  void partlyHashedSelectorHasTheTermsOfTheOriginal() {
+    for (String json : SELECTORS) {
+      List<List<Term>> terms =
+          Stream.of(new RuleSelector.Plain(encodeJson(json)), hashEqualities(json))
+              .map(selector -> new RuleSet(HASH_KEY, List.of(new Rule(RULE_ID, BLOCKED, selector))))
+              .map(rules -> rules.getTermCondition(RULE_ID).streamTerms().toList())
+              .toList();
+
+      assertThat(terms.getLast()).as(json).isEqualTo(terms.getFirst());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'age':{'$gt':1}             | {'patient':'erased','age':2}   | true  | false",
+        "'age':{'$gt':1}             | {'patient':'erased','age':1}   | false | false",
+        "'age':{'$gt':1}             | {'patient':'other','age':2}    | false | false",
+        "'age':{'$gt':1}             | {'patient':['erased'],'age':2} | false | true",
+        "'age':{'$gt':1}             | {'patient':'erased','age':[2]} | false | true",
+        "'age':{'$gt':1}             | {'patient':['erased'],'age':1} | false | false",
+        "'age':{'$gt':1}             | {'patient':'other','age':[2]}  | false | false",
+        "'_conflicts':{'$exists':false} | {'patient':'erased'}        | true  | false",
+        "'_conflicts':{'$exists':false} | {'patient':'other'}         | false | false"
+      })
+  void partlyHashedSelectorNeedsBothOfItsParts(
+      String plainMember, String body, boolean isMatch, boolean hasArrayError) {
+    RuleSelector selector = hashEqualities("{'patient':'erased'," + plainMember + "}");
+    Document document = updateWinner(ABSENT, body);
+    List<String> errors = new ArrayList<>();
+
+    List<RuleId> ruleIds =
+        new RuleSet(HASH_KEY, List.of(new Rule(RULE_ID, BLOCKED, selector)))
+            .findViolatedRules(
+                document,
+                document.getWinner(),
+                (_, _) -> {},
+                (_, tested, tree) ->
+                    Stream.ofNullable(ArrayPaths.findError(tested, tree)).forEach(errors::add));
+
+    assertThat(new String(selector.json(), UTF_8)).doesNotContain("patient", "erased");
+    assertThat(ruleIds).hasSize(isMatch ? 1 : 0);
+    assertThat(errors).hasSize(hasArrayError ? 1 : 0);
+  }
+
+  private static RuleSelector hashEqualities(String json) {
+    return new RuleSelector.Plain(
+        PartlyHashedSelectors.hashEqualities(Selector.parseExact(encodeJson(json)), HASH_KEY)
+            .getJson());
   }
 
   @Test

@@ -374,6 +374,11 @@ public final class ErasureService {
         order.scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR);
     return completedFuture(createPlanner(records))
         .thenCompose(planner -> planner.planOrder(orderId, order))
+        .thenCompose(
+            plan ->
+                new TargetPurger(scheduler.resources, records, plan.request().order())
+                    .purgeFeedTargets(plan)
+                    .thenApply(_ -> plan))
         .thenComposeAsync(
             plan -> records.createOrder(plan.request()).thenApply(_ -> plan),
             createExecutor(WorkClass.CONTROL))

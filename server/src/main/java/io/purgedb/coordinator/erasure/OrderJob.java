@@ -291,10 +291,7 @@ final class OrderJob
             .thenCompose(
                 request ->
                     request.filter(each -> each.isValidIn(records.database())).isPresent()
-                        ? runRequest(
-                            order,
-                            request.get(),
-                            request.get().computeFeedIdsByKey(records.database()))
+                        ? runRequest(order, request.get(), Map.of())
                         : records.readRecord(orderId).thenCompose(this::failUnlessSaved));
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.document.ReadWindow;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.rule.RulePreparer;
@@ -14,6 +15,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
+import io.purgedb.rule.PartlyHashedSelectors;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -39,11 +41,14 @@ record OrderPlanner(
    *
    * @param feedIdsByKey the ids that no copy can supply to the purge feed, without those that an
    *     earlier order erases
+   * @param feedTargets those ids with their root epochs, if the feed has a consumer. No file may
+   *     keep them for a stalled order, so they are purged before {@code request} is stored
    */
-  record Plan(OrderRequest request, Map<DocumentKey, String> feedIdsByKey) {}
+  record Plan(
+      OrderRequest request, Map<DocumentKey, String> feedIdsByKey, List<Target> feedTargets) {}
 
   /** A target and the state of its id. */
-  record Candidate(Target target, IdState state, boolean hasEarlierOrder) {
+  record Candidate(Target target, IdState state, boolean hasEarlierOrder, int rootEpoch) {
     boolean isMatch() {
       return state.state() == IdState.State.LIVE || state.state() == IdState.State.DELETED;
     }
@@ -81,7 +86,8 @@ record OrderPlanner(
             new Candidate(
                 Target.createForDocument(document),
                 IdState.describeDocument(ids.get(index), document, records.database().getHolds()),
-                !document.covers().orderIds().isEmpty()));
+                !document.covers().orderIds().isEmpty(),
+                document.covers().getRootEpoch()));
   }
 
   /** Fails with status 400 if the order is known to fail. */
@@ -155,11 +161,14 @@ record OrderPlanner(
         records.database().properties().keySet().stream()
             .anyMatch(name -> name.startsWith(MetadataCommand.SetConsumer.PROPERTY_PREFIX));
     return new Plan(
-        hasConsumer && hasLevel6()
-            ? request.withFeedIds(listIds(feedCandidates, _ -> true))
-            : request,
+        request,
         feedCandidates.stream()
-            .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())));
+            .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())),
+        hasConsumer
+            ? feedCandidates.stream()
+                .map(each -> new Target(each.target.key(), null, each.rootEpoch))
+                .toList()
+            : List.of());
   }
 
   private CompletableFuture<Plan> planSelectorOrder(
@@ -171,7 +180,9 @@ record OrderPlanner(
     return previewCheck
         .thenCompose(_ -> offloadTask(() -> createSelectorRequest(orderId, order, scope)))
         .thenCompose(
-            request -> checkMatches(request, scope).thenApply(_ -> new Plan(request, Map.of())));
+            request ->
+                checkMatches(request, scope)
+                    .thenApply(_ -> new Plan(request, Map.of(), List.of())));
   }
 
   static List<Integer> listSelectorShards(
@@ -347,7 +358,18 @@ record OrderPlanner(
   }
 
   private String formatRuleSelector(ErasureService.SelectorScope scope) {
-    return formatRuleSelector(records.database(), scope.selector(), scope.isLeavesOnly());
+    DatabaseInfo database = records.database();
+    // The peer of a linked database may run release 0.5.0, and resume the order after a promotion.
+    boolean hashesEqualities =
+        scope.isLeavesOnly()
+            && hasLevel6()
+            && !(database.getState() instanceof DatabaseState.Linked);
+    return formatRuleSelector(
+        database,
+        hashesEqualities
+            ? PartlyHashedSelectors.hashEqualities(scope.selector(), database.hashKey())
+            : scope.selector(),
+        scope.isLeavesOnly());
   }
 
   /** Completes on the loop. */

@@ -186,14 +186,14 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   private CompletableFuture<OrderRecord> createRecord(OrderRequest request) {
     CompletableFuture<?> entry =
-        request.hasPlainText() && hasPlainEntries()
+        request.order().submission().isLeavesOnly() && hasPlainEntries()
             ? createDocument(HiddenIds.createId(PLAIN_PREFIX + request.order().getId()), Map.of())
             : completedFuture(null);
     return entry.thenCompose(
         _ -> mergeRecord(request.order().withShardCount(database.getShardCount())));
   }
 
-  /** Returns the unfinished orders whose request {@link OrderRequest#hasPlainText has text}. */
+  /** Returns the unfinished orders with {@code leaves_only}, whose request has text. */
   CompletableFuture<List<OrderRecord>> listPlainRequests() {
     return hasPlainEntries()
         ? readListedRecords(PLAIN_PREFIX, null, Integer.MAX_VALUE).thenApply(Page::orders)

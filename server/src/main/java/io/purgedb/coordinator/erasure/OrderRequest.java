@@ -1,22 +1,17 @@
 package io.purgedb.coordinator.erasure;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.proof.DigestKey;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardSplit;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an order needs until it is saved. It has only keys and hashes, except for {@code feedIds}
- * and the selector of a {@code leaves_only} order.
+ * What an order needs until it is saved. It has only keys and hashes, except for the selector of a
+ * {@code leaves_only} order.
  *
  * @param order the first record, whose counts include {@code targets} as not purged
  * @param targets the documents to purge, before any batch
@@ -30,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  *     documents that match it now; null otherwise. It needs feature level 6
  * @param previewToken if not null, the order is cancelled unless its matches have this token. It
  *     needs feature level 6
- * @param feedIds the ids that no copy can supply to the purge feed, if it has a consumer; null
- *     otherwise. It needs feature level 6
  */
 record OrderRequest(
     OrderRecord order,
@@ -42,8 +35,7 @@ record OrderRequest(
     @Nullable String databaseInstance,
     @Nullable Long holdVersion,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean sparesMatches,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previewToken,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> feedIds) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previewToken) {
   OrderRequest(
       OrderRecord order,
       List<Target> targets,
@@ -61,7 +53,6 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         null,
-        null,
         null);
   }
 
@@ -75,8 +66,7 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         true,
-        previewToken,
-        feedIds);
+        previewToken);
   }
 
   OrderRequest withPreviewToken(@Nullable String token) {
@@ -89,32 +79,7 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         sparesMatches,
-        token,
-        feedIds);
-  }
-
-  OrderRequest withFeedIds(List<String> ids) {
-    return new OrderRequest(
-        order,
-        targets,
-        selector,
-        maxMatchCount,
-        targetProduct,
-        databaseInstance,
-        holdVersion,
-        sparesMatches,
-        previewToken,
-        ids);
-  }
-
-  Map<DocumentKey, String> computeFeedIdsByKey(DatabaseInfo database) {
-    return Objects.requireNonNullElse(feedIds, List.<String>of()).stream()
-        .collect(Collectors.toMap(id -> database.computeKey(id.getBytes(UTF_8)), id -> id));
-  }
-
-  /** Returns whether the request has ids or a selector as text. */
-  boolean hasPlainText() {
-    return order.submission().isLeavesOnly() || (feedIds != null && !feedIds.isEmpty());
+        token);
   }
 
   boolean purgesMatches() {
@@ -179,8 +144,7 @@ record OrderRequest(
         databaseInstance,
         holdVersion,
         sparesMatches,
-        previewToken,
-        feedIds);
+        previewToken);
   }
 
   /** The order must have a selector. */

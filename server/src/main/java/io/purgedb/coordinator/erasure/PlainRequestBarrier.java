@@ -17,9 +17,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Waits for the orders of one database whose {@link OrderRequest#hasPlainText text} may name the
- * target of another order. They purge it without an erasure audit, so no wait is circular. Use it
- * on the loop of {@code resources}, on which its futures complete. They fail with no status 503.
+ * Waits for the {@code leaves_only} orders of one database, whose selector may name the target of
+ * another order. They purge it without an erasure audit, so no wait is circular. Use it on the loop
+ * of {@code resources}, on which its futures complete. They fail with no status 503.
  */
 final class PlainRequestBarrier {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -56,7 +56,8 @@ final class PlainRequestBarrier {
   /** Returns the shards that have stored the text of {@code order}. */
   Stream<Integer> streamShards(OrderRecord order) {
     return Stream.concat(
-        Stream.of(records.getRequestShard(order.getId())), listSelectorShards(order).stream());
+        Stream.of(records.getRequestShard(order.getId())),
+        order.submission().listRuleShards().stream());
   }
 
   /** Completes once {@code order} has purged its text, which files may still hold. */
@@ -102,17 +103,13 @@ final class PlainRequestBarrier {
 
   private CompletableFuture<Boolean> hasPlainSelector(OrderRecord order) {
     return Futures.concatenateAll(
-            listSelectorShards(order).stream()
+            order.submission().listRuleShards().stream()
                 .map(index -> new ShardId(records.database().id(), index))
                 .map(shard -> resources.rules().readRules(shard, List.of(order.getRuleId())))
                 .toList())
         .thenApply(
             rules ->
                 rules.stream().anyMatch(rule -> rule.selector() instanceof RuleSelector.Plain));
-  }
-
-  private static List<Integer> listSelectorShards(OrderRecord order) {
-    return order.submission().isLeavesOnly() ? order.submission().listRuleShards() : List.of();
   }
 
   /** A failure would make the caller repeat its audit. */

@@ -129,6 +129,14 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
             .toList());
   }
 
+  /**
+   * Logs the {@link OrderPlanner.Plan#feedTargets} of {@code plan} for the purge feed. The purges
+   * name no order, so they refuse no new document if the order is never stored.
+   */
+  CompletableFuture<?> purgeFeedTargets(OrderPlanner.Plan plan) {
+    return purgeTargets(plan.feedTargets(), plan.feedIdsByKey());
+  }
+
   private CompletableFuture<List<HeldTarget>> purgeTargets(
       List<Target> targets, Map<DocumentKey, String> feedIdsByKey) {
     List<HeldTarget> held = new ArrayList<>();

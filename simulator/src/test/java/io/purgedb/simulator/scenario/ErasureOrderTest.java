@@ -149,9 +149,11 @@ class ErasureOrderTest {
             ids.getFirst().getBytes(UTF_8),
             revision,
             new Content(true, BODY.getBytes(UTF_8), new byte[0])));
-    String selector =
-        "{\"notes\":{\"$in\":[\"%s\",\"%s\"]}}".formatted(BODY_MARKER, SELECTOR_MARKER);
     boolean isLeavesOnly = seed % 2 == 0;
+    String selector =
+        isLeavesOnly
+            ? "{\"notes\":{\"$regex\":\"%s|%s\"}}".formatted(BODY_MARKER, SELECTOR_MARKER)
+            : "{\"notes\":{\"$in\":[\"%s\",\"%s\"]}}".formatted(BODY_MARKER, SELECTOR_MARKER);
     ErasureService.Scope scope =
         new ErasureService.SelectorScope(
             Selector.parseExact(selector.getBytes(UTF_8)), ids.size(), isLeavesOnly);

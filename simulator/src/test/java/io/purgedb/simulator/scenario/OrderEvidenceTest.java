@@ -27,6 +27,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Test;
 /** An order acts and reports only on what its scans and audits have covered. */
 class OrderEvidenceTest {
   private static final String SELECTOR = "{\"qzfield\":\"qzvalue\"}";
+  private static final String RANGE_SELECTOR = "{\"qzfield\":{\"$gte\":\"qzvalue\"}}";
   private static final Content MATCHING = createContent(SELECTOR);
   private static final int PROPOSE_METHOD_ID = 1;
   private static final int AUDIT_METHOD_ID = 104;
@@ -220,21 +222,39 @@ class OrderEvidenceTest {
   }
 
   @Test
-  void stalledLeavesOnlyOrderRetainsItsSelectorUntilItIsErased() {
+  void stalledLeavesOnlyOrderRetainsNoPurgedIdInAnEquality() {
+    String orderId = stallLeavesOnlyOrder("{\"qzfield\":\"qzvalue\",\"age\":{\"$gt\":1}}");
+
+    assertNoFileContains("qzvalue");
+    fixture.pushRevision("match", createContent("{\"qzfield\":\"qzvalue\",\"age\":2}"));
+    fixture.pushRevision("otherValue", createContent("{\"qzfield\":\"other\",\"age\":2}"));
+    finishStalledOrder(orderId, "qzvalue");
+    assertThat(countPurged(List.of("match"))).isOne();
+    assertThat(countPurged(List.of("otherValue"))).isZero();
+  }
+
+  @Test
+  void expectedFailureStalledLeavesOnlyOrderRetainsNoPurgedIdInARange() {
+    String orderId = stallLeavesOnlyOrder(RANGE_SELECTOR);
+
+    KnownBugs.expectFailure("P37", () -> assertNoFileContains("qzvalue"));
+    finishStalledOrder(orderId, "qzvalue");
+  }
+
+  /** Returns an order that still runs a minute after the purge of the id {@code qzvalue}. */
+  private String stallLeavesOnlyOrder(String selectorJson) {
     startCluster(1, 4, 1);
     String id = "qzvalue";
     fixture.pushRevision(id, createContent("{}"));
     String orderId =
         submitOrder(
             blockScansOfNodeWithoutCopy(),
-            new ErasureService.SelectorScope(parseSelector(SELECTOR), 1, true, Duration.ZERO));
+            new ErasureService.SelectorScope(parseSelector(selectorJson), 9, true, Duration.ZERO));
     submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id)));
     runForSeconds(60);
-
     assertThat(countPurged(List.of(id))).isOne();
     assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.RUNNING);
-    assertThat(holders).anyMatch(node -> node.disk.containsText(id));
-    finishStalledOrder(orderId, id);
+    return orderId;
   }
 
   @SeededTest
@@ -245,7 +265,8 @@ class OrderEvidenceTest {
     String stalledId =
         submitOrder(
             blockScansOfNodeWithoutCopy(),
-            new ErasureService.SelectorScope(parseSelector(SELECTOR), 1, true, Duration.ZERO));
+            new ErasureService.SelectorScope(
+                parseSelector(RANGE_SELECTOR), 1, true, Duration.ZERO));
     String orderId = submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id)));
 
     runForSeconds(60);
@@ -578,6 +599,11 @@ class OrderEvidenceTest {
         writer.call(
             () -> writer.getQueries().getDocumentService().edit(cluster.getDatabase(), design)));
     assertThat(cluster.getDatabase().indexes()).hasSize(1);
+    // Only the index has the term in lower case.
+    for (int index = 0; !writer.disk.containsText("qzterm"); index++) {
+      assertThat(index).isLessThan(5000);
+      fixture.pushRevision("indexed" + index, createContent("{\"text\":\"QZTERM\"}"));
+    }
     String orderId =
         submitOrder(coordinator, new ErasureService.IdScope(List.of("_design/search")));
     fixture.waitForState(orderId, Receipt.State.SAVED);
@@ -586,7 +612,8 @@ class OrderEvidenceTest {
     coordinator.metadata.setConnected(true);
     fixture.waitUntilErased(orderId);
 
-    assertThat(cluster.getDatabase().indexes()).isEmpty();
+    assertNoFileContains("_design/search");
+    assertNoFileContains("qzterm");
   }
 
   @SeededTest
