@@ -21,7 +21,7 @@ two copies suffice again. A purge of a non-leaf [blocks nothing](N33-completed-p
 So a second phase now lists the covers that it expects, and a copy with a later purge of another revision refuses it (`mayBeAbandoned`). So does a copy with a stemmed history and any later cover.
 A refused purge repeats its first phase. Refusing only on a marker would not do: the marker is saved on two copies, and the third would accept.
 
-**Cost** (reasoned). After a purge and an edit of one document overlap a fault, that document takes no write until all its copies are reachable. Reads are unaffected.
+**Cost** (reasoned). After a purge and an edit of one document overlap a fault, that document takes no write until all its copies are reachable. [Reads](L14-unsaved-edit-appears-and-vanishes.md) wait too.
 The marker is one more purge record. A second phase carries about 20 more bytes for each cover and leaf.
 
 **Tests.** `TwoPhasePurgeTest.noWriteIsSavedThatAnInterruptedSecondPhaseMayRemove`, `delayedSecondPhaseOfAnAbandonedPurgeRemovesNothing` and

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If a state has the first phase and a leaf that the second would cover, either the leaf was
  * saved and the second phase never started, or the leaf is unsaved and the third copy may hold the
- * second phase. Two copies cannot tell which, so the leaf is <em>unresolved</em>, and no edit may
- * rely on it. Once every copy holds the leaf, none has or accepts that second phase. An {@link
- * MarkerType#ABANDONMENT} marker records this.
+ * second phase. Two copies cannot tell which, so the leaf is <em>unresolved</em>, and no edit or
+ * document read may rely on it. Once every copy holds the leaf, none has or accepts that second
+ * phase. An {@link MarkerType#ABANDONMENT} marker records this.
  */
 public final class UnresolvedPurges {
   private UnresolvedPurges() {}
@@ -50,6 +50,16 @@ public final class UnresolvedPurges {
 
   static boolean hasIntentMarker(Covers covers, byte[] id, ExactCover cover) {
     return covers.hasMarker(MarkerType.SUBTREE_INTENT, id, cover.keyedHash());
+  }
+
+  /** As {@link #hasUnresolvedLeaf}, but needs no archives, and may be true without such a leaf. */
+  public static boolean mayHaveUnresolvedLeaf(Document document) {
+    return !document.leaves().isEmpty()
+        && (needsFullHistory(document) || hasUnresolvedLeaf(document));
+  }
+
+  public static boolean hasUnresolvedLeaf(Document document) {
+    return !listUnresolvedLeaves(document).isEmpty();
   }
 
   /** Returns whether {@code document} has an unresolved leaf that {@code edit} does not purge. */

@@ -72,7 +72,15 @@ public final class EditPipeline {
     return documents;
   }
 
-  /** Returns a service whose edits pass through the stages as those of {@code caller}. */
+  /** Returns the service for the reads whose content a client receives. */
+  public DocumentService getClientReads() {
+    return bindCaller(new EditCaller(null, List.of(), false));
+  }
+
+  /**
+   * Returns a service whose edits pass through the stages as those of {@code caller}, and whose
+   * reads are {@linkplain DocumentService#readResolved resolved}.
+   */
   public DocumentService bindCaller(EditCaller caller) {
     return new CallerDocuments(caller, null);
   }
@@ -126,7 +134,7 @@ public final class EditPipeline {
     @Override
     public CompletableFuture<Document> read(
         DatabaseInfo database, byte[] id, boolean needsFullHistory) {
-      return documents.read(database, id, needsFullHistory);
+      return documents.readResolved(database, id, needsFullHistory);
     }
 
     @Override

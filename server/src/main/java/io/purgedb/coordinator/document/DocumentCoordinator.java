@@ -47,11 +47,28 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   @Override
   public CompletableFuture<Document> read(
       DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return startRead(database, id, needsFullHistory, /* needsResolvedState= */ false);
+  }
+
+  @Override
+  public CompletableFuture<Document> readResolved(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return startRead(database, id, needsFullHistory, /* needsResolvedState= */ true);
+  }
+
+  private CompletableFuture<Document> startRead(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory, boolean needsResolvedState) {
     DocumentKey key = database.computeKey(id);
     // A read in another class may be a step of an erasure order.
     boolean isSheddable = WorkClass.getCurrent() == WorkClass.READ && !HiddenIds.isHidden(id);
     return new DocumentRead(
-            database, database.getShard(key), isSheddable, key, id, needsFullHistory)
+            database,
+            database.getShard(key),
+            isSheddable,
+            key,
+            id,
+            needsFullHistory,
+            needsResolvedState)
         .submitRequest();
   }
 
@@ -154,6 +171,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
     private final DocumentKey key;
     private final byte[] id;
     private final boolean needsFullHistory;
+    private final boolean needsResolvedState;
 
     DocumentRead(
         DatabaseInfo database,
@@ -161,17 +179,23 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         boolean isSheddable,
         DocumentKey key,
         byte[] id,
-        boolean needsFullHistory) {
+        boolean needsFullHistory,
+        boolean needsResolvedState) {
       super(getWorker(shard), shard, findLimits(shard, isSheddable));
       this.database = database;
       this.key = key;
       this.id = id;
       this.needsFullHistory = needsFullHistory;
+      this.needsResolvedState = needsResolvedState;
     }
 
     @Override
     void startOperation(ReplicaSet replicaSet) {
-      worker.getReader().readDocument(replicaSet, key, id, needsFullHistory, this);
+      if (needsResolvedState) {
+        worker.getReader().readResolvedDocument(replicaSet, key, id, needsFullHistory, this);
+      } else {
+        worker.getReader().readDocument(replicaSet, key, id, needsFullHistory, this);
+      }
     }
 
     @Override
@@ -182,7 +206,9 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         Futures.attachCallback(
             getLoop(),
             retryOnReplacement(
-                database, error, replacement -> read(replacement, id, needsFullHistory)),
+                database,
+                error,
+                replacement -> startRead(replacement, id, needsFullHistory, needsResolvedState)),
             Callback.createForFuture(result));
       }
     }

@@ -18,6 +18,15 @@ public interface DocumentService {
   CompletableFuture<Document> read(DatabaseInfo database, byte[] id, boolean needsFullHistory);
 
   /**
+   * As {@link #read}, for a state that a client will see. It fails with status 503 while an
+   * interrupted purge may still remove a leaf. A service with a single copy has no such state.
+   */
+  default CompletableFuture<Document> readResolved(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return read(database, id, needsFullHistory);
+  }
+
+  /**
    * Completes once {@code edit} is durable on two copies. To order two edits of one id, start the
    * second after the first completes. A batch should keep at most a few hundred edits in flight.
    */

@@ -80,7 +80,7 @@ final class AttachmentRoutes {
     // PouchDB downloads the attachments of a revision that may have been updated since it read it.
     boolean acceptsAncestor = revision != null && !isRevisionExpected;
     return pipeline
-        .getDocuments()
+        .getClientReads()
         .read(request.getDatabase(), getId(request), acceptsAncestor)
         .thenApply(
             document -> {

@@ -33,7 +33,7 @@ public final class DocumentRoutes {
     spoolDirectory = new SpoolDirectory(spoolPath);
     this.attachments = attachments;
     this.pipeline = pipeline;
-    documents = pipeline.getDocuments();
+    documents = pipeline.getClientReads();
     writes = new WriteHandlers(pipeline, attachments, spoolDirectory);
   }
 
@@ -56,7 +56,10 @@ public final class DocumentRoutes {
         Access.MEMBER,
         new BulkGetHandler(documents, attachments));
     routes.add(
-        HttpMethod.POST, prefix + "/_revs_diff", Access.MEMBER, new RevsDiffHandler(documents));
+        HttpMethod.POST,
+        prefix + "/_revs_diff",
+        Access.MEMBER,
+        new RevsDiffHandler(pipeline.getDocuments()));
     routes.add(createWriteRoute(HttpMethod.POST, prefix, Access.MEMBER, writes::postDocument));
     routes.add(
         new Route(

@@ -102,4 +102,10 @@ public final class Refusals {
     return createUnknownOutcome(
         "A purge of the document was interrupted. Until all its copies are reachable, it accepts only a purge of all its leaves.");
   }
+
+  /** Returns the error for a read of a leaf that an interrupted purge may still remove. */
+  public static DatabaseException createUnresolvedRead() {
+    return DatabaseException.createUnavailable(
+        "A purge of the document was interrupted, and only all its copies together can tell whether it removes a leaf.");
+  }
 }

@@ -2,6 +2,7 @@ package io.purgedb.replication.quorum;
 
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
@@ -16,6 +17,7 @@ import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Starts the document reads of one worker, and serves those that other nodes forward to it. */
 public final class DocumentReader {
@@ -57,6 +59,28 @@ public final class DocumentReader {
     ShardCopy copy = copies.findCopy(request.shard());
     long sizeBytes = copy == null ? 0 : copy.store.getRecordSizeBytes(key);
     readQuorum(sizeBytes, replicaSet, request, callback);
+  }
+
+  /** As {@link #readDocument}, but no interrupted purge can still remove a leaf of the result. */
+  public void readResolvedDocument(
+      ReplicaSet replicaSet,
+      DocumentKey key,
+      byte[] id,
+      boolean needsFullHistory,
+      Callback<Document> callback) {
+    Consumer<Document> resolveState =
+        document -> {
+          if (UnresolvedPurges.mayHaveUnresolvedLeaf(document)) {
+            ResolvedRead read =
+                new ResolvedRead(
+                    context, replicaSet, () -> readDocument(replicaSet, key, id, true));
+            Futures.attachCallback(context.loop(), read.start(), callback);
+          } else {
+            callback.onSuccess(document);
+          }
+        };
+    readDocument(
+        replicaSet, key, id, needsFullHistory, Callback.create(resolveState, callback::onFailure));
   }
 
   private boolean isLargeReadQueueFull() {

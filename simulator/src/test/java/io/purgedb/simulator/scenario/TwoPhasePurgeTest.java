@@ -5,12 +5,16 @@ import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
 import static io.purgedb.simulator.scenario.Scenario.hasMarker;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.ExactCover;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
@@ -182,9 +186,42 @@ class TwoPhasePurgeTest {
     KnownRevision child =
         storeSecondPhaseOnFirstOnly(scenario, scenario.saveUpdate(scenario.first, null));
 
-    assertThat(scenario.readLeaves(scenario.second)).containsExactly(child);
+    assertThat(readStoredRevisions(scenario, scenario.second)).containsExactly(child.revision);
     assertThat(scenario.sendEdit(scenario.second, createPurge(child.parent)).status).isEqualTo(503);
     scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove(long seed) {
+    for (int conflictCount : List.of(0, 1)) {
+      Scenario scenario = Scenario.createWithForwarding(seed);
+      KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+      KnownRevision[] conflicts = new KnownRevision[conflictCount];
+      Arrays.setAll(conflicts, _ -> scenario.saveEdit(scenario.first, scenario.createBranch(null)));
+      storeSecondPhaseOnFirstOnly(scenario, parent);
+
+      assertThat(scenario.tryRead(scenario.second)).isFalse();
+      assertThat(scenario.tryRead(scenario.third)).isFalse();
+
+      scenario.assertConvergesTo(conflicts);
+    }
+  }
+
+  @SeededTest
+  void readReturnsALeafBesideAnInterruptedPurgeOnceEveryCopyHoldsIt(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    scenario.storeOnThirdOnly(createPurge(parent));
+    KnownRevision child = scenario.saveUpdate(scenario.first, parent);
+    scenario.network.heal();
+    scenario.awaitEqualCopies();
+    assertThat(scenario.readLeaves(scenario.second)).containsExactly(child);
+    KnownRevision grandchild = scenario.saveUpdate(scenario.second, child);
+
+    scenario.network.isolate(scenario.first.id);
+
+    assertThat(scenario.readLeaves(scenario.second)).containsExactly(grandchild);
+    scenario.assertConvergesTo(grandchild);
   }
 
   @SeededTest
@@ -421,6 +458,15 @@ class TwoPhasePurgeTest {
     assertThat(scenario.network.hasHeldMessages()).isTrue();
     scenario.network.holdMessagesUnless((_, _, _) -> true);
     scenario.startNode(scenario.first);
+  }
+
+  /** Returns the leaves on which a quorum agrees, whether or not a client may read them. */
+  private static List<Revision> readStoredRevisions(Scenario scenario, SimulatedNode node) {
+    Document document =
+        scenario.scheduler.await(
+            node.getDocuments()
+                .read(scenario.simulation.cluster.getDatabase(), ID.getBytes(UTF_8), true));
+    return document.leaves().stream().map(Leaf::revision).toList();
   }
 
   private static boolean hasSecondPhase(Covers covers) {
