@@ -77,4 +77,26 @@ The store reads the blocks again every 10 s, and stops the node if one is readab
 A review by a model found a regression. After one unreadable block, every later checksum failure of that process needed both peers, and stopped the node without them. Release 0.5.0 kept running.
 The guard now applies only while a file with a masked block exists (`BadBlockTest.checksumFailureAfterARepairedBadBlockNeedsNoPeer`).
 
-**Still open.** An unreadable sector stops a running node that has no peers, or a peer down. No copy could then confirm that the record exists elsewhere; see "Rejected on paper" above.
+## Without two intact peers
+
+An unreadable sector still stopped a node that had no peers, or a peer down. On three nodes, that ended the quorum of every shard.
+
+**Fix.** Such a read fails with its own error (`UnreadableRecords`), and no reader sees invalid bytes, so the record stays.
+
+| Reader | Result |
+|---|---|
+| A request, a peer or an index | 503, or a retry. Another copy can still return the body |
+| The load of a rule | The copy refuses service and retries. It was the only caller that skipped a record after status 503 |
+| The eraser | The chain counts as broken. It erases the other chains, but confirms none until compaction has passed the block |
+| Compaction, and the merge of registry files | They repeat the round after 10 s, or the merge after a minute |
+| The start of a sole copy | The node runs, changes no file, and waits for `accept-loss` or for the block, as with two unreadable copies |
+
+Once both peers serve, the next read treats the block as damage. A process assumes no intact peers in its first 5 s, because it has not yet noticed the absent ones.
+
+**Cost** (reasoned). Compaction frees no space while it waits, so a long outage can fill the disk. A sole copy waits until the block is readable or overwritten; an overwritten block is ordinary damage.
+
+**Tests.** In `UnreadableSectorTest`, the two former expected failures, `compactionWithoutIntactPeersWaitsAtAnUnreadableBlock` and `eraserWithoutIntactPeersConfirmsNoErasureBehindAnUnreadableBlock`;
+`ColdRegistryTest.unreadableBlockFailsLookupsAndMergesWithoutALoss`; `RuleStorageTest.copyServesOnlyWithItsUnreadableRule`; and in `TransientReadErrorTest`,
+`nodeWithABadSectorKeepsTheQuorumUntilItsPeerReturns` and `soleCopyThatStartsWithABadSectorKeepsItUntilAcceptLoss`. No real device error was injected.
+
+**A node still stops,** with its records intact, after a failed write or sync, after 64 bad blocks, or if a peer fails in the seconds between its last response and the guard's question.

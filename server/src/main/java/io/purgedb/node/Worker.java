@@ -161,16 +161,8 @@ public final class Worker {
         () -> loop.scheduleRepeatedly(config.index().pollIntervalNanos(), this::addFieldIndexes));
   }
 
-  /** While the store opens, the state of the peers is unknown, and their existence suffices. */
   private boolean hasIntactPeers() {
-    if (replication != null) {
-      return replication.hasIntactPeers();
-    }
-    ClusterMetadata metadata = metadataService.getCurrent();
-    return metadata.version() > 0
-        && metadata.databases().values().stream()
-            .flatMap(database -> database.placement().stream())
-            .allMatch(nodeIds -> nodeIds.size() > 2);
+    return replication != null && replication.hasIntactPeers();
   }
 
   public EventLoop getLoop() {

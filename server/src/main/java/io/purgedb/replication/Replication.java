@@ -82,6 +82,10 @@ public final class Replication implements ChangeCursors {
 
   private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A new process takes its peers for reachable until a connection attempt has failed. */
+  private static final long PEER_DISCOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final long startNanos;
   private final QuorumContext context;
   private final Store store;
   private final MetadataService metadataService;
@@ -119,6 +123,7 @@ public final class Replication implements ChangeCursors {
       int workerCount,
       ReplicationConfig config) {
     long periodNanos = config.syncPeriod().toNanos();
+    this.startNanos = loop.getNanos();
     this.store = store;
     this.metadataService = metadataService;
     context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config, this::isShardDropped));
@@ -332,9 +337,12 @@ public final class Replication implements ChangeCursors {
   /** Returns whether two reachable peers of each local copy serve. */
   public boolean hasIntactPeers() {
     return appliedVersion > 0
+        && context.loop().getNanos() - startNanos >= PEER_DISCOVERY_NANOS
         && antiEntropy.hasReachedAllPeers()
         && copies.hasReachablePeerPairs()
         && copies.activity.listBusyCopies().stream()
+            // A copy pulls, and so learns the state of its peers, only once it has read its rules.
+            .filter(copy -> copy.rules.isLoaded())
             .allMatch(
                 copy ->
                     copy.links.stream()

@@ -74,7 +74,8 @@ public final class IndexResources {
     this.nextExtraPassNanos = loop.getNanos();
     this.cachedReader = new CachedRegionReader(loop);
     this.fileCache =
-        new ReopeningFileSystem(fileSystem, config.maxOpenFileCount(), new BadBlocks(() -> false));
+        new ReopeningFileSystem(
+            fileSystem, config.maxOpenFileCount(), new BadBlocks(/* isMaskingEnabled= */ false));
   }
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */

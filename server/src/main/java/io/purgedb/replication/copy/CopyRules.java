@@ -17,12 +17,14 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
+import io.purgedb.storage.UnreadableRecords;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The erasure rules of one copy, and the keys that have a pending leaf. Each rule is one of the
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class CopyRules {
   private static final int LOAD_BATCH_COUNT = 64;
+  private static final long UNREADABLE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ShardCopy copy;
   private final EventLoop loop;
@@ -86,21 +89,26 @@ public final class CopyRules {
             });
   }
 
-  /** Skips a damaged record, which starts a recovery that fetches the rule from the peers. */
+  /**
+   * Skips a damaged record, which starts a recovery that fetches the rule from the peers. An
+   * unreadable one starts none, so the copy refuses service until it is readable or damaged.
+   */
   private CompletableFuture<Boolean> loadRule(DocumentKey key) {
     return copy.store
         .load(key, false)
         .thenApply(
             record ->
                 RuleRecords.isRule(record) && ruleSet.mergeRule(RuleCodec.decodeRecord(record)))
-        .exceptionally(
+        .exceptionallyCompose(
             failure -> {
               DatabaseException.requireStatus(failure, 503);
-              return false;
+              return UnreadableRecords.isUnreadable(failure)
+                  ? loop.delay(UNREADABLE_RETRY_NANOS).thenCompose(_ -> loadRule(key))
+                  : CompletableFuture.completedFuture(false);
             });
   }
 
-  boolean isLoaded() {
+  public boolean isLoaded() {
     return isLoaded;
   }
 

@@ -103,8 +103,11 @@ public final class DiscardGuard implements DiscardPolicy {
                         .thenCompose(_ -> pollPeers(copy, deadlineNanos)));
   }
 
-  /** Returns whether all peers answer, and none has lost state. */
+  /** Returns whether {@code copy} has peers, all of them answer, and none has lost state. */
   private CompletableFuture<Boolean> checkPeers(ShardCopy copy) {
+    if (copy.links.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
     return Futures.collectAll(requestPeerStates(copy))
         .handleAsync(
             (responses, failure) ->

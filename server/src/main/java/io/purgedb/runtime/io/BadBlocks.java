@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,12 +17,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Presents the unreadable blocks of a working device as blocks with invalid content, so that
  * checksums report them as damage. That discards their records, so it happens only while the owner
- * permits it. Thread-safe.
+ * permits it. Otherwise a read fails with an {@link UnreadableBlockException}. Thread-safe.
  */
 public final class BadBlocks {
   private record Block(Path path, long offset) {}
 
   private enum State {
+    /** A read failed without permission to mask it, so no reader has seen invalid content. */
+    RETAINED,
     /** Its records may be discarded only after a check of the peers. */
     MASKED,
     /** As {@code MASKED}, but it stays masked whatever the owner's permission is. */
@@ -48,22 +49,19 @@ public final class BadBlocks {
   private static final byte INVALID_BYTE = 0x5A;
 
   private final Map<Block, State> statesByBlock = new LinkedHashMap<>();
-  private final BooleanSupplier permitsMasking;
   private final Object syncLock = new Object();
   private @Nullable IOException syncFailure;
   private volatile boolean isMaskingEnabled;
 
-  /** Only the constructor and {@link #refreshPermission} call {@code permitsMasking}. */
-  public BadBlocks(BooleanSupplier permitsMasking) {
-    this.permitsMasking = permitsMasking;
-    refreshPermission();
+  public BadBlocks(boolean isMaskingEnabled) {
+    this.isMaskingEnabled = isMaskingEnabled;
   }
 
-  public void refreshPermission() {
-    isMaskingEnabled = permitsMasking.getAsBoolean();
+  public void setMaskingEnabled(boolean isEnabled) {
+    isMaskingEnabled = isEnabled;
   }
 
-  /** Returns the number of blocks that were ever masked. */
+  /** Returns the number of blocks that were ever unreadable. */
   public synchronized int getBlockCount() {
     return statesByBlock.size();
   }
@@ -123,7 +121,7 @@ public final class BadBlocks {
     try {
       file.read(target, offset);
     } catch (IOException failure) {
-      checkMaskable(file, path, failure);
+      checkDevice(file, failure);
       for (long position = offset; target.hasRemaining(); ) {
         byte[] bytes =
             new byte[(int) Math.min(target.remaining(), BLOCK_BYTES - position % BLOCK_BYTES)];
@@ -144,7 +142,10 @@ public final class BadBlocks {
     try {
       write.run(source, offset);
     } catch (IOException failure) {
-      checkMaskable(file, path, failure);
+      if (!(isMaskingEnabled || hasPermittedBlock(path))) {
+        throw failure;
+      }
+      checkDevice(file, failure);
       boolean wasFirstCleared = clearIfUnreadable(file, path, offset);
       if (!clearIfUnreadable(file, path, lastOffset) && !wasFirstCleared) {
         throw failure;
@@ -161,18 +162,21 @@ public final class BadBlocks {
       file.write(source, offset);
       return true;
     } catch (IOException failure) {
-      checkMaskable(file, path, failure);
-      if (isBlockReadable(file, path, offset) && isBlockReadable(file, path, lastOffset)) {
-        throw failure;
+      checkDevice(file, failure);
+      try {
+        if (isBlockReadable(file, path, offset) && isBlockReadable(file, path, lastOffset)) {
+          throw failure;
+        }
+        return false;
+      } catch (UnreadableBlockException _) {
+        return false;
       }
-      return false;
     }
   }
 
-  private void checkMaskable(FileHandle file, Path path, IOException failure) throws IOException {
-    if (!(isMaskingEnabled || hasPermittedBlock(path))
-        || failure instanceof EOFException
-        || failure instanceof DiskFullException) {
+  /** Throws unless {@code failure} may be that of a single block. */
+  private void checkDevice(FileHandle file, IOException failure) throws IOException {
+    if (failure instanceof EOFException || failure instanceof DiskFullException) {
       throw failure;
     }
     // Fails during an outage of the whole device.
@@ -218,25 +222,26 @@ public final class BadBlocks {
     if (file.tryReadUncached(target, offset)) {
       return true;
     }
-    if (!tryAddBlock(new Block(path, offset - offset % BLOCK_BYTES))) {
-      throw new IOException(
-          "cannot read offset %d of %s, after %d other unreadable blocks"
-              .formatted(offset, path, getBlockCount()));
-    }
+    maskBlock(new Block(path, offset - offset % BLOCK_BYTES));
     return false;
   }
 
-  private synchronized boolean tryAddBlock(Block block) {
+  private synchronized void maskBlock(Block block) throws IOException {
     if (isPermitted(block)) {
-      return true;
+      return;
     }
-    if (!isMaskingEnabled
-        || (!statesByBlock.containsKey(block) && statesByBlock.size() == MAX_BLOCK_COUNT)) {
-      return false;
-    }
-    if (statesByBlock.put(block, State.MASKED) == null) {
+    if (!statesByBlock.containsKey(block)) {
+      if (statesByBlock.size() == MAX_BLOCK_COUNT) {
+        throw new IOException(
+            "cannot read offset %d of %s, after %d other unreadable blocks"
+                .formatted(block.offset, block.path, MAX_BLOCK_COUNT));
+      }
+      statesByBlock.put(block, State.RETAINED);
       LOGGER.error("Cannot read offset {} of {}; check the disk", block.offset, block.path);
     }
-    return true;
+    if (!isMaskingEnabled) {
+      throw new UnreadableBlockException(block.path, block.offset);
+    }
+    statesByBlock.put(block, State.MASKED);
   }
 }

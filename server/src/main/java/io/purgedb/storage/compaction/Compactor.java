@@ -3,6 +3,7 @@ package io.purgedb.storage.compaction;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.UnreadableRecords;
 import io.purgedb.storage.log.CompactionReserve;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,8 @@ public final class Compactor {
 
   /** A step scans this many positions of a stripped segment in the time for one of another. */
   private static final int STRIPPED_SCAN_SPEEDUP = 4;
+
+  private static final long UNREADABLE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Moves the records that start in the range, and then strips {@code segment} or retires them. */
   private record Round(
@@ -200,7 +204,7 @@ public final class Compactor {
     }
     isRunning = true;
     mover.beginRound(isRewriting());
-    log.haltOnFailure(
+    handleStepFailure(
         prepareRound(selectRound(isOversized))
             .thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
   }
@@ -271,11 +275,11 @@ public final class Compactor {
       startNextRound();
     } else if (mover.isOutOfSpace() && position == files.getStartPosition()) {
       reserve.setCompactionBlocked(true);
-      log.haltOnFailure(bypass.selectSegment().thenCompose(this::startBypassRound));
+      handleStepFailure(bypass.selectSegment().thenCompose(this::startBypassRound));
     } else if (position < round.endPosition && !mover.isOutOfSpace()) {
       moveRecords(round, position);
     } else if (segment != null) {
-      log.haltOnFailure(
+      handleStepFailure(
           log.stripSegment(segment, round.startPosition, round.isBypass)
               .thenRun(() -> bypass.recordResult(segment))
               .thenRun(this::startNextRound));
@@ -287,7 +291,7 @@ public final class Compactor {
   private void moveRecords(Round round, long position) {
     long startNanos = loop.getNanos();
     int speedup = files.getView().isStripped(position) ? STRIPPED_SCAN_SPEEDUP : 1;
-    log.haltOnFailure(
+    handleStepFailure(
         mover
             .moveRecords(position, round.endPosition)
             .thenCompose(
@@ -302,6 +306,20 @@ public final class Compactor {
                   return awaitEarlierSteps()
                       .thenRun(() -> scheduleStep(round, nextPosition, endNanos - loop.getNanos()));
                 }));
+  }
+
+  /** Repeats the round later if {@code step} meets an unreadable block, or else stops the node. */
+  private void handleStepFailure(CompletableFuture<Void> step) {
+    log.haltOnFailure(
+        step.exceptionallyCompose(
+            failure -> {
+              if (!UnreadableRecords.isUnreadable(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              files.setCompactedPosition(files.getStartPosition());
+              loop.schedule(WorkClass.MAINTENANCE, UNREADABLE_RETRY_NANOS, this::startNextRound);
+              return CompletableFuture.completedFuture(null);
+            }));
   }
 
   /** At the highest pressure, compaction competes with the writers, which slows them. */

@@ -2,6 +2,7 @@ package io.purgedb.storage.erasure;
 
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.io.UnreadableBlockException;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogScanner;
@@ -301,10 +302,17 @@ public final class ChainEraser {
           : new Chain(chain.group, position, chain.zeroedCount + maxRecordCount);
     }
 
+    /** An unreadable block breaks the chain as damage does, which discards no record. */
     private @Nullable LogRecord findHeader(long position) throws IOException {
-      if (position < clearedPosition) {
+      try {
+        return position < clearedPosition ? null : readHeader(position);
+      } catch (UnreadableBlockException _) {
+        brokenPosition = Math.max(brokenPosition, Math.max(position, startPosition));
         return null;
       }
+    }
+
+    private @Nullable LogRecord readHeader(long position) throws IOException {
       LogRecord record =
           position < view.getReachablePosition() ? null : scanner.findHeader(position);
       // A commit or a wipe may have reached the record during the read.

@@ -10,6 +10,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.UnreadableRecords;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -273,13 +274,18 @@ public final class Log {
     if (isComplete) {
       return CompletableFuture.completedFuture(decoder.apply(Arrays.asList(records)));
     }
-    return haltOnFailure(
-        readLimiters
-            .computeIfAbsent(loop.getWorkClass(), Log::createReadLimiter)
-            .submitTask(
-                () ->
-                    files.call(
-                        view -> decoder.apply(readMissing(view, positions, sizes, records)))));
+    return readLimiters
+        .computeIfAbsent(loop.getWorkClass(), Log::createReadLimiter)
+        .submitTask(
+            () -> files.call(view -> decoder.apply(readMissing(view, positions, sizes, records))))
+        .exceptionallyCompose(this::handleReadFailure);
+  }
+
+  /** Fails only the read that met an unreadable block, and stops the node on any other failure. */
+  public <T> CompletableFuture<T> handleReadFailure(Throwable failure) {
+    return UnreadableRecords.isUnreadable(failure)
+        ? CompletableFuture.failedFuture(UnreadableRecords.createFailure())
+        : haltOnFailure(CompletableFuture.failedFuture(failure));
   }
 
   private static TaskLimiter createReadLimiter(WorkClass workClass) {

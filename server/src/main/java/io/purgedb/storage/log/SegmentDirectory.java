@@ -4,6 +4,7 @@ import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.UnreadableBlockException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,6 +99,9 @@ record SegmentDirectory(FileSystem fileSystem, Path path) {
     } catch (DiskFullException _) {
       FileEraser.eraseFile(fileSystem, temporaryPath);
       return segment;
+    } catch (UnreadableBlockException failure) {
+      FileEraser.eraseFile(fileSystem, temporaryPath);
+      throw failure;
     }
     fileSystem.syncDirectory(path);
     LogSegment stripped = openSegment(filePath, segment.basePosition(), /* isStripped= */ true);

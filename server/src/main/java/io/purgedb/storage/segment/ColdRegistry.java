@@ -178,7 +178,7 @@ final class ColdRegistry {
                 reportDamage(damage);
                 return CompletableFuture.failedFuture(shard.createDamageFailure());
               }
-              return store.log.haltOnFailure(CompletableFuture.failedFuture(failure));
+              return store.log.handleReadFailure(failure);
             });
   }
 

@@ -6,8 +6,10 @@ import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.UnreadableBlockException;
 import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.UnreadableRecords;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.registry.DamagedFileException;
@@ -52,6 +54,8 @@ final class RegistryMaintenance {
   /** One event loop task releases the keys of a flush, at most this many times the threshold. */
   private static final int MAX_FLUSH_FACTOR = 2;
 
+  private static final long UNREADABLE_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final SegmentStore store;
   private final Log log;
   private final LogSegmentFiles tasks;
@@ -67,6 +71,8 @@ final class RegistryMaintenance {
 
   /** The search for work starts after this copy, so that a busy copy does not starve the others. */
   private int lastHandle;
+
+  private boolean isPaused;
 
   RegistryMaintenance(
       SegmentStore store, FileSystem fileSystem, Path directory, StoreConfig config) {
@@ -153,7 +159,7 @@ final class RegistryMaintenance {
 
   /** Starts a job if one is due and none is running. Repairs go first. */
   void startJob() {
-    if (!lastJob.isDone() || store.isClosing()) {
+    if (!lastJob.isDone() || isPaused || store.isClosing()) {
       return;
     }
     NavigableMap<Integer, ShardState> activeShards = store.state.activity.getActiveShardsByHandle();
@@ -172,7 +178,7 @@ final class RegistryMaintenance {
       lastJob =
           log.haltOnFailure(
               job.thenRun(() -> store.loop.schedule(0, this::startJob))
-                  .exceptionallyCompose(RegistryMaintenance::ignoreDiskFull));
+                  .exceptionallyCompose(this::handleJobFailure));
     }
   }
 
@@ -266,7 +272,8 @@ final class RegistryMaintenance {
               Throwable cause = failure == null ? null : DatabaseException.unwrap(failure);
               if (cause instanceof DamagedFileException damage) {
                 shard.registry.reportDamage(damage);
-              } else if (cause instanceof DiskFullException) {
+              } else if (cause instanceof DiskFullException
+                  || cause instanceof UnreadableBlockException) {
                 return deleteById(List.of(fileId))
                     .thenCompose(_ -> CompletableFuture.<Void>failedFuture(cause));
               } else if (cause != null) {
@@ -360,8 +367,14 @@ final class RegistryMaintenance {
     return RegistryFormat.getPath(directory, fileId);
   }
 
-  /** A job that found the disk full changed nothing, and is retried in the next period. */
-  private static CompletableFuture<Void> ignoreDiskFull(Throwable failure) {
+  /** A job that found the disk full or a block unreadable changed nothing, and is retried. */
+  private CompletableFuture<Void> handleJobFailure(Throwable failure) {
+    if (UnreadableRecords.isUnreadable(failure)) {
+      // Each attempt of a merge writes its output up to that block.
+      isPaused = true;
+      store.loop.schedule(UNREADABLE_RETRY_NANOS, () -> isPaused = false);
+      return CompletableFuture.completedFuture(null);
+    }
     return DatabaseException.unwrap(failure) instanceof DiskFullException
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(failure);

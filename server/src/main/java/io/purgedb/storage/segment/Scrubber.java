@@ -2,6 +2,7 @@ package io.purgedb.storage.segment;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.UnreadableRecords;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.LogSegmentFiles;
@@ -204,7 +205,8 @@ final class Scrubber {
 
   /** No request needs the range, and a halt would recur in the first pass after each start. */
   private void logReadFailure(Throwable failure) {
-    readErrorCount++;
+    // The store counts its unreadable blocks separately.
+    readErrorCount += UnreadableRecords.isUnreadable(failure) ? 0 : 1;
     LOGGER.error(
         "Cannot verify the checksums in {}; check the disk",
         directory,

@@ -66,6 +66,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   final DocumentCache documentCache;
   private final Scrubber scrubber;
   private final BadBlocks badBlocks;
+  private final BooleanSupplier hasIntactPeers;
   private final Eraser eraser;
   private final SyncMarker marker;
   private final Marker stampMarker;
@@ -98,8 +99,10 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       SyncMarker marker,
       Marker stampMarker,
       StoreRecovery recovery,
-      BadBlocks badBlocks) {
+      BadBlocks badBlocks,
+      BooleanSupplier hasIntactPeers) {
     this.loop = loop;
+    this.hasIntactPeers = hasIntactPeers;
     this.badBlocks = badBlocks;
     this.log = log;
     this.marker = marker;
@@ -142,7 +145,8 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       StoreConfig config,
       BooleanSupplier hasIntactPeers)
       throws IOException {
-    BadBlocks badBlocks = new BadBlocks(hasIntactPeers);
+    // A start that loses records to a masked block changes no file without a permit.
+    BadBlocks badBlocks = new BadBlocks(/* isMaskingEnabled= */ true);
     FileSystem fileSystem =
         new ReopeningFileSystem(deviceFileSystem, config.maxOpenFileCount(), badBlocks);
     LogSegmentFiles files = new LogSegmentFiles(loop, fileSystem, directory, config);
@@ -169,7 +173,16 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
     SegmentStore store =
         new SegmentStore(
-            loop, fileSystem, directory, config, log, marker, stampMarker, recovery, badBlocks);
+            loop,
+            fileSystem,
+            directory,
+            config,
+            log,
+            marker,
+            stampMarker,
+            recovery,
+            badBlocks,
+            hasIntactPeers);
     store.restoreShards();
     List<Path> unlistedPaths = store.registries.openFiles();
     LogSegmentFiles.Task<Long> cleanup =
@@ -227,9 +240,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
         "The store in {} keeps its unreadable records until its peers confirm intact copies, or an operator accepts the loss",
         directory);
     CompletableFuture<Boolean> permit =
-        discardPolicy == null
-            ? CompletableFuture.completedFuture(false)
-            : discardPolicy.awaitStartPermit();
+        discardPolicy != null
+            ? discardPolicy.awaitStartPermit()
+            : hasIntactPeers.getAsBoolean()
+                ? CompletableFuture.completedFuture(false)
+                : new CompletableFuture<>();
     log.haltOnFailure(
         awaitPermit(permit, device)
             .thenAccept(badBlocks::permitBlocks)
@@ -671,7 +686,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       return;
     }
     log.haltOnFailure(log.refreshFreeSpace());
-    badBlocks.refreshPermission();
+    badBlocks.setMaskingEnabled(hasIntactPeers.getAsBoolean());
     eraser.startPeriod();
     if (compactor.needsFreeSpace()) {
       snapshotter.releaseSpace();

@@ -18,7 +18,7 @@ final class ReopeningFileSystemTest {
   @Test
   void blockingReadReopensAnEvictedFileButNoClosedOne(@TempDir Path directory) throws IOException {
     ReopeningFileSystem cache =
-        new ReopeningFileSystem(new LinuxFileSystem(), 1, new BadBlocks(() -> false));
+        new ReopeningFileSystem(new LinuxFileSystem(), 1, new BadBlocks(false));
     FileHandle first = cache.openMapped(Files.write(directory.resolve("first"), new byte[] {1}), 1);
     FileHandle second =
         cache.openMapped(Files.write(directory.resolve("second"), new byte[] {2}), 1);
@@ -37,7 +37,7 @@ final class ReopeningFileSystemTest {
     SimulatedFileSystem disk = new SimulatedFileSystem(new SplittableRandom(1));
     Path path = Path.of("/store/file");
     disk.createDirectories(path.getParent());
-    FileHandle file = new ReopeningFileSystem(disk, 8, new BadBlocks(() -> true)).open(path);
+    FileHandle file = new ReopeningFileSystem(disk, 8, new BadBlocks(true)).open(path);
     file.write(ByteBuffer.allocate(1), 0);
     disk.injectReadError(path, 0);
     disk.failAtOperation(1);
@@ -52,7 +52,7 @@ final class ReopeningFileSystemTest {
     SimulatedFileSystem disk = new SimulatedFileSystem(new SplittableRandom(1));
     Path path = Path.of("/store/file");
     disk.createDirectories(path.getParent());
-    FileHandle file = new ReopeningFileSystem(disk, 8, new BadBlocks(() -> false)).open(path);
+    FileHandle file = new ReopeningFileSystem(disk, 8, new BadBlocks(false)).open(path);
     file.write(ByteBuffer.allocate(1), 0);
     disk.failAtOperation(1);
     assertThatThrownBy(file::sync).isInstanceOf(IOException.class);

@@ -14,6 +14,7 @@ import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.UnreadableRecords;
 import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
@@ -363,6 +364,27 @@ class ColdRegistryTest {
         new StoreFixture(
             seed, StoreFixture.createConfig(1 << 20, Long.MAX_VALUE, 64 << 20, flushCount));
     fixture.store.createShard(SHARD);
+  }
+
+  @Test
+  void unreadableBlockFailsLookupsAndMergesWithoutALoss() {
+    createColdStore(2000);
+    List<Throwable> haltCauses = new ArrayList<>();
+    fixture.process.setHaltHandler(haltCauses::add);
+    fixture.fileSystem.injectReadError(
+        fixture.listRegistryFiles().getFirst(), 2 * RegistryFormat.PAGE_BYTES);
+
+    assertThatThrownBy(() -> fixture.readColdEntries(fixture.getShard()))
+        .matches(UnreadableRecords::isUnreadable);
+    purgeNewKeys(2000);
+    fixture.scheduler.runFor(Duration.ofSeconds(90));
+
+    assertThat(haltCauses).isEmpty();
+    assertThat(fixture.listRegistryFiles()).hasSize(2);
+    fixture.fileSystem.clearReadErrors();
+    fixture.scheduler.runFor(Duration.ofSeconds(90));
+    assertThat(fixture.listRegistryFiles()).hasSize(1);
+    checkStates();
   }
 
   private void createStore(long seed, int flushCount) {

@@ -3,16 +3,19 @@ package io.purgedb.storage.segment;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.purgedb.testing.KnownBugs;
-import java.io.UncheckedIOException;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.UnreadableRecords;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnreadableSectorTest {
   private static final String PADDING = "x".repeat(10_000);
@@ -34,11 +37,60 @@ class UnreadableSectorTest {
     long integrityId = fixture.getShard().getIntegrityId();
     injectReadError("body-a");
 
-    assertThatThrownBy(() -> fixture.load("a"));
+    assertThatThrownBy(() -> fixture.load("a")).matches(UnreadableRecords::isUnreadable);
 
     assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
     assertThat(fixture.fileSystem.findFilesContaining("body-a")).isNotEmpty();
-    KnownBugs.expectFailure("N123", () -> assertThat(haltCauses).isEmpty());
+    assertThat(haltCauses).isEmpty();
+    assertThat(fixture.load("b").leaves()).hasSize(1);
+    fixture.fileSystem.clearReadErrors();
+    assertThat(fixture.load("a").leaves()).hasSize(1);
+  }
+
+  @Test
+  void compactionWithoutIntactPeersWaitsAtAnUnreadableBlock() {
+    injectReadError("body-b");
+
+    CompletableFuture<Void> compaction = fixture.store.compact();
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
+    fixture.write("d", "body-d");
+    fixture.sync();
+
+    assertThat(haltCauses).isEmpty();
+    assertThat(compaction).isNotDone();
+    fixture.fileSystem.clearReadErrors();
+    fixture.scheduler.await(compaction);
+    fixture.restart();
+    assertThat(fixture.store.hasDamagedLog()).isFalse();
+    assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(4);
+  }
+
+  /** The first word shares a block with the header of its record. */
+  @ParameterizedTest
+  @ValueSource(strings = {"first-word", "last-word"})
+  void eraserWithoutIntactPeersConfirmsNoErasureBehindAnUnreadableBlock(String word) {
+    for (String text : List.of("oldest-word", "first-word" + PADDING + "last-word", "successor")) {
+      fixture.write("purged", text);
+      fixture.sync();
+    }
+    fixture.fileSystem.setPageBytes(4096);
+    Path path = fixture.fileSystem.findFilesContaining(word).getFirst();
+    int offset = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1).indexOf(word);
+    fixture.fileSystem.injectReadError(path, offset);
+    PurgeLog purgeLog = fixture.getShard().getPurgeLog();
+
+    fixture.purge("purged");
+    fixture.purge("a");
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(haltCauses).isEmpty();
+    assertThat(fixture.fileSystem.containsText("body-a")).isFalse();
+    assertThat(purgeLog.findCheckpoint(PurgeCheckpoint.ERASER).sequence()).isZero();
+    connectPeers();
+    fixture.scheduler.runUntil(
+        () -> purgeLog.findCheckpoint(PurgeCheckpoint.ERASER).sequence() == purgeLog.getSequence());
+    assertThat(fixture.fileSystem.containsText("-word")).isFalse();
+    assertThat(haltCauses).isEmpty();
   }
 
   @Test
@@ -47,10 +99,11 @@ class UnreadableSectorTest {
     fixture.kill();
     fixture.fileSystem.losePower(0);
 
-    Throwable failure = catchThrowableOfType(UncheckedIOException.class, fixture::open);
+    fixture.open();
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(fixture.fileSystem.findFilesContaining("body-c")).isNotEmpty();
-    KnownBugs.expectFailure("N123", () -> assertThat(failure).isNull());
+    assertThat(fixture.store.isAwaitingStartPermit()).isTrue();
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RuleRecords;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
@@ -163,6 +164,31 @@ class RuleStorageTest extends CopyRuleTestBase {
     }
     scheduler.runUntil(() -> Scenario.getCopy(third).store().getIntegrityId() != integrityId);
 
+    assertEveryCopyEnforcesTheRule();
+  }
+
+  @SeededTest
+  void copyServesOnlyWithItsUnreadableRule(long seed) {
+    startCluster(seed);
+    Rule rule = createRule(ENFORCED);
+    applyRule(rule);
+    awaitEmptyPurgeLogs();
+    second.crashProcess();
+    third.crashProcess();
+    third.start();
+    scheduler.runUntil(() -> !third.getCopies().isEmpty());
+    String text = new String(rule.selector().json(), UTF_8);
+    int halfLength = text.length() / 2;
+    for (String half : List.of(text.substring(0, halfLength), text.substring(halfLength))) {
+      for (Path path : third.disk.findFilesContaining(half)) {
+        third.disk.injectReadError(
+            path, new String(third.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(half));
+      }
+    }
+    runForMillis(40_000);
+
+    assertThat(Scenario.getState(third)).isNotEqualTo(CopyStatus.State.SERVING);
+    startNode(second);
     assertEveryCopyEnforcesTheRule();
   }
 

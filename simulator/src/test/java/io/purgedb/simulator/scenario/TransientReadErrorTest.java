@@ -7,11 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.purgedb.coordinator.admin.AcceptedLoss;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.simulator.workload.Contents;
+import io.purgedb.testing.Scheduler;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 class TransientReadErrorTest {
   private final List<SimulatedNode> haltedNodes = new ArrayList<>();
@@ -79,6 +88,53 @@ class TransientReadErrorTest {
     scenario.assertConvergesTo(revision);
   }
 
+  @SeededTest
+  void nodeWithABadSectorKeepsTheQuorumUntilItsPeerReturns(long seed) {
+    saveRevision(seed);
+    scenario.second.crashProcess();
+    scenario.runForSeconds(10);
+    scenario.first.getProcess().setHaltHandler(_ -> haltedNodes.add(scenario.first));
+    injectReadErrors(scenario.first);
+    CompletableFuture<Void> compaction = getCopy(scenario.first).worker().getStore().compact();
+    scenario.runForSeconds(40);
+
+    assertThat(haltedNodes).isEmpty();
+    assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
+    scenario.saveEdit(scenario.first, scenario.createUpdate("other4711zq", null));
+
+    scenario.startNode(scenario.second);
+    scenario.scheduler.await(compaction);
+    scenario.assertConvergesTo(revision);
+    assertThat(haltedNodes).isEmpty();
+  }
+
+  @SeededTest
+  void soleCopyThatStartsWithABadSectorKeepsItUntilAcceptLoss(long seed) {
+    Scheduler scheduler = new Scheduler(seed);
+    ClusterConfig base = ClusterConfig.createSingleShard(scheduler.createRandom());
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            scheduler, new ClusterConfig(1, 1, 1, 4, base.routing(), base.worker()), null);
+    SimulatedNode node = cluster.nodes.getFirst();
+    Content content = new Contents(scheduler.createRandom()).createContent(false);
+    Edit edit = new Edit.Update(new byte[] {'a'}, null, content);
+    scheduler.await(node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit)));
+    scheduler.runFor(Duration.ofSeconds(3));
+    String marker = KnownRevision.getMarker(content);
+    node.cutPower();
+    deleteSnapshots(node);
+    injectReadErrors(node, marker);
+
+    node.start();
+    scheduler.runFor(Duration.ofSeconds(60));
+
+    assertThat(node.disk.containsText(marker)).isTrue();
+    assertThat(Scenario.getState(node)).isEqualTo(CopyStatus.State.RECOVERING);
+    scheduler.await(node.callAdmin(admin -> admin.acceptLoss("records", false)));
+    scheduler.runUntil(() -> Scenario.getState(node) == CopyStatus.State.SERVING);
+    scheduler.await(node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit)));
+  }
+
   private void saveRevision(long seed) {
     haltedNodes.clear();
     scenario = new Scenario(seed);
@@ -109,7 +165,10 @@ class TransientReadErrorTest {
   }
 
   private void injectReadErrors(SimulatedNode node) {
-    String marker = KnownRevision.getMarker(revision.content);
+    injectReadErrors(node, KnownRevision.getMarker(revision.content));
+  }
+
+  private static void injectReadErrors(SimulatedNode node, String marker) {
     for (Path path : node.disk.findFilesContaining(marker)) {
       node.disk.injectReadError(
           path, new String(node.disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
