@@ -256,21 +256,18 @@ defineTest('change filters select the same rows, also in pages', [
   assert.deepEqual((await feed.text()).match(/"id":"\w+"/g), ['"id":"accepted"']);
 });
 
-defineTest('a generated map source has the same rows, or is refused as ambiguous', [{ _id: 'a', code: 7 }], async ({ compareAnswers, databases }) => {
+defineTest('a generated map source has the same rows', [{ _id: 'a', code: 7 }], async ({ compareAnswers, databases }) => {
   const helper = 'function getCode(doc) { return doc.code; }';
   const body = '{ emit(read(doc)); }';
-  const explicitForms = [`(function (doc) ${body})`, `(doc) => ${body}`, `if (true) { (function (doc) ${body}) }`, `var api = { map: function (doc) ${body} }; api.map`];
-  const otherForms = [`(function () { return function (doc) ${body}; })()`, `map = function (doc) ${body}`, `var map = function (doc) ${body}; map.bind(null)`];
-  const sources = [...explicitForms, ...otherForms].flatMap((form) => [`${helper}; ${form}`, `${form}; ${helper}`]
-    .map((text) => ({ map: `var read = getCode; ${text}`, isExplicit: explicitForms.includes(form) })));
-  for (const [index, { map, isExplicit }] of sources.entries()) {
-    const [actual, expected] = await Promise.all(databases.map((database) => database.sendRequest('PUT', `/_design/d${index}`, { views: { all: { map } } })));
-    assert.equal(expected.status, 201, map);
-    if (actual.status === 400 && !isExplicit) {
-      assert.match(actual.json.reason, /ambiguous/, map);
-    } else {
-      assert.equal((await compareAnswers('GET', `/_design/d${index}/_view/all`)).rows[0].key, 7, map);
-    }
+  const forms = [
+    `(function (doc) ${body})`, `(doc) => ${body}`, `if (true) { (function (doc) ${body}) }`, `var api = { map: function (doc) ${body} }; api.map`,
+    `(function () { return function (doc) ${body}; })()`, `map = function (doc) ${body}`, `var map = function (doc) ${body}; map.bind(null)`,
+  ];
+  const sources = forms.flatMap((form) => [`${helper}; ${form}`, `${form}; ${helper}`].map((text) => `var read = getCode; ${text}`));
+  for (const [index, map] of sources.entries()) {
+    const responses = await Promise.all(databases.map((database) => database.sendRequest('PUT', `/_design/d${index}`, { views: { all: { map } } })));
+    assert.deepEqual(responses.map(({ status }) => status), [201, 201], map);
+    assert.equal((await compareAnswers('GET', `/_design/d${index}/_view/all`)).rows[0].key, 7, map);
   }
 });
 

@@ -7,22 +7,28 @@
 **Cause.** CouchDB calls the value of the program, and release 0.5.0 called the last top-level function. Where they differ, `EntryDeclaration` guessed from the names that each used.
 No guess can be right: `a = function …; function b …` is a validation with its helper in either order.
 
-**Fix.** `listCandidates` in `runtime.js` runs the source and collects its candidates. A source with two does not compile.
+**First fix.** Any source with two candidates stopped compiling. A stored view that 0.5.0 ran then answered 500, a stored validation whose second candidate was `forbid(reason)` refused every write,
+and a source whose only candidate was a helper still admitted every write.
 
-| Candidate | When |
-|---|---|
-| The value of the last expression statement that ran, at any depth | Always. It is CouchDB's function |
-| The value of an explicit statement, which has no other purpose: a literal, a reference, or after the declarations a call that returns a function literal | Always |
-| The last declaration | Without an explicit statement. If it is the only candidate, no other function or call may use it, and no function may follow it |
+**Fix.** `runtime.js` runs the source and collects the candidates: its value, any explicit statement (a literal, a reference, or a call that returns a literal), and without one the last declaration.
+`UsageGraph` tells which top-level statement uses which, and which can emit or throw. A candidate is a helper if other code uses it, or if it lacks that effect and another function has it.
 
-A stored validation with two candidates calls both, so that an upgrade stops no valid write. A refusal by 0.5.0's function is answered as before, and one by the other with 500 and the ambiguity.
+| What remains | New design document | Stored one |
+|---|---|---|
+| One function | Runs | Runs |
+| Only helpers | 400 | 500 |
+| Two, or one and an unused rival | 400, ambiguous | 0.5.0's function runs, and a write must pass the other candidate too |
 
-**Rejected.** Deciding by use fails for `api.validate = validate; api.isValid = isValid`. Accepting new validations with two candidates would refuse every write if the helper throws, as `forbid(reason)` does.
+A validation is ambiguous even if one of two functions that can throw uses the other, because it may catch the exception.
 
-**Comparison.** 918 generated validations ran on the query server of CouchDB 3.3.1, on 0.5.0 and on this build. None that either of the former enforces admits an invalid document.
-Of the 378 that CouchDB enforces, 64 are refused, and 0.5.0 ran the wrong function in each. Of the 124 that 0.5.0 enforces, 57 are refused as new design documents, and CouchDB enforces none of those.
-65 still run a function that is no validation, the same one as CouchDB or 0.5.0: they end with the assignment of a helper and declare no function, or with the declaration of an unused one.
+**Comparison.** 792 generated validations, each with one helper, ran on the query server of CouchDB 3.3.1, on the runtime of 0.5.0 and on this build.
+Every source that is accepted as new refuses the invalid document and admits the valid one. So do all 108 that 0.5.0 enforces, if they are stored; 30 of those are refused as new.
+Of the 426 that CouchDB enforces, about 60 are refused as new. Each has a second function that throws.
 
-**Cost.** An ambiguous map, reduce or filter function answers 500, also if 0.5.0 stored it. So does `function create(limit) {…}(1)`, which CouchDB refuses. A stored ambiguous validation runs twice.
+**Open.** 21 admit an invalid document if they are stored, and neither reference enforces them: the source ends with an unused helper that throws conditionally, as in `function validate(doc) {…} function check(value) {…}`.
+With the two names exchanged, that is a validation which works and has dead code before it. Running both would stop such a database's writes at the upgrade, so only the author can decide.
 
-**Tests.** `FunctionSemanticsTest`, and the generated sources of `conformance/views.test.js`.
+**Cost.** A validation with an unused function that throws needs its name at the end when its design document is written again. So does `function create(limit) {…}(1)`, which CouchDB refuses.
+A stored map function that an unused function with a parameter calls counts as its helper.
+
+**Tests.** `FunctionSemanticsTest`, with one expected failure, and the generated sources of `conformance/views.test.js`.

@@ -4,10 +4,7 @@ import com.oracle.js.parser.ir.ExpressionStatement;
 import com.oracle.js.parser.ir.FunctionNode;
 import com.oracle.js.parser.ir.Statement;
 import com.oracle.js.parser.ir.VarNode;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,41 +30,12 @@ record EntryDeclaration(VarNode declaration, List<Statement> statements) {
     return declaration.getFinish() < statement.getFinish();
   }
 
-  /** Returns whether another function follows, or other code can call the declared one. */
-  boolean mayBeHelper() {
-    return statements.stream()
-            .anyMatch(other -> precedes(other) && new NodeSummary(other).hasFunction())
-        || isUsed();
-  }
-
-  /** Returns whether another function or a call has the name, or a variable that holds it. */
-  private boolean isUsed() {
-    List<NodeSummary> others =
-        statements.stream()
-            .filter(other -> !other.equals(declaration))
-            .map(NodeSummary::new)
-            .toList();
-    Set<String> aliases = new HashSet<>(Set.of(getName()));
-    for (int previousCount = 0; aliases.size() > previousCount; ) {
-      previousCount = aliases.size();
-      for (NodeSummary other : others) {
-        if (!Collections.disjoint(other.getGlobalNames(), aliases)) {
-          if (other.hasFunction() || other.hasCall()) {
-            return true;
-          }
-          aliases.addAll(other.getAssignedNames());
-        }
-      }
-    }
-    return false;
-  }
-
   /** Returns whether {@code statement} only stores the function, as in {@code module.exports}. */
   boolean isExportedBy(ExpressionStatement statement) {
     NodeSummary summary = new NodeSummary(statement);
     return precedes(statement)
         && statement.getExpression().isAssignment()
-        && summary.getGlobalNames().contains(getName())
+        && summary.getReadKeys().contains(getName())
         && !summary.hasFunction()
         && !summary.hasCall();
   }
@@ -87,7 +55,6 @@ record EntryDeclaration(VarNode declaration, List<Statement> statements) {
             .strip()
             .startsWith(";")
         && (new NodeSummary(function.getBody()).hasFunction()
-            || !new NodeSummary(next).hasFunction())
-        && !isUsed();
+            || !new NodeSummary(next).hasFunction());
   }
 }

@@ -23,6 +23,7 @@ import com.oracle.js.parser.ir.TryNode;
 import com.oracle.js.parser.ir.VarNode;
 import com.oracle.js.parser.ir.visitor.NodeVisitor;
 import com.oracle.truffle.js.runtime.JSConfig;
+import io.purgedb.script.Script;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -37,9 +38,10 @@ import org.jspecify.annotations.Nullable;
  * Converts the source of a {@code Script} into the body of a function that runs it as a program,
  * and reports the candidates for its function, among which {@code runtime.js} selects.
  *
- * <p>The body calls {@code $record(isExplicit, value)} for each expression statement that runs, so
- * the last call has the value that CouchDB takes. A statement is explicit if it has no purpose but
- * to be that value. The body returns the {@link EntryDeclaration}, if there is one.
+ * <p>The body calls {@code $record(role, value)} for each expression statement that runs, so the
+ * last call has the value that CouchDB takes. The role is a {@link UsageGraph.Role}, or {@code
+ * EXPLICIT} if the statement has no purpose but to be that value. The body returns the {@link
+ * EntryDeclaration}, if there is one.
  */
 final class ProgramRewriter {
   private static final Pattern FUNCTION_KEYWORD = Pattern.compile("function[^\\w$]");
@@ -58,25 +60,28 @@ final class ProgramRewriter {
   private final String source;
   private final FunctionNode program;
   private final @Nullable EntryDeclaration entry;
+  private final UsageGraph usage;
 
-  private ProgramRewriter(String source, FunctionNode program) {
-    this.source = source;
+  private ProgramRewriter(Script script, FunctionNode program) {
+    this.source = script.source();
     this.program = program;
     List<Statement> statements = new ArrayList<>(program.getBody().getStatements());
     statements.sort(Comparator.comparingInt(Statement::getFinish));
     entry = EntryDeclaration.findEntry(statements);
+    usage = new UsageGraph(script.kind(), statements);
   }
 
-  static String createFactoryBody(String source) {
+  static String createFactoryBody(Script script) {
+    String source = script.source();
     try {
       FunctionNode program =
           new Parser(
                   SYNTAX, Source.sourceFor("source", source), new ErrorManager.ThrowErrorManager())
               .parse();
-      return new ProgramRewriter(source, program).rewriteProgram();
+      return new ProgramRewriter(script, program).rewriteProgram();
     } catch (ParserException | StackOverflowError _) {
       // The engine reports the error, unless the source is valid as an expression.
-      return "$record(true, (" + source + "\n))";
+      return "$record('EXPLICIT', (" + source + "\n))";
     }
   }
 
@@ -88,19 +93,19 @@ final class ProgramRewriter {
     if (entry == null) {
       return rewriteStatements();
     }
-    if (entry.mayBeCalledInPlace(source)) {
+    if (entry.mayBeCalledInPlace(source) && !usage.isUsed(entry.declaration())) {
       return "throw new SyntaxError('Put a semicolon after the function `%s`, or parentheses around it.')"
           .formatted(entry.getName());
     }
     return """
         %s const $declared = %s;
         %s
-        ;return {initial: $declared, final: %2$s, mayBeHelper: %s}"""
+        ;return {initial: $declared, final: %2$s, role: '%s'}"""
         .formatted(
             program.isStrict() ? "'use strict';" : "",
             entry.getName(),
             rewriteStatements(),
-            entry.mayBeHelper());
+            usage.computeRole(entry.declaration()));
   }
 
   private String rewriteStatements() {
@@ -125,10 +130,12 @@ final class ProgramRewriter {
       // Release 0.5.0 did not run an export, and `module` is undefined.
       String format =
           entry != null && entry.isExportedBy(statement)
-              ? "try {$record(%s, (%s))} catch {}"
-              : "{$record(%s, (%s))}";
+              ? "try {$record('%s', (%s))} catch {}"
+              : "{$record('%s', (%s))}";
       body.append(source, position, start)
-          .append(format.formatted(isExplicit(statement), expression));
+          .append(
+              format.formatted(
+                  isExplicit(statement) ? "EXPLICIT" : usage.computeRole(statement), expression));
       position = end;
     }
     return body.append(source, position, source.length()).toString();

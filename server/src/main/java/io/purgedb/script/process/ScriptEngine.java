@@ -78,9 +78,7 @@ final class ScriptEngine {
         context
             .eval(runtime)
             .execute(
-                script.kind().name(),
-                ProgramRewriter.createFactoryBody(script.source()),
-                script.modules());
+                script.kind().name(), ProgramRewriter.createFactoryBody(script), script.modules());
     return new Instance(context, function, new BuiltInSnapshot(context));
   }
 

@@ -110,48 +110,74 @@
       ? rows : { status: 'ABORTED', output: `The function emitted over ${MAX_ROW_COUNT} rows.` };
   }
 
-  // Runs the source, and returns each distinct function that it can stand for: its value, as in
-  // CouchDB, and that of any explicit statement or else its last declaration, as in release 0.5.0.
+  const isHelper = ({ role }) => role === 'HELPER' || role === 'USED';
+
+  // Runs the source, and returns the functions that it can stand for:
+  // any explicit statement or else the last declaration, as in release 0.5.0, and its value, as in
+  // CouchDB. Each has the `role` that `ProgramRewriter` describes.
   function listCandidates() {
     const candidates = [];
-    const addCandidate = (value) => {
-      if (typeof value === 'function' && !candidates.includes(value)) {
-        candidates.push(value);
+    const addCandidate = (role, value, isDeclaration = false) => {
+      if (typeof value === 'function' && !candidates.some((other) => other.value === value && !isHelper(other))) {
+        candidates.push({ role, value, isDeclaration });
       }
     };
+    const earlierValues = [];
+    let lastRole;
     let lastValue;
-    let isLastExplicit = false;
     createFunction ??= compileFactory('$record', factoryBody);
-    const declaration = createFunction()((isExplicit, value) => {
+    const declaration = createFunction()((role, value) => {
+      lastRole = role;
       lastValue = value;
-      isLastExplicit = isExplicit;
-      if (isExplicit) {
-        addCandidate(value);
+      if (role === 'EXPLICIT') {
+        addCandidate(role, value);
+      } else if (typeof value === 'function' && (role === 'ENTRY' || role === 'CONTESTED')) {
+        earlierValues.push(value);
       }
     });
-    if (declaration && candidates.length === 0 && !isLastExplicit) {
-      if (declaration.mayBeHelper && typeof lastValue !== 'function') {
-        throw AMBIGUITY_REASON;
-      }
-      addCandidate(declaration.initial);
-      addCandidate(declaration.final);
+    // Of several explicit statements, both references take the last.
+    candidates.reverse();
+    if (declaration && candidates.length === 0 && lastRole !== 'EXPLICIT') {
+      addCandidate(declaration.role, declaration.initial, true);
+      addCandidate(declaration.role, declaration.final);
     }
-    addCandidate(lastValue);
-    if (candidates.length === 0) {
-      throw new TypeError('The source is no function.');
+    addCandidate(lastRole, lastValue);
+    // A statement before the last may yield the validation, which makes a new source ambiguous.
+    if (kind === 'VALIDATION' && candidates[0]?.role !== 'EXPLICIT') {
+      earlierValues.forEach((value) => addCandidate('USED', value));
     }
     return candidates;
+  }
+
+  // Returns the functions to call, of which the first is that of release 0.5.0 unless that is a helper.
+  function selectFunctions() {
+    const candidates = listCandidates();
+    const unused = candidates.filter((candidate) => !isHelper(candidate));
+    if (unused.length === 0) {
+      throw candidates.length > 0 ? AMBIGUITY_REASON : new TypeError('The source is no function.');
+    }
+    const effective = unused.filter(({ role }) => role !== 'INERT');
+    const entries = effective.length > 0 ? effective : unused;
+    // The user of a function that throws may catch that, and so be no validation.
+    const doubtful = candidates.filter(({ role, value }) => kind === 'VALIDATION' && role === 'USED'
+      && !entries.some((entry) => entry.value === value));
+    return {
+      functions: [...doubtful.filter(({ isDeclaration }) => isDeclaration), ...entries].map(({ value }) => value),
+      isAmbiguous: entries.length + doubtful.length > 1 || entries[0].role === 'CONTESTED',
+    };
   }
 
   function describeCompileError(thrown) {
     return { status: 'ABORTED', output: `The function does not compile: ${describeValue(thrown)}` };
   }
 
-  function callSecondValidation(argumentsJson) {
+  function callOtherValidations(functionCount, argumentsJson) {
     try {
-      // The first call may have changed its arguments, and the source's variables and modules.
-      loadedModules = null;
-      listCandidates().pop().apply(modules, parse(argumentsJson));
+      for (let index = 1; index < functionCount; index++) {
+        // An earlier call may have changed its arguments, and the source's variables and modules.
+        loadedModules = null;
+        selectFunctions().functions[index].apply(modules, parse(argumentsJson));
+      }
       return '';
     } catch {
       return describeCompileError(AMBIGUITY_REASON);
@@ -159,20 +185,17 @@
   }
 
   function callScript(argumentsJson) {
-    let candidates;
+    let selection;
     try {
-      candidates = listCandidates();
+      selection = selectFunctions();
     } catch (thrown) {
       return describeCompileError(thrown);
     }
-    // If an earlier release has stored an ambiguous validation, a write must pass both functions.
-    if (candidates.length > (kind === 'VALIDATION' && argumentsJson !== '' ? 2 : 1)) {
-      return describeCompileError(AMBIGUITY_REASON);
-    }
-    const userFunction = candidates[0];
     if (argumentsJson === '') {
-      return '';
+      return selection.isAmbiguous ? describeCompileError(AMBIGUITY_REASON) : '';
     }
+    // An ambiguous source that is already stored runs as in 0.5.0, but a write must pass each candidate.
+    const userFunction = selection.functions[0];
     const values = parse(argumentsJson);
     if (kind === 'MAP') {
       return callMap(userFunction, values[0]);
@@ -182,8 +205,8 @@
       if (kind === 'REDUCE') {
         return encodeValue(result);
       }
-      if (candidates.length === 2) {
-        return callSecondValidation(argumentsJson);
+      if (kind === 'VALIDATION') {
+        return callOtherValidations(selection.functions.length, argumentsJson);
       }
       return kind === 'FILTER' && result ? 'true' : '';
     } catch (thrown) {

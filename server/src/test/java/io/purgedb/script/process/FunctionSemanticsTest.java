@@ -1,5 +1,8 @@
 package io.purgedb.script.process;
 
+import static io.purgedb.script.ScriptResult.Status.ABORTED;
+import static io.purgedb.script.ScriptResult.Status.RETURNED;
+import static io.purgedb.script.ScriptResult.Status.THROWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptResult;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +72,8 @@ class FunctionSemanticsTest {
         "`${0}`, doc => emit(doc.code) // A comment"
       })
   void callsTheLastExpressionOfTheSource(String source) {
+    assertThat(callScript(Script.Kind.MAP, source.replace("HELPER", HELPER), "").requireOutput())
+        .isEmpty();
     assertThat(callMap(source.replace("HELPER", HELPER)).requireOutput())
         .asString(UTF_8)
         .isEqualTo("7\nnull\n");
@@ -90,7 +96,7 @@ class FunctionSemanticsTest {
   void callsNoHelperInPlaceOfAMissingFunction(String source) {
     ScriptResult result = callMap(source.replace("HELPER", HELPER));
 
-    assertThat(result.status()).isEqualTo(ScriptResult.Status.ABORTED);
+    assertThat(result.status()).isEqualTo(ABORTED);
     assertThat(result.output()).asString(UTF_8).contains("does not compile");
     assertThatThrownBy(result::requireOutput)
         .isInstanceOfSatisfying(
@@ -102,45 +108,125 @@ class FunctionSemanticsTest {
   @ValueSource(
       strings = {
         "var api = {}; api.read = (doc) => doc.code; function map(doc) { emit(api.read(doc)); }",
-        "function visit(doc) { doc.parts?.forEach(map); } function map(doc) { emit(doc.code); visit(doc); }",
         "String.x || (String.x = function () {}); function map(doc) { emit(doc.code); }",
         "function Rules() {} Object.assign(Rules, {map: 1}); function map(doc) { emit(doc.code); }",
         "var a, b; a = 1, b = function () {}; function map(doc) { emit(doc.code); }",
+        "add = (key) => emit(key); function map(doc) { add(doc.code); }",
+        "Array.prototype.add = function () { emit(this[0]); }; function map(doc) { [doc.code].add(); }",
+        "var api = {a(key) { this.b(key); }}; api.b = (key) => emit(key); function map(doc) { api.a(doc.code); }",
+        "function map(doc) { emit(read(doc)); }; var read = (doc) => doc.code;",
+        "function test() { map({}); } function map(doc) { emit(doc.code); }",
+        "function addKey(key) { emit(key); } function map(doc) { emit(doc.code); }",
         "(function () { return (doc) => emit(getCode(doc)); })(); HELPER",
+        "(function () { return (doc) => emit(doc.code); })(); HELPER",
         "map = function (doc) { emit(getCode(doc)); }; HELPER",
+        "map = (doc) => add(doc.code); function add(key) { emit(key); }",
         "var api = {}; api.map = (doc) => emit(getCode(doc)); HELPER",
         "const map = (doc) => emit(getCode(doc)); map.bind(null); HELPER",
         "const wrap = (read) => (doc) => emit(read(doc)); map = wrap(getCode); HELPER",
-        "var api = {}; api.visit = (doc) => doc.parts?.forEach(map); function map(doc) { emit(doc.code); api.visit(doc); }",
         "var api = {}; HELPER function map(doc) { emit(getCode(doc)); }; api.map = map; api.read = getCode",
         "function (doc) { emit(read(doc)); }; read = (doc) => doc.code"
       })
-  void refusesAnAmbiguousSource(String source) {
-    ScriptResult result = callMap(source.replace("HELPER", HELPER));
+  void callsTheCandidateThatIsNoHelper(String source) {
+    String program = source.replace("HELPER", HELPER);
 
-    assertThat(result.status()).isEqualTo(ScriptResult.Status.ABORTED);
-    assertThat(result.output()).asString(UTF_8).contains("does not compile", "ambiguous");
+    assertThat(callScript(Script.Kind.MAP, program, "").requireOutput()).isEmpty();
+    assertThat(callMap(program).requireOutput()).asString(UTF_8).isEqualTo("7\nnull\n");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "String.x || (String.x = function () {}); function validate(doc) BODY",
+        "function visit(doc) { doc.parts?.forEach(map); } function map(doc) { emit(doc.code); visit(doc); }",
+        "var api = {}; api.visit = (doc) => doc.parts?.forEach(map); function map(doc) { emit(doc.code); api.visit(doc); }",
+        "add = (key) => emit(key); function map(doc) { emit(doc.code); }",
+        "function map(doc) { emit(doc.code); }; var add = (key) => emit(key);",
+        "function (key) { emit(key); }; function (doc) { emit(doc.code); }"
+      })
+  void ambiguousSourceIsRefusedButRunsAsBeforeIfItIsStored(String source) {
+    assertAmbiguous(callScript(Script.Kind.MAP, source, ""));
+    assertThat(callMap(source).requireOutput()).asString(UTF_8).isEqualTo("7\nnull\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "unused = function () { return false; }; function filter(doc) { return doc.code; }",
+        "read = (value) => value === 7; function filter(doc) { return read(doc.code); }",
+        "filter = (doc) => read(doc.code); function read(value) { return value === 7; }"
+      })
+  void storedFilterWithTwoCandidatesRuns(String source) {
+    assertThat(callScript(Script.Kind.FILTER, source, "[{\"code\":7}]").requireOutput())
+        .asString(UTF_8)
+        .isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "String.x || (String.x = function () { this.absent(); }); function validate(doc) BODY",
         "var api = {}; api.clear = (doc) => { delete doc.bad; }; function validate(doc) BODY",
         "function validate(doc) BODY; validate.describe = function () {};",
         "var isActive = true; validate = function (doc) { if (isActive) BODY }; function stop(doc) { isActive = doc.bad = false; }",
-        "(function () { return function (doc) BODY; })(); function isValid(doc) { return !doc.bad; }"
+        "(function () { return function (doc) BODY; })(); function isValid(doc) { return !doc.bad; }",
+        "function validate(doc) BODY; validate.test = function () { validate({}); };",
+        "validate = function (doc) BODY; function describe() { return validate.name; }",
+        "var api = {}; Object.assign(api, {check(doc) BODY}); api.validate = function (doc) { api.check(doc); }",
+        "var rules = []; rules.push(function (doc) BODY); function validate(doc) { rules.forEach((rule) => rule(doc)); }",
+        "(function (root) { root.lib = {check(doc) BODY}; })(globalThis); function validate(doc) { lib.check(doc); }"
       })
-  void storedAmbiguousValidationAdmitsOnlyWhatBothFunctionsAdmit(String source) {
-    String program = source.replace("BODY", "{ if (doc.bad) throw {forbidden: 'invalid'}; }");
+  void enforcesTheValidationAndNotItsHelper(String source) {
+    assertThat(listValidationStatuses(source)).containsExactly(RETURNED, RETURNED, THROWN);
+  }
 
-    List<ScriptResult.Status> statuses =
-        Stream.of("", "[{}]", "[{\"bad\":true}]")
-            .map(input -> callScript(Script.Kind.VALIDATION, program, input).status())
-            .toList();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "function validate(doc) BODY function isValid(doc) { return !doc.bad; }",
+        "var validate = function (doc) BODY; function isValid(doc) { return !doc.bad; }",
+        "validate = function (doc) BODY; isValid = function (doc) { return !doc.bad; }",
+        "var api = {}; api.validate = function (doc) { api.check(!doc.bad); }; api.check = function (value) { if (!value) throw {forbidden: 'x'}; }"
+      })
+  void admitsNoWriteIfTheOnlyCandidateIsAHelper(String source) {
+    assertThat(listValidationStatuses(source)).containsExactly(ABORTED, ABORTED, ABORTED);
+  }
 
-    assertThat(statuses).startsWith(ScriptResult.Status.ABORTED, ScriptResult.Status.RETURNED);
-    assertThat(statuses.getLast()).isNotEqualTo(ScriptResult.Status.RETURNED);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "forbid = function () { throw {forbidden: 'x'}; }; function validate(doc) { if (doc.bad) forbid(); }",
+        "forbid = function () { throw {forbidden: 'x'}; }; function validate(doc) BODY",
+        "var rules = {}; rules.a = function (doc) BODY; function validate(doc) { for (var name in rules) rules[name](doc); }",
+        "function validate(doc) BODY; isValid = function (doc) { try { validate(doc); } catch {} };"
+      })
+  void validationWithTwoCandidatesThatThrowIsRefusedButEnforcedIfItIsStored(String source) {
+    assertThat(listValidationStatuses(source)).containsExactly(ABORTED, RETURNED, THROWN);
+  }
+
+  @Test
+  void storedAmbiguousValidationAdmitsOnlyWhatBothFunctionsAdmit() {
+    String other = "(doc) { delete doc.bad; if (!doc) throw 1; }";
+
+    assertThat(
+            listValidationStatuses("other = function " + other + "; function validate(doc) BODY"))
+        .containsExactly(ABORTED, RETURNED, THROWN);
+    assertThat(listValidationStatuses("validate = function (doc) BODY; function other" + other))
+        .containsExactly(ABORTED, RETURNED, ABORTED);
+  }
+
+  @Test
+  void refusesANewValidationWithTwoUnusedFunctionsThatThrow() {
+    String check = "function check(value) { if (!value) throw {forbidden: 'x'}; }";
+
+    assertThat(listValidationStatuses("function validate(doc) BODY " + check)).startsWith(ABORTED);
+    assertThat(
+            listValidationStatuses(
+                "var validate = function (doc) BODY; validate.bind(null); f = (doc) => 1"))
+        .startsWith(ABORTED);
+    assertThat(listValidationStatuses(check + " function validate(doc) BODY"))
+        .containsExactly(ABORTED, RETURNED, THROWN);
+    assertThat(listValidationStatuses(check + " function (doc) BODY"))
+        .containsExactly(RETURNED, RETURNED, THROWN);
   }
 
   @ParameterizedTest
@@ -169,6 +255,28 @@ class FunctionSemanticsTest {
       assertThat(callMap(source.replace("INDEX", Integer.toString(index))).requireOutput())
           .isNotEmpty();
     }
+  }
+
+  @Test
+  void expectedFailureStoredValidationIsEnforcedBeforeAnUnusedHelperThatThrows() {
+    List<ScriptResult.Status> statuses =
+        listValidationStatuses(
+            "function validate(doc) BODY function check(value) { if (!value) throw 1; }");
+
+    KnownBugs.expectFailure("X220", () -> assertThat(statuses.getLast()).isNotEqualTo(RETURNED));
+  }
+
+  private static void assertAmbiguous(ScriptResult result) {
+    assertThat(result.status()).isEqualTo(ABORTED);
+    assertThat(result.output()).asString(UTF_8).contains("does not compile", "ambiguous");
+  }
+
+  /** Returns the status of the compilation, of a valid write and of an invalid one. */
+  private static List<ScriptResult.Status> listValidationStatuses(String source) {
+    String program = source.replace("BODY", "{ if (doc.bad) throw {forbidden: 'invalid'}; }");
+    return Stream.of("", "[{}]", "[{\"bad\":true}]")
+        .map(input -> callScript(Script.Kind.VALIDATION, program, input).status())
+        .toList();
   }
 
   private static ScriptResult callMap(String source) {
