@@ -1,13 +1,15 @@
-# Q52: a search with `include_docs` returned unsorted hits
+# Q52, Q300: a search with `include_docs` returned unsorted hits, and then omitted hits
 
-**Found by** an independent test, run by a model.
+**Found by** an independent test, run by a model (Q52); a reading of its fix by a model (Q300). No release had that fix.
 
-**Symptom.** During updates, a hit had the sort values of its new revision at the rank of its former one.
+**Symptom.** During updates, a hit had the sort values of its new revision at the rank of its former one. After the first fix, a document that matched throughout was missing.
 
-**Cause.** The response streams in batches, and matched a changed document again without a check of its position.
+**Cause.** The response streams in batches, and matched a changed document again without a check of its position. The first fix dropped a hit that no longer sorted between its neighbors.
 
-**Fix.** A changed hit stays only if it still sorts between the adjacent hits.
+**Fix.** `RankedHitCursor` sorts each batch by its current revisions, so a page of one batch is complete, sorted and current.
+A hit that has moved into another batch keeps the `rev` and `order` that ranked it, with the current `doc`, as CouchDB pairs index rows with documents.
+If its document has a purge, those values may be erased, so the hit has its current ones and is out of order: no position among the sent hits is left for it.
 
-**Test.** `SearchHitOrderTest.updatedHitIsOmittedOnlyIfItPassesAnAdjacentHit`.
+**Tests.** In `SearchHitOrderTest`: `pageOfOneBatchIsCompleteAndSortedByItsDocumentsDuringUpdates`, `hitThatMovesIntoAnotherBatchKeepsItsRank` and `movedHitHasNoSortValueOfAPurgedRevision`.
 
-**Cost.** A page omits a hit that moved meanwhile, as paging already could.
+**Cost.** One quorum read for each hit that moves into another batch.

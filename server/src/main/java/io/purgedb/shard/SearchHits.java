@@ -5,6 +5,9 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Revision;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,7 @@ public record SearchHits(
     @Nullable Bookmark bookmark,
     Map<String, Map<String, Long>> valueCounts,
     Map<String, Map<String, Long>> rangeCounts,
-    RevisionMatcher matcher,
+    HitCursor cursor,
     Highlighter highlighter) {
 
   /**
@@ -34,14 +37,19 @@ public record SearchHits(
    */
   public record Hit(byte[] id, Revision revision, List<@Nullable Object> sortValues) {}
 
-  /** Matches the later revisions of the hits of one page. */
-  public interface RevisionMatcher {
+  /** Passes once over the hits of one page, together with their current documents. */
+  public interface HitCursor {
+    Stream<byte[]> streamRemainingIds();
+
+    boolean isExhausted();
+
     /**
-     * Returns the hit that replaces the one at {@code hitIndex}, or null if {@code document} no
-     * longer matches or no longer sorts between the adjacent hits. Call it in the order of the
-     * hits.
+     * Passes the hits that still match to {@code consumer} in their order, until it returns false.
+     *
+     * @param documents those of a prefix of {@link #streamRemainingIds}
      */
-    @Nullable Hit matchRevision(int hitIndex, Document document);
+    CompletableFuture<Void> consumeBatch(
+        List<Document> documents, BiPredicate<Hit, Document> consumer);
   }
 
   /** A score with the precision that decides the rank. */

@@ -212,7 +212,8 @@ public final class QueryService {
         indexName,
         IndexDefinition.Type.TEXT,
         options.partition() != null,
-        index -> new SearchCoordinator(fanOut, database, index, options, bookmark).run());
+        index ->
+            new SearchCoordinator(fanOut, synchronizer, database, index, options, bookmark).run());
   }
 
   /**

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.fanout.AnswerMemory;
 import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.search.RankedHitCursor.RankedHit;
 import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TextAnalyzer;
@@ -65,6 +67,7 @@ public final class SearchCoordinator {
   private record Ranking(long totalCount, boolean isCountExact, List<RankedRow> rows) {}
 
   private final FanOut fanOut;
+  private final DocumentService documents;
   private final DatabaseInfo database;
   private final long indexId;
   private final TextAnalyzer analyzer;
@@ -89,11 +92,13 @@ public final class SearchCoordinator {
   /** Throws status 400 if {@code options} or {@code bookmark} do not fit {@code index}. */
   public SearchCoordinator(
       FanOut fanOut,
+      DocumentService documents,
       DatabaseInfo database,
       IndexDefinition index,
       SearchOptions options,
       @Nullable Bookmark bookmark) {
     this.fanOut = fanOut;
+    this.documents = documents;
     this.database = database;
     this.indexId = index.id();
     this.analyzer = new TextAnalyzer(index);
@@ -288,7 +293,7 @@ public final class SearchCoordinator {
   private SearchHits createResult(Ranking ranking) {
     List<RankedRow> rows = ranking.rows;
     ScoreWeights globalWeights = Objects.requireNonNull(weights);
-    List<SearchHits.Hit> hits = new ArrayList<>(rows.size());
+    List<RankedHit> hits = new ArrayList<>(rows.size());
     for (RankedRow ranked : rows) {
       if (ranked.row.isBlocked()) {
         throw DatabaseException.createUnavailable("A legal hold changed during the search.");
@@ -301,40 +306,34 @@ public final class SearchCoordinator {
     }
     FacetCounts counts = facets.createCounts();
     pages.forEach(page -> counts.addAll(page.facets()));
-    SortOrder.Position[] positions =
-        rows.stream().map(RankedRow::position).toArray(SortOrder.Position[]::new);
     return new SearchHits(
         ranking.totalCount,
         ranking.isCountExact,
-        hits,
+        hits.stream().map(RankedHit::hit).toList(),
         rows.isEmpty()
             ? bookmark
             : new SearchBookmark(order, globalWeights, rows.getLast().position).encode(indexId),
         options.listValueCounts(analyzer.getValueFields(), counts),
         options.listRangeCounts(counts),
-        (hitIndex, document) -> matchDocument(document, globalWeights, positions, hitIndex),
+        new RankedHitCursor(
+            order,
+            hits,
+            document -> matchDocument(document, globalWeights),
+            id -> documents.read(database, id, false)),
         new Highlighter(analyzer, query));
   }
 
-  /** Replaces the element {@code hitIndex} of {@code positions}, unless that would unsort them. */
-  private SearchHits.@Nullable Hit matchDocument(
-      Document document, ScoreWeights globalWeights, SortOrder.Position[] positions, int hitIndex) {
+  private @Nullable RankedHit matchDocument(Document document, ScoreWeights globalWeights) {
     SearchResult.Hit hit = TextSearch.matchDocument(analyzer, query, order, document);
-    if (hit == null) {
-      return null;
-    }
-    SortOrder.Position position = hit.computePosition(globalWeights);
-    if ((hitIndex > 0 && order.compare(position, positions[hitIndex - 1]) < 0)
-        || (hitIndex + 1 < positions.length
-            && order.compare(position, positions[hitIndex + 1]) > 0)) {
-      return null;
-    }
-    positions[hitIndex] = position;
-    return createHit(
-        document.id(), Objects.requireNonNull(document.getWinner()).revision(), position);
+    return hit == null
+        ? null
+        : createHit(
+            document.id(),
+            Objects.requireNonNull(document.getWinner()).revision(),
+            hit.computePosition(globalWeights));
   }
 
-  private SearchHits.Hit createHit(byte[] id, Revision revision, SortOrder.Position position) {
+  private RankedHit createHit(byte[] id, Revision revision, SortOrder.Position position) {
     List<@Nullable Object> sortValues = new ArrayList<>(order.keys().size());
     for (SortOrder.Key key : order.keys()) {
       byte[] value = position.values()[sortValues.size()];
@@ -346,6 +345,6 @@ public final class SearchCoordinator {
         sortValues.add(value == null ? null : new String(value, UTF_8));
       }
     }
-    return new SearchHits.Hit(id, revision, sortValues);
+    return new RankedHit(position, new SearchHits.Hit(id, revision, sortValues));
   }
 }

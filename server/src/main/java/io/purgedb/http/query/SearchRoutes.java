@@ -17,12 +17,12 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
 import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.model.Document;
-import io.purgedb.model.Leaf;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.SearchHits.Hit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -172,7 +172,7 @@ final class SearchRoutes {
   }
 
   /**
-   * Fetches the documents of the hits in batches, and omits those that lost their rank. If none
+   * Fetches the documents of the hits in batches, and omits those that no longer match. If none
    * remains it takes the next page, because only the last page may be empty.
    */
   private static final class DocumentHitRenderer implements RowStream.BatchRenderer {
@@ -181,7 +181,6 @@ final class SearchRoutes {
     private final RowDocuments renderer;
     private final Highlighter.@Nullable Options highlighting;
     private SearchHits result;
-    private int fetchedCount;
     private boolean hasHit;
 
     DocumentHitRenderer(
@@ -199,34 +198,35 @@ final class SearchRoutes {
 
     @Override
     public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
-      List<Hit> hits = result.hits();
+      SearchHits.HitCursor cursor = result.cursor();
       return fetcher
           .fetchPrefix(
-              hits.subList(fetchedCount, hits.size()).stream()
-                  .limit(highlighting == null ? hits.size() : MAX_HIGHLIGHTED_BATCH_COUNT)
-                  .map(Hit::id))
+              cursor
+                  .streamRemainingIds()
+                  .limit(highlighting == null ? Long.MAX_VALUE : MAX_HIGHLIGHTED_BATCH_COUNT))
           .thenCompose(
-              documents -> {
-                for (Document document : documents) {
-                  renderHit(writer, document);
-                  if (highlighting != null && writer.getSizeBytes() > MAX_HIGHLIGHTED_BATCH_BYTES) {
-                    break;
-                  }
-                }
-                return fetchedCount == hits.size()
-                    ? finishPage(writer)
-                    : CompletableFuture.completedFuture(false);
-              });
+              documents ->
+                  cursor.consumeBatch(
+                      documents,
+                      (hit, document) -> {
+                        renderHit(writer, hit, document);
+                        return highlighting == null
+                            || writer.getSizeBytes() <= MAX_HIGHLIGHTED_BATCH_BYTES;
+                      }))
+          .thenCompose(
+              _ ->
+                  cursor.isExhausted()
+                      ? finishPage(writer)
+                      : CompletableFuture.completedFuture(false));
     }
 
     private CompletableFuture<Boolean> finishPage(JsonWriter writer) {
-      if (!hasHit && fetchedCount > 0) {
+      if (!hasHit && !result.hits().isEmpty()) {
         return search
             .searchAfter(result.bookmark())
             .thenApply(
                 nextPage -> {
                   result = nextPage;
-                  fetchedCount = 0;
                   return false;
                 });
       }
@@ -237,24 +237,17 @@ final class SearchRoutes {
       return CompletableFuture.completedFuture(true);
     }
 
-    private void renderHit(JsonWriter writer, Document document) {
-      Hit hit = result.hits().get(fetchedCount++);
-      Leaf winner = document.getWinner();
-      if (winner != null && !winner.revision().equals(hit.revision())) {
-        hit = result.matcher().matchRevision(fetchedCount - 1, document);
+    private void renderHit(JsonWriter writer, Hit hit, Document document) {
+      if (!hasHit) {
+        hasHit = true;
+        beginResult(writer, result);
       }
-      if (winner != null && hit != null) {
-        if (!hasHit) {
-          hasHit = true;
-          beginResult(writer, result);
-        }
-        beginHit(writer, hit);
-        if (highlighting != null) {
-          writeHighlights(writer, result.highlighter().highlightDocument(document, highlighting));
-        }
-        renderer.writeMember(writer, document, winner);
-        writer.endObject();
+      beginHit(writer, hit);
+      if (highlighting != null) {
+        writeHighlights(writer, result.highlighter().highlightDocument(document, highlighting));
       }
+      renderer.writeMember(writer, document, Objects.requireNonNull(document.getWinner()));
+      writer.endObject();
     }
   }
 }

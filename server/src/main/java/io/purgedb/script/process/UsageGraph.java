@@ -164,7 +164,8 @@ final class UsageGraph {
       if (!usedStatements.get(index)) {
         usedStatements.set(index);
         for (String key : summaries.get(index).getReadKeys()) {
-          if (visitedKeys.add(key) && definitionsByKey.get(key) instanceof BitSet definitions) {
+          BitSet definitions = definitionsByKey.get(key);
+          if (definitions != null && visitedKeys.add(key)) {
             definitions.stream().forEach(pendingIndexes::push);
           }
         }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The {@code order} of a hit belongs to its revision, and explains its rank. */
@@ -79,35 +80,80 @@ class SearchHitOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"n, 59", "relevance, 60"})
-  void updatedHitIsOmittedOnlyIfItPassesAnAdjacentHit(String sort, int expectedHitCount) {
-    String padding = "x".repeat(200_000);
-    String template = "{\"note\":\"asthma\",\"n\":%s,\"padding\":\"%s\"}";
-    for (int index = 0; index < 60; index++) {
-      cluster.write(Integer.toString(index), template.formatted(index, padding));
-    }
-
+  @ValueSource(strings = {"n", "relevance"})
+  void hitThatMovesIntoAnotherBatchKeepsItsRank(String sort) {
     List<JsonNode> hits =
-        client
-            .sendPostWithPause(
-                PATH + "?include_docs=true",
-                "{\"q\":\"asthma\",\"sort\":\"%s\",\"limit\":99}".formatted(sort),
-                () -> {
-                  for (int index = 0; index < 59; index++) {
-                    cluster.write(Integer.toString(index), template.formatted(index + 0.5, ""));
-                  }
-                  cluster.write("59", template.formatted(-1, ""));
-                })
-            .json()
-            .path("hits")
-            .valueStream()
-            .toList();
+        searchLargeDocuments(
+            sort,
+            () -> {
+              for (int index = 0; index < 59; index++) {
+                cluster.write(Integer.toString(index), createBody("asthma", 200 - index));
+              }
+              cluster.write("59", createBody("asthma", -1));
+            });
 
     assertThat(hits)
         .isSortedAccordingTo(Comparator.comparingDouble(hit -> getSortValue(hit, 0)))
         .anyMatch(hit -> hit.path("rev").asString().startsWith("2-"))
         .extracting(hit -> hit.path("id").asInt())
-        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, expectedHitCount).boxed().toList());
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 60).boxed().toList());
+  }
+
+  @Test
+  void movedHitHasNoSortValueOfAPurgedRevision() {
+    List<JsonNode> hits =
+        searchLargeDocuments(
+            "n",
+            () -> {
+              cluster.purge(List.of("59"));
+              cluster.write("59", createBody("asthma", -1));
+            });
+
+    assertThat(hits)
+        .hasSize(60)
+        .filteredOn(hit -> hit.path("id").asInt() == 59)
+        .extracting(hit -> getSortValue(hit, 0))
+        .containsExactly(-1.0);
+  }
+
+  @Test
+  void pageOfOneBatchIsCompleteAndSortedByItsDocumentsDuringUpdates() {
+    List<String> ids = createIds("id", 30);
+    cluster.write(ids, createBody("asthma", 1));
+    CompletableFuture<?> updates =
+        CompletableFuture.allOf(
+            ids.stream().map(id -> startUpdates(id, 2, 60)).toArray(CompletableFuture[]::new));
+
+    while (!updates.isDone()) {
+      JsonNode result =
+          client
+              .sendPost(
+                  PATH + "?include_docs=true", "{\"q\":\"asthma\",\"sort\":\"n\",\"limit\":50}")
+              .json();
+      assertThat(result.path("hits").valueStream().toList())
+          .hasSameSizeAs(ids)
+          .isSortedAccordingTo(Comparator.comparingDouble(hit -> getSortValue(hit, 0)))
+          .allMatch(hit -> hit.path("rev").equals(hit.path("doc").path("_rev")))
+          .allMatch(hit -> getSortValue(hit, 0) == hit.path("doc").path("n").asDouble());
+    }
+    updates.join();
+  }
+
+  /** Runs {@code change} between two batches of 60 hits, whose id is their {@code n}. */
+  private List<JsonNode> searchLargeDocuments(String sort, Runnable change) {
+    String template = "{\"note\":\"asthma\",\"n\":%d,\"padding\":\"" + "x".repeat(200_000) + "\"}";
+    for (int index = 0; index < 60; index++) {
+      cluster.write(Integer.toString(index), template.formatted(index));
+    }
+    return client
+        .sendPostWithPause(
+            PATH + "?include_docs=true",
+            "{\"q\":\"asthma\",\"sort\":\"%s\",\"limit\":99}".formatted(sort),
+            change)
+        .json()
+        .path("hits")
+        .valueStream()
+        .toList();
   }
 
   /** Gives each revision its generation as {@code n}. */
