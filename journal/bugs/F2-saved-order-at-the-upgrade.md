@@ -13,6 +13,6 @@
 | Fail the order only if some copy holds a match | It needs a scan of all three copies that only this migration would use. Not built |
 | Fail every such order with "submit it again" | Chosen. Its purges stay, and its erasure still finishes and sets `erased_at` |
 
-0.1.0 stored no kind, so its `saved` orders by ids fail too.
+0.1.0 had no such search, so [its orders do not fail](M14-saved-order-of-the-first-release-fails.md).
 
 **Tests.** `LegacyOrderTest.savedOrderFailsWithASupersededMatchOnAFullDisk` and `savedOrderFailsWithAnUnacknowledgedMatch` also check that the repeated order erases the match.

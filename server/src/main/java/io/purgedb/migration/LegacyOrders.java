@@ -39,9 +39,6 @@ public final class LegacyOrders {
   private static final String UNFINISHED_ERROR =
       "An earlier release purged the matches, but had not finished its search for unacknowledged ones. Submit the order again.";
 
-  private static final String UNKNOWN_KIND_ERROR =
-      "Release 0.1.0 purged the targets, but did not record whether the order had ids or a selector. Submit a selector order again; an order by ids is complete once `erased_at` is set.";
-
   /** Without these, a comparison of code points matches no document that collation does not. */
   private static final List<String> COLLATED_OPERATORS =
       List.of("$lt", "$lte", "$gt", "$gte", "$ne", "$nin", "$not", "$nor");
@@ -150,8 +147,9 @@ public final class LegacyOrders {
       case "running" -> phase.put("name", "Accepted");
       case "saved" -> {
         // Without a rule, no copy can tell an unacknowledged match from a later write.
-        if (hasSelector && !outcome.hasNonNull("error")) {
-          outcome.put("error", receipt.hasNonNull("kind") ? UNFINISHED_ERROR : UNKNOWN_KIND_ERROR);
+        // An order of 0.1.0 covered only saved writes, so its audit is all that remains.
+        if (hasSelector && receipt.hasNonNull("kind") && !outcome.hasNonNull("error")) {
+          outcome.put("error", UNFINISHED_ERROR);
         }
         copyMembers(receipt, phase.put("name", "Saved"), "saved_at", "unerased_disks");
         phase

@@ -13,7 +13,6 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -180,7 +179,7 @@ class LegacyOrderTest {
   }
 
   @Test
-  void expectedFailureSavedOrderByIdsOfTheFirstReleaseIsErased() {
+  void savedOrderOfTheFirstReleaseIsErased() {
     storeOrder(
         formatReceipt("'state':'saved','saved_at':'2027-01-06T10:00:01Z','owed':[]", 0),
         "'targets':[],'selector':null");
@@ -188,8 +187,8 @@ class LegacyOrderTest {
     Receipt receipt = readFinalReceipt();
 
     assertThat(receipt.erasedAt()).isNotNull();
-    KnownBugs.expectFailure(
-        "M14", () -> assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED));
+    assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED);
+    assertThat(receipt.standing()).isFalse();
   }
 
   private void storeSavedSelectorOrder() {
