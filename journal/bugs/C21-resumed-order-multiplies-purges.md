@@ -8,8 +8,9 @@
 
 **Fix.** The reshard reads each target in the frozen database. A document's id gives its one new key, and a purged target needs nothing. Those purges run first.
 
-**Remains.** An absent id still takes one purge in each child, because its cover must refuse it there. The test's order has 19,000 such ids, so it still runs for minutes, with its documents gone.
-Storing those covers during the freeze would refuse all writes for about as long.
-Not tried: letting a reshard wait for the running orders by ids before its freeze. That saves the purges, but not the covers, which the reshard copies to each child anyway.
+**Fix for absent ids.** Each still took one purge in each child, because a key does not imply the child. From feature level 6, the request has 16 bits of the routing hash of an absent id, which select its one new key.
+Storing the covers during the freeze was rejected, because it would refuse all writes for about as long.
 
-**Test.** `ReshardedOrderTest.resumedOrderPurgesOneKeyOfADocumentAndEachKeyOfAnAbsentId`, which has the remainder as an expected failure.
+**Cost.** 21 bytes of the request for each absent id. An order from below level 6 still purges each child.
+
+**Tests.** `ReshardedOrderTest.resumedOrderPurgesOneKeyOfEachTarget` and `TargetTest.absentIdHasOnlyItsNewKeyAfterASplit`.

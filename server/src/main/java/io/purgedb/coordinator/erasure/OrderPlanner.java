@@ -149,7 +149,7 @@ record OrderPlanner(
     OrderRequest request =
         new OrderRequest(
             OrderRecord.createAccepted(submission, candidates.size(), matchedCount),
-            candidates.stream().map(Candidate::target).toList(),
+            candidates.stream().map(this::createStoredTarget).toList(),
             null,
             0,
             records.deriveDigestKey(orderId).multiplyIds(BigInteger.ONE, ids),
@@ -169,6 +169,12 @@ record OrderPlanner(
                 .map(each -> new Target(each.target.key(), null, each.rootEpoch))
                 .toList()
             : List.of());
+  }
+
+  private Target createStoredTarget(Candidate candidate) {
+    return !candidate.isMatch() && hasLevel6()
+        ? candidate.target.withRoutingBits(records.database().hashKey(), candidate.state.id())
+        : candidate.target;
   }
 
   private CompletableFuture<Plan> planSelectorOrder(

@@ -116,10 +116,7 @@ record OrderRequest(
   List<Target> listTargets(DatabaseInfo database, int startIndex, int endIndex) {
     ShardSplit split = createSplit(database);
     return targets.subList(startIndex, endIndex).stream()
-        .flatMap(
-            target ->
-                split.listNewKeys(target.key()).stream()
-                    .map(key -> new Target(key, target.largeSizeBytes(), target.epoch())))
+        .flatMap(target -> target.listSuccessors(split).stream())
         .toList();
   }
 

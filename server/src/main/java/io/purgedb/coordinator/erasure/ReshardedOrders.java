@@ -145,20 +145,17 @@ public final class ReshardedOrders {
                     .toList());
   }
 
-  /** Without its id, a document may be in any child. Those have its covers if it is purged. */
+  /** A stored document has its id, and every child has the covers of a purged target. */
   private CompletableFuture<List<Target>> convertTarget(
       OrderRequest request, ShardSplit split, Target target) {
     return writer
         .readState(target.key())
         .thenApply(
             state ->
-                split.convertState(state).stream()
-                    .limit(
-                        state.covers().orderIds().contains(request.order().getRuleId())
-                            ? 1
-                            : Long.MAX_VALUE)
-                    .map(each -> new Target(each.key(), target.largeSizeBytes(), target.epoch()))
-                    .toList());
+                state.leaves().isEmpty()
+                        && !state.covers().orderIds().contains(request.order().getRuleId())
+                    ? target.listSuccessors(split)
+                    : List.of(target.withKey(split.convertState(state).getFirst().key())));
   }
 
   /**

@@ -14,7 +14,6 @@ import io.purgedb.model.Routing;
 import io.purgedb.model.ShardSplit;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +93,7 @@ final class ReshardedOrderTest {
   }
 
   @Test
-  void resumedOrderPurgesOneKeyOfADocumentAndEachKeyOfAnAbsentId() {
+  void resumedOrderPurgesOneKeyOfEachTarget() {
     startCluster(1);
     List<String> ids = IntStream.range(0, 600).mapToObj(index -> "p" + index + ":a").toList();
     String storedId = ids.getLast();
@@ -112,7 +111,9 @@ final class ReshardedOrderTest {
     assertThat(region.waitForState(orderId, Receipt.State.ERASED).purgedCount())
         .isEqualTo(ids.size());
 
-    assertThatThrownBy(() -> region.saveBody(ids.get(598), "new")).hasMessageContaining(orderId);
+    for (String id : ids) {
+      assertThatThrownBy(() -> region.saveBody(id, "new")).hasMessageContaining(orderId);
+    }
     assertThat(new ShardSplit(hashKey, 2, 8).listNewKeys(formerKey))
         .filteredOn(key -> !readState(key).covers().isEmpty())
         .containsExactly(region.readState(storedId).key());
@@ -121,7 +122,7 @@ final class ReshardedOrderTest {
             .listNewKeys(Routing.computeKey(hashKey, 2, ids.get(598).getBytes(UTF_8))).stream()
                 .filter(key -> !readState(key).covers().isEmpty())
                 .toList();
-    KnownBugs.expectFailure("C21", () -> assertThat(coveredAbsentKeys).hasSize(1));
+    assertThat(coveredAbsentKeys).hasSize(1);
   }
 
   private Document readState(DocumentKey key) {
