@@ -9,7 +9,7 @@ They were on disk after `erased` ([N250](bugs/N250-refused-upload-outlasts-recei
 | Always receive the whole upload first | One path, but databases without rules would pay for a second pass |
 | A copy with rules refuses the chunks of a write that it has not tested | Chosen |
 
-At the first refusal, the coordinator keeps the remaining chunks: in memory for a JSON body, and otherwise in an unlinked file that is encrypted with a key in memory, like a large bulk body.
+At the first refusal, the coordinator keeps the remaining chunks, and [reads the earlier ones back](bugs/U12-three-reported-leads.md): in memory for a JSON body, and otherwise in an unlinked file that is encrypted with a key in memory, like a large bulk body.
 Once the write is complete, it sends it with the first chunks. The copy runs its admission test, and returns the digest of its rules. Later chunks carry only that digest, which the copy compares in the task that stores them.
 
 So a chunk on a copy either passed that copy's rules, or preceded the rule there. The order's audit erases the unused chunks of the second kind, as before. No failure handler erases anything, so a crash of the coordinator leaves nothing either.

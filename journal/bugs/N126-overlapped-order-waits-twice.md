@@ -8,12 +8,12 @@
 
 **Wrong guess.** More frequent log rewrites did not help, and were undone.
 
-**Fix.** The minute starts at the copy's last upload or replacement of an attachment, and not at the audit. Once those stop, no audit waits beyond one minute after them, or after the copy's restart or catch-up.
+**Fix.** The minute starts at the copy's last upload or replacement of an attachment, and not at the audit. Once those stop, no audit waits beyond one minute after them, or after the copy's catch-up.
 While they continue, the audit for overlapping orders omits the step on a copy that has completed it in this process, with the same store and no damage since. It still rewrites the log.
 
 **Why that omission is safe.** The first audit erased every chunk that was unused at `saved`. A purge erases its document's chunks in its own commit or, for colliding keys, before the copy confirms any audit, so a purge between the two audits does not need the step.
 
-**What remains.** While attachments keep changing, a new coordinator, a restart or a move waits up to a minute again, and a merged cohort half a minute longer.
+**What remains.** See also [J23](J23-restarts-renew-the-minute-for-chunks.md). While attachments keep changing, a new coordinator, a restart or a move waits up to a minute again, and a merged cohort half a minute longer.
 
 **Cost.** One flag in the audit's request. An upload that has sent no chunk for a minute can get 503 as soon as an order is saved, instead of a minute later.
 

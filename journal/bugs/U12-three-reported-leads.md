@@ -4,7 +4,15 @@
 
 **`_bulk_get?attachments=false` returned data for an element with `atts_since`.** Fixed with [H32](H32-couchdb-pull-stops.md): it returns stubs, as CouchDB does.
 
-**A selector order failed an unrelated upload of 80 s.** Not changed, and no fix was attempted. Chunks arrive before their document, so the order cannot tell whether unused ones belong to a match. It erases them after a minute, and the upload gets the 503 that the [attachment reference](../../docs/reference/attachments.md) lists. Sparing them would let one slow client delay every receipt.
-Not tried: sparing the chunks of an upload whose later chunks have passed the new rule. That needs a claim that records its test, and fails for selectors on an attachment's digest. The expected failure is `UploadRuleTest.expectedFailureSlowUploadOutlastsTheAuditOfAnUnrelatedOrder`.
+**A selector order failed an unrelated upload of 80 s.** Chunks arrive before their document, so the order cannot tell whether unused ones belong to a match, and erases them after a minute.
+This concerns the chunks that a copy stored without a test, which it does only while it has no selector rule, and those of a write whose last chunks take over a minute to store.
 
-**A `_purge` at a restore's rename got 503 `overloaded`.** Not changed; the code was read. The frozen database refuses the purge, and `RetryPolicy` uses that name once the retry budget is spent. The status is the [documented](../../docs/guide/backup.md#if-the-database-exists) one, and only the name misleads. `BackupTest.restoreOverSurvivorKeepsEveryPurgeThatWasSavedBeforeOrDuringIt` checks that every purge with 201 holds.
+- The copies refuse the upload's next chunk, and the coordinator then [defers the rest](../deferred-chunks.md). It now also reads the earlier chunks back into that encrypted file, so the audit may erase them. No receipt waits for a slow client.
+- A chunk that is stored again during the audit has passed the new rule, and is no longer erased.
+
+It costs one read of those chunks, and their space on the coordinator. An upload that needs over 30 s for a chunk of 256 KiB is not told in time, and still gets 503.
+Not tried: a timer that asks the copies for new rules while the client sends nothing.
+The tests are `UploadRuleTest.slowUploadOutlastsTheAuditOfAnUnrelatedOrder` and `auditSparesAChunkThatPassedItsRuleMeanwhile`, and for the remainder `expectedFailureStalledUploadOutlastsTheAuditOfAnUnrelatedOrder`.
+
+**A `_purge` at a restore's rename got 503 `overloaded`.** `RetryPolicy` uses that name once the retry budget is spent, whatever the cause. It tells a coordinator not to try another copy, and was never meant for clients.
+They now get the documented `service_unavailable`, whose reason names the restore: `DocumentRoutesTest.spentRetryBudgetHasTheDocumentedErrorName`.

@@ -3,6 +3,7 @@ package io.purgedb.http;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.transport.Rpc;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -22,7 +23,10 @@ public final class Failures {
   public static DatabaseException toError(Throwable failure) {
     Throwable cause = DatabaseException.unwrap(failure);
     if (cause instanceof DatabaseException error) {
-      return Rpc.isShed(error) ? DatabaseException.createUnavailable(error.getReason()) : error;
+      // These names only steer the retries between nodes.
+      return Rpc.isShed(error) || Refusals.isFinal(error)
+          ? DatabaseException.createUnavailable(error.getReason())
+          : error;
     }
     logDefect(cause);
     return new DatabaseException(

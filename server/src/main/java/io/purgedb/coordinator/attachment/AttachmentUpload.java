@@ -75,7 +75,7 @@ public final class AttachmentUpload {
     deferred.setReleaseAction(
         () -> chunks.releaseChunks(database, owner.key(), deferred.getClaim()));
     if (deferred.tryDeferChunk(bytes)) {
-      return completedFuture(null);
+      return deferred.deferUntestedChunks(this::readChunk);
     }
     pendingStores.add(
         chunks
@@ -83,13 +83,23 @@ public final class AttachmentUpload {
                 database, owner, hash.id(), bytes, ChunkPermit.createUntested(deferred.getClaim()))
             .thenAccept(
                 isStored -> {
-                  if (!isStored) {
+                  if (isStored) {
+                    deferred.addUntestedChunk(hash);
+                  } else {
                     deferred.addRefusedChunk(owner, bytes);
                   }
                 }));
     return pendingStores.size() < AttachmentService.WINDOW_CHUNK_COUNT
         ? completedFuture(null)
         : pendingStores.remove();
+  }
+
+  private CompletableFuture<byte[]> readChunk(Chunks.Hash hash) {
+    return chunks.readChunk(
+        database,
+        owner.key(),
+        hash.id(),
+        bytes -> Chunks.computeHash(owner.key(), bytes).equals(hash));
   }
 
   /** Returns the attachment for the edit that must follow. It keeps a declared digest. */

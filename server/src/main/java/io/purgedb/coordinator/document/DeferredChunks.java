@@ -1,10 +1,13 @@
 package io.purgedb.coordinator.document;
 
+import io.purgedb.model.Chunks;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.replication.chunk.ChunkClaim;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +21,16 @@ public final class DeferredChunks {
     /** May block. */
     void appendChunk(byte[] bytes);
 
+    /** Runs {@link #appendChunk} on another thread. */
+    CompletableFuture<Void> appendChunkAsync(byte[] bytes);
+
     /** Removes a chunk, or returns no bytes after the last one. */
     CompletableFuture<byte[]> takeChunk();
   }
 
   private final @Nullable Spool spool;
   private final Queue<byte[]> bufferedChunks = new ConcurrentLinkedQueue<>();
+  private final Queue<Chunks.Hash> untestedHashes = new ConcurrentLinkedQueue<>();
   private final ChunkClaim claim = new ChunkClaim();
   private volatile Runnable releaseAction = () -> {};
   private volatile @Nullable Document owner;
@@ -42,6 +49,44 @@ public final class DeferredChunks {
   public void addRefusedChunk(Document chunkOwner, byte[] bytes) {
     bufferedChunks.add(bytes);
     owner = chunkOwner;
+  }
+
+  /** Records a chunk that the copies have stored without a test of the write. */
+  public void addUntestedChunk(Chunks.Hash hash) {
+    untestedHashes.add(hash);
+  }
+
+  /**
+   * Defers each {@link #addUntestedChunk untested chunk} that {@code reader} can still read. Call
+   * it after a refusal, because the audit of the new rule erases them within a minute.
+   */
+  public CompletableFuture<Void> deferUntestedChunks(
+      Function<Chunks.Hash, CompletableFuture<byte[]>> reader) {
+    Chunks.Hash hash = untestedHashes.poll();
+    if (hash == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return reader
+        .apply(hash)
+        .handle(
+            (bytes, failure) -> {
+              if (failure == null) {
+                return appendChunkAsync(bytes).thenCompose(_ -> deferUntestedChunks(reader));
+              }
+              // The next call tries again, and the commit gets status 503 if no copy has the chunk.
+              DatabaseException.requireStatus(failure, 503);
+              untestedHashes.add(hash);
+              return CompletableFuture.<Void>completedFuture(null);
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Void> appendChunkAsync(byte[] bytes) {
+    if (spool != null) {
+      return spool.appendChunkAsync(bytes);
+    }
+    bufferedChunks.add(bytes);
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Defers every later chunk, so that a write which fails before its admission stores none. */

@@ -53,6 +53,11 @@ final class ChunkSpool implements DeferredChunks.Spool {
   }
 
   @Override
+  public CompletableFuture<Void> appendChunkAsync(byte[] bytes) {
+    return CompletableFuture.runAsync(() -> appendChunk(bytes), UploadStream::startThread);
+  }
+
+  @Override
   public CompletableFuture<byte[]> takeChunk() {
     return CompletableFuture.supplyAsync(this::readChunk, UploadStream::startThread);
   }

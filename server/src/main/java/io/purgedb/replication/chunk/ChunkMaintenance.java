@@ -86,7 +86,7 @@ public final class ChunkMaintenance {
               _ -> eraseChunksIfUnused(copy, entry.getKey(), entry.getValue()::contains),
               context.loop());
     }
-    return last;
+    return last.whenComplete((_, _) -> copy.chunks.finishAudit(idsByOwner));
   }
 
   static CompletableFuture<Void> eraseChunksIfUnused(

@@ -18,8 +18,10 @@ import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +66,7 @@ public final class ChunkTable {
 
   private final ShardStore store;
   private final UnsyncedChanges unsyncedChanges;
+  private final long loadNanos;
 
   /** Includes the chunks that damage has removed from the store. */
   private final Long2ObjectMap<LongSet> idsByHigh = new Long2ObjectOpenHashMap<>();
@@ -80,12 +83,17 @@ public final class ChunkTable {
   /** The pending owners that received a chunk after their last change. */
   private final Set<DocumentKey> uploadingOwners = new HashSet<>();
 
+  /** The results of {@link #startAudit} until their {@link #finishAudit}. */
+  private final Set<Map<DocumentKey, LongSet>> runningAudits =
+      Collections.newSetFromMap(new IdentityHashMap<>(0));
+
   private long completeIntegrityId;
   private long auditCount;
 
   ChunkTable(ShardStore store, UnsyncedChanges unsyncedChanges, long nowNanos) {
     this.store = store;
     this.unsyncedChanges = unsyncedChanges;
+    loadNanos = nowNanos;
     for (int ordinal = 0; ordinal < store.getOrdinalCount(); ordinal++) {
       if (isChunk(store, ordinal)) {
         addKey(store.getKey(ordinal));
@@ -176,6 +184,12 @@ public final class ChunkTable {
     addOwner(owner);
     markPending(owner, nowNanos);
     uploadingOwners.add(owner);
+    for (Map<DocumentKey, LongSet> audit : runningAudits) {
+      LongSet auditedIds = audit.get(owner);
+      if (auditedIds != null) {
+        auditedIds.remove(chunkId);
+      }
+    }
   }
 
   /** Precedes the replacement of an owner's state by {@code next}, in the same task. */
@@ -221,9 +235,14 @@ public final class ChunkTable {
     return !deferredOwners.isEmpty();
   }
 
-  /** Returns the time of the latest change of an owner in {@link #startAudit}, if any. */
+  /**
+   * Returns the time of the latest change of an owner in {@link #startAudit}, if this process made
+   * one. Otherwise restarts could postpone an audit without limit.
+   */
   public Optional<Long> findLastPendingNanos() {
-    return Optional.ofNullable(pendingOwners.lastEntry()).map(Map.Entry::getValue);
+    return Optional.ofNullable(pendingOwners.lastEntry())
+        .map(Map.Entry::getValue)
+        .filter(changeNanos -> changeNanos != loadNanos);
   }
 
   /** Returns a condition that holds until the next {@link #startAudit}. */
@@ -234,7 +253,8 @@ public final class ChunkTable {
 
   /**
    * Returns the ids of all chunks of each owner that may have unused ones. It interrupts the
-   * running fetches, whose leaves were tested only against earlier rules.
+   * running fetches, whose leaves were tested only against earlier rules. A chunk that is stored
+   * again has passed the current rules, and leaves the result.
    */
   public Map<DocumentKey, LongSet> startAudit() {
     auditCount++;
@@ -243,7 +263,12 @@ public final class ChunkTable {
         .keySet()
         .forEach(
             owner -> idsByOwner.put(owner, new LongOpenHashSet(findUnusedIds(owner, List.of()))));
+    runningAudits.add(idsByOwner);
     return idsByOwner;
+  }
+
+  public void finishAudit(Map<DocumentKey, LongSet> idsByOwner) {
+    runningAudits.remove(idsByOwner);
   }
 
   /** Returns the other keys whose chunks look like those of {@code owner}. */

@@ -12,6 +12,7 @@ import io.purgedb.http.TestConnection.Reply;
 import io.purgedb.http.TestServer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.pipeline.TestPipelines;
+import io.purgedb.replication.copy.Refusals;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.List;
@@ -216,6 +217,18 @@ final class DocumentRoutesTest {
       var reply = send("POST", "/db/_bulk_docs", "{'docs':[{},{'_id':'" + id + "'}]}");
       assertThat(reply.getError()).isEqualTo("503 service_unavailable");
       assertThat(reply.getString("reason")).endsWith("Any subset of `docs` may be stored.");
+    }
+  }
+
+  @Test
+  void spentRetryBudgetHasTheDocumentedErrorName() throws IOException {
+    service.failuresById.put(
+        "frozen", Refusals.createOverloaded("A restore is replacing the database."));
+
+    for (var reply :
+        List.of(send("POST", "/db/_purge", "{'frozen':'*'}"), send("PUT", "/db/frozen", "{}"))) {
+      assertThat(reply.getError()).isEqualTo("503 service_unavailable");
+      assertThat(reply.getString("reason")).contains("A restore is replacing the database.");
     }
   }
 

@@ -64,6 +64,20 @@ class OrderGracePeriodTest {
     assertErasedWithin(orderId, 59);
   }
 
+  @SeededTest
+  void restartOfACopyDoesNotRestartTheGracePeriod(long seed) {
+    startCluster(seed);
+    String orderId = submitOrder(NODE_WITHOUT_COPIES, FIRST_BODY);
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      fixture.runForSeconds(25);
+      fixture.getNode(2).crashProcess();
+      fixture.restartNode(2);
+    }
+
+    assertErasedWithin(orderId, 20);
+  }
+
   private void startCluster(long seed) {
     fixture = new ErasureFixture(seed, 1, 3);
     // Two of these are a majority of the witnesses.

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.coordinator.document.DeferredChunks;
+import io.purgedb.coordinator.document.EditCaller;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.RuleId;
+import io.purgedb.pipeline.EditPipeline;
+import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
@@ -87,7 +90,7 @@ class UploadRuleTest {
   }
 
   @Test
-  void expectedFailureSlowUploadOutlastsTheAuditOfAnUnrelatedOrder() {
+  void expectedFailureStalledUploadOutlastsTheAuditOfAnUnrelatedOrder() {
     startCluster(1);
     Attachment stored = storeChunks(new DeferredChunks(null));
     orders.waitUntilErased(orders.saveOrder("{\"other\":1}"));
@@ -97,6 +100,73 @@ class UploadRuleTest {
         () ->
             assertThatCode(() -> fixture.saveEdit(0, createEdit(stored)))
                 .doesNotThrowAnyException());
+  }
+
+  @SeededTest
+  void slowUploadOutlastsTheAuditOfAnUnrelatedOrder(long seed) {
+    startCluster(seed);
+
+    fixture.scheduler.await(uploadDuringOrder("{\"other\":1}"));
+
+    assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
+    assertThat(fixture.findNodesWithMarker(MARKER)).hasSizeGreaterThan(1);
+  }
+
+  @SeededTest
+  void slowUploadThatMatchesAnOrderLeavesNoChunk(long seed) {
+    startCluster(seed);
+
+    assertRefusedWithoutChunk(uploadDuringOrder("{\"qzbody\":1}"));
+  }
+
+  @Test
+  void auditSparesAChunkThatPassedItsRuleMeanwhile() {
+    startCluster(1);
+    Attachment stored = storeChunks(new DeferredChunks(null));
+    String orderId = orders.saveOrder("{\"other\":1}");
+    fixture.runForSeconds(58);
+    fixture.network.holdMessagesUnless(
+        (sourceId, _, message) ->
+            sourceId != orders.excludedNode.id
+                || Scenario.getMethodId(message) != EditProtocol.EDIT.id());
+    CompletableFuture<?> write = startWrite();
+    fixture.scheduler.runUntil(fixture.network::hasHeldMessages);
+    orders.excludedNode.getProcess().pause();
+
+    orders.waitUntilErased(orderId);
+
+    assertThat(write).isNotDone();
+    assertThatCode(() -> fixture.saveEdit(0, createEdit(stored))).doesNotThrowAnyException();
+  }
+
+  /** Starts the write of an upload that began before an order, and ended after its erasure. */
+  private CompletableFuture<?> uploadDuringOrder(String selector) {
+    SimulatedNode coordinator = orders.excludedNode;
+    AttachmentService attachments = coordinator.getAttachments();
+    DeferredChunks deferred = new DeferredChunks(null);
+    AttachmentUpload upload =
+        attachments.startUpload(
+            fixture.getDatabase(),
+            fixture.readDocument("visit"),
+            deferred,
+            Attachment.decodeAll(CONTENT).getFirst());
+    String orderId = "";
+    for (int index = 0; index < 12; index++) {
+      byte[] chunk =
+          Arrays.copyOf((MARKER + index).getBytes(UTF_8), attachments.getChunkSizeBytes());
+      fixture.callNode(coordinator.id, () -> upload.appendChunk(chunk));
+      fixture.runForSeconds(10);
+      if (index == 2) {
+        orderId = orders.saveOrder(selector);
+      }
+    }
+    orders.waitUntilErased(orderId);
+    assertThat(fixture.findNodesWithMarker(MARKER)).isEmpty();
+    Edit edit = createEdit(fixture.callNode(coordinator.id, upload::finishUpload));
+    EditPipeline pipeline =
+        new EditPipeline(coordinator.getDocuments(), () -> 0, List.of(attachments));
+    return coordinator.call(
+        () -> pipeline.saveUpload(fixture.getDatabase(), EditCaller.UNNAMED_ADMIN, edit, deferred));
   }
 
   @SeededTest
