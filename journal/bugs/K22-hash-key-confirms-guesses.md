@@ -21,4 +21,6 @@ A second model checked both arguments, by reading, and found no small fix:
 - The argument does not cover receipts. Their digest keys derive from the hash key, so the same files confirm a guessed selector even of an order with `leaves_only`, which needs no refusal.
   The export of a proof needs that key at any later time, also after a restore, so the same conclusion follows.
 
-**Test.** `OpenEditBugTest.registryAndHashKeyDoNotConfirmAPurgedId` is expected to fail. Values, histories and old covers have no such test.
+**So no fix exists** while a backup alone must restore the refusals, which the guarantees promise. An external key would be another product decision, and the guarantees state the limit.
+
+**Test.** `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId` shows the limit for an id. Values, histories and old covers have no such test.

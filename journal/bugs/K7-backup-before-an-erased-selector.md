@@ -12,8 +12,14 @@
 - Without the former database or its retained registry, each released selector order is repeated as a new, standing order. Phases only grow, so the original cannot stand again.
   It refuses [only replicated revisions](D110-repeated-order-removes-later-records.md).
 
-**Limits.** The two times come from the clocks of two nodes. An order of 0.1.0 has no kind, and stops no restore. A device or a remounted directory can still add a match of an erased selector: to refuse it, the cluster would have to keep that selector.
+**Limits.** The two times come from the clocks of two nodes. An order of 0.1.0 has no kind, and stops no restore.
 A repeated order also refuses the replicated records that were written after the release, and its own release admits the superseded match again.
+
+**No fix exists for a device.** Take two clusters whose orders differ only in a bound, and have the same targets. After `erased`, no file may hold the selector, so apart from its digest their files are equal, and they answer a device's revision alike.
+If it lies between the bounds, one must refuse it and the other must accept it. The digest does not help, because it confirms only a whole guessed selector. Any stored test that did help would reveal the bound by bisection, so it would be the selector.
+Hashing the equalities alone would refuse valid records outside the range. A selector that hashes can express needs no `leaves_only`.
+
+A [remounted directory](K7-remounted-directory-returns-unsaved-match.md) meets the same lack of a test.
 
 **Cost** (not measured). A restore reads the receipts and the rules up to three more times.
 

@@ -22,3 +22,5 @@ Its first version also dropped the new, empty copy, without end.
 
 **Replaced in 0.5.0.** The search is gone. A recovering copy [takes the rules and tests its own leaves](../rules-between-copies.md) before it pulls documents or serves, so the match is never returned:
 `RuleSyncTest.remountedDirectoryFormsNoQuorumForAMatchThatTheThirdCopyHoldsToo`. After a `leaves_only` order has erased its selector, nothing is left to test against.
+The copy could only drop every leaf that both peers lack, which is the failed attempt above: it cannot tell an unsaved match from the last instance of a saved write.
+`LateWriteTest.expectedFailureRemountedDirectoryReturnsNoMatchOfAnErasedLeavesOnlyOrder` shows it. The other tests that this file names for the search were removed with it, except for the two of `LateWriteTest`.

@@ -33,5 +33,5 @@ orders of the database wait too.
 
 `LateWriteTest.orderWithoutAnEntryPurgesAnUnsavedMatchAndErasesItsSelector`.
 
-**Still open:** `SuppressionTest.supersededMatchStaysErasedAfterAnOrderWithoutAnEntry` is expected to fail. See also
+**Still open:** [a device can add a match](K7-backup-before-an-erased-selector.md). See also
 [the remounted directory](K7-remounted-directory-returns-unsaved-match.md).

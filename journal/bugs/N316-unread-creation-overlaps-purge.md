@@ -9,4 +9,6 @@
 **Fix.** None was built. The overlap could count from the later of the arrival and the end of the connection's previous response. But after a stall the arrival is only a lower bound,
 so that would also refuse a creation that a client sent after the response to its purge (reasoned).
 
-**Test.** `StalledUploadTest.pipelinedCreationThatOverlapsAPurgeIsRefused` is expected to fail.
+**Since 0.5.0** [overlapping requests take effect in either order](../overlapping-requests.md), which has the argument that no fix exists. A standing order refuses the creation.
+
+**Test.** `StalledUploadTest.pipelinedCreationThatOverlapsAPurgeFollowsIt`.

@@ -6,8 +6,8 @@
 
 **Cause.** 0.2.0 recorded neither a replacement nor the identity of a directory.
 
-**Open.** Its files hold no unambiguous evidence of a replacement.
+**Not fixed.** Its files hold no unambiguous evidence of a replacement.
 
-**Test.** `ReplacedDirectoryTest.expectedFailureReceiptNamesADirectoryThatWasCopiedUnderRelease020`. It copies the directories; the reported trigger, a restart on an empty one, needs the 0.2.0 program.
+**Test.** `ReplacedDirectoryTest.receiptNamesNoDirectoryOfRelease020WhichRecordedNone` shows the limit. It copies the directories; the reported trigger, a restart on an empty one, needs the 0.2.0 program.
 
 **Why no fix exists.** Two histories leave the same files to the upgrade: in one the operator copied a directory and kept the original, and in the other nothing was copied. Naming every upgraded node instead would tell users to destroy disks that do not exist.

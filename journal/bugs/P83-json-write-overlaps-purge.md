@@ -16,5 +16,6 @@ Each worker remembers when it applied [its latest purges](N314-purge-burst-refus
 
 **Cost** (reasoned, not measured). One round trip for the slow creation of a purged id. That creation gets 503 if every reachable copy restarted during its body.
 
-**Test.** `StalledUploadTest.jsonUploadThatOverlapsAPurgeCreatesNoDocument` and `OpenOrderBugTest.slowCreationIsRefusedOnlyIfNoCopyAppliedThePurgeBeforeIt`.
-The limit is an expected failure in `fastJsonUploadThatOverlapsAPurgeIsRefused`.
+**Withdrawn in 0.5.0.** That fix is deleted. No threshold can tell a delayed creation from a later one, so [overlapping requests take effect in either order](../overlapping-requests.md), and a standing order refuses the creation.
+
+**Test.** `StalledUploadTest.creationThatOverlapsAPurgeFollowsIt`.

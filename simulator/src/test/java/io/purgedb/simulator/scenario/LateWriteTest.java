@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
@@ -18,6 +19,7 @@ import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
@@ -25,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A write from before a selector order does not outlast it, and a write after its release is
@@ -186,6 +190,32 @@ class LateWriteTest {
     assertLeaves(scheduler.await(sendEdit(node, unrelated)).revisions().getFirst());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expectedFailureUnsavedChangeSparesADocumentThatALaterHoldCounts(boolean isPurge) {
+    startCluster(1);
+    Revision held = fixture.pushRevision(ID, CORRECTED);
+    byte[] id = ID.getBytes(UTF_8);
+    sendToLastHolderOnly(isPurge ? new Edit.PurgeAll(id, 0) : new Edit.Update(id, held, MATCHING));
+    LegalHoldService.HoldRequest request =
+        new LegalHoldService.HoldRequest("case", "", "admin", false, List.of(ID), null, null);
+    fixture.callAnyNode(
+        node ->
+            new LegalHoldService(
+                    node.getWorkers().getFirst().getLoop(),
+                    node.metadata,
+                    fixture.getErasures(node))
+                .placeHold(cluster.getDatabase(), request));
+    assertThat(cluster.getDatabase().getHolds().coversDocument(fixture.readDocument(ID))).isTrue();
+
+    holders.getLast().start();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findDivergence()).isNull();
+    Leaf leaf = fixture.readDocument(ID).findLeaf(held);
+    KnownBugs.expectFailure("J6", () -> assertThat(leaf).isNotNull());
+  }
+
   @SeededTest
   void unsavedMatchOnARemountedDirectoryStaysErased(long seed) {
     startCluster(seed);
@@ -203,6 +233,25 @@ class LateWriteTest {
     assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
     List<Leaf> leaves = fixture.readDocument(ID).leaves();
     assertThat(leaves).isEmpty();
+  }
+
+  @Test
+  void expectedFailureRemountedDirectoryReturnsNoMatchOfAnErasedLeavesOnlyOrder() {
+    startCluster(1);
+    storeOnLastHolderOnly(LATE_CREATE);
+    SimulatedNode holder = holders.getLast();
+    holder.unmountDirectory();
+    holder.start();
+    Receipt receipt = fixture.waitForState(fixture.saveOrder(SELECTOR, true), Receipt.State.ERASED);
+    assertThat(receipt.unerasedDisks()).anyMatch(disk -> disk.node() == holder.id);
+
+    holder.remountDirectory();
+    holder.start();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findDivergence()).isNull();
+    List<Leaf> leaves = fixture.readDocument(ID).leaves();
+    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
   }
 
   @SeededTest
@@ -478,6 +527,13 @@ class LateWriteTest {
 
   /** Leaves {@code edit} on the disk of the last holder, which is then down. */
   private void storeOnLastHolderOnly(Edit edit) {
+    sendToLastHolderOnly(edit);
+    assertThat(cluster.nodes)
+        .filteredOn(node -> node.disk.containsText(LATE_BODY))
+        .containsExactly(holders.getLast());
+  }
+
+  private void sendToLastHolderOnly(Edit edit) {
     scheduler.runUntil(() -> cluster.findDivergence() == null);
     SimulatedNode proposer = holders.getFirst();
     SimulatedNode holder = holders.getLast();
@@ -490,9 +546,6 @@ class LateWriteTest {
     holder.crashProcess();
     restartNode(proposer);
     cluster.network.setFilter((_, _, _) -> true);
-    assertThat(cluster.nodes)
-        .filteredOn(node -> node.disk.containsText(LATE_BODY))
-        .containsExactly(holder);
   }
 
   private void remountAndStart(SimulatedNode node) {

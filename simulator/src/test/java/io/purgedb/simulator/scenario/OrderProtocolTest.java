@@ -17,10 +17,13 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.OrderSteps.Step;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Orders whose owner is delayed or crashes at a chosen step of the protocol. */
 class OrderProtocolTest {
@@ -148,6 +151,34 @@ class OrderProtocolTest {
     resumption.complete(null);
     waitForState(orderId, State.SAVED);
     assertThat(writeDocument("match", SELECTOR)).isEqualTo(403);
+  }
+
+  @Test
+  void expectedFailureUndecidedOrderAnswersAMatchWhileAnotherShardIsUnavailable() {
+    startCluster(1);
+    CompletableFuture<Void> resumption = fixture.steps.holdStep(ownerId, Step.BEFORE_PREPARE);
+    String orderId = submitOrder(ownerId, createScope(SELECTOR), true);
+    waitUntilHeld(resumption);
+    String id =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "match" + index)
+            .filter(each -> getShardIndex(each) != 0)
+            .findFirst()
+            .orElseThrow();
+
+    // The step of shard 0 does not return, as if it had no quorum.
+    fixture.runForSeconds(60);
+
+    int status = writeDocument(id, SELECTOR);
+    KnownBugs.expectFailure("J26", () -> assertThat(status).isIn(201, 403));
+    resumption.complete(null);
+    waitForState(orderId, State.SAVED);
+    assertThat(writeDocument(id, SELECTOR)).isEqualTo(403);
+  }
+
+  private int getShardIndex(String id) {
+    DatabaseInfo database = fixture.getDatabase();
+    return database.getShard(database.computeKey(id.getBytes(UTF_8))).index();
   }
 
   @SeededTest
