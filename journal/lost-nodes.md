@@ -41,7 +41,6 @@ store opened. The shard has no quorum before a move anyway, and a move needs the
 Removing either rule of the data path fails a scripted test (`LOST_NODE_FENCE`,
 `CURRENT_PLACEMENT_WITHOUT_PEERS`). `LostDiskTest` covers the metadata group.
 
-## Open
+## Two lost nodes that still run
 
-Two lost nodes of one shard that run and reach no member cannot tell that from a partition, in which they
-must serve. Only a lease from the metadata group could stop them, and document requests take none.
+They cannot tell their removal from a partition. A [lease](bugs/K6-removed-nodes-remain-a-quorum.md) stops them, unless they are a majority of the voters.

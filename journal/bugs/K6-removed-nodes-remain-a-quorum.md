@@ -83,10 +83,30 @@ A deletion that waits for such a pair answers 202, as an interrupted one does. W
 
 **Tests.** `FenceTest.revocationFailsAfterAPairWasReplacedUnderTheSameIds`, `successorDoesNotConfirmForAMachineWhosePeerLacksItsDeclaration`, and `successiveReplacementsAreNoLostQuorum` as their control.
 
+## Writes of a declared pair
+
+**Found by** a review of this entry, by a model. It had argued that no declaration can wait, but that holds only for a majority of the voters.
+
+**Fix.** From feature level 6, the declaration of a second holder gets 503 `fence_pending` until the pair has no lease, and the command waits. That needs no pending state:
+the first declaration is the fence, because the second node drops its peer's messages once it has cached it, and loses its lease otherwise. A node that returns meanwhile gets 409, and hands its writes to the third copy.
+
+The wait needs the metadata group, which after a power loss waits for the same node. So the refused request already lets the recovering voters skip it, without fencing its directory.
+
+| Rejected | Reason |
+|---|---|
+| Answering 200, with a pending record as for a removal | The operator would start an empty directory under an id that is not declared yet |
+| Requiring `--confirm-stopped` for a majority of the voters | It would refuse the manual's steps on three nodes, and `accept-loss` asks for it anyway |
+
+**Cost.** Without `--confirm-stopped`, the second declaration takes 613 s, and `accept-loss` as long again. Two declarations that overlap in time both take effect at once, as two such removals do.
+
+**Tests.** `LostQuorumCheckTest.declarationOfASecondHolderWaitsForTheLeaseOrAConfirmation`, `FenceTest.pairHasNoLeaseOnceItsSecondDeclarationIsPermitted` and `votersResumeDuringTheWaitOfADeclarationAndTheNodeCanReturn`.
+
 ## What has no fix
 
-A pair that `declare-lost` names still acknowledges writes, which `accept-loss` then gives up. The members contradict nothing meanwhile, because the shard and the revocations get 503 until the leases have expired or the operator confirms the stop.
+Declared nodes that are a majority of the voters still acknowledge writes, which `accept-loss --confirm-stopped` then gives up. The members contradict nothing before that confirmation.
 
-- The pair cannot be made to refuse sooner. It receives the same messages as in a partition, in which two copies must serve.
-- The declaration cannot wait as a removal does. The wait starts with a committed fence, and the voters may need the declaration before they can commit anything. If the pair is a majority of the voters, its lease never ends.
+- They cannot be made to refuse. They elect a leader and receive the same messages as in a partition, in which a majority must serve without a time limit.
+- The declaration cannot wait for them, because that lease never ends, and to the member they look like the destroyed machines for which the command exists.
 - The writes cannot be merged later. By then other directories have the pair's ids and copies, and a client may have purged the parent of such a write, which would return uncovered.
+
+`FenceTest.expectedFailureDeclaredMajorityOfTheVotersHasNoLease` shows it.

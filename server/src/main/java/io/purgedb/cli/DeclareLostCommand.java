@@ -4,6 +4,7 @@ import io.purgedb.coordinator.admin.LossResult;
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -33,6 +34,11 @@ final class DeclareLostCommand extends AdminCommand<LossResult> {
           "Continue although saved writes may be lost and purged documents may come back.")
   boolean acceptsLoss;
 
+  @Option(
+      names = "--confirm-stopped",
+      description = "Confirm that the lost nodes are stopped, and do not wait for their leases.")
+  boolean areLostNodesStopped;
+
   DeclareLostCommand() {
     super(LossResult.class);
   }
@@ -42,8 +48,12 @@ final class DeclareLostCommand extends AdminCommand<LossResult> {
     if (!isConfirmed) {
       throw new ConfigException("--confirm must be true");
     }
-    return client.sendJson(
-        "POST", "/_cluster/declare_lost?node=" + nodeId + "&accept_loss=" + acceptsLoss, Map.of());
+    // A node of 0.5.0 refuses the parameter confirm_stopped.
+    String path =
+        "/_cluster/declare_lost?node=%d&accept_loss=%s%s"
+            .formatted(nodeId, acceptsLoss, areLostNodesStopped ? "&confirm_stopped=true" : "");
+    // Status 409 means that the node has returned, which must end the wait.
+    return FenceRetries.callUntilFenced(() -> client.sendJson("POST", path, Map.of()), Set.of(503));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.purgedb.cli;
 import io.purgedb.cluster.LostQuorums;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 
 /** Repeats a request that accepts a loss, until the leases of the lost nodes have expired. */
 final class FenceRetries {
@@ -10,15 +11,20 @@ final class FenceRetries {
 
   private FenceRetries() {}
 
+  /** Once the wait has begun, one slow node or an election does not end it. */
   static <T> T callUntilFenced(Retries.Operation<T> request)
       throws IOException, InterruptedException {
-    // Once the wait has begun, one slow node or an election does not end it.
+    return callUntilFenced(request, Set.of(409, 503));
+  }
+
+  /** Once the wait has begun, it continues after an error with one of {@code transientStatuses}. */
+  static <T> T callUntilFenced(Retries.Operation<T> request, Set<Integer> transientStatuses)
+      throws IOException, InterruptedException {
     for (boolean isWaiting = false; ; isWaiting = true) {
       try {
         return request.call();
       } catch (ApiException failure) {
-        boolean isTransient =
-            isWaiting && (failure.getStatus() == 409 || failure.getStatus() == 503);
+        boolean isTransient = isWaiting && transientStatuses.contains(failure.getStatus());
         if (!isTransient && !failure.getError().equals(LostQuorums.FENCE_PENDING)) {
           throw failure;
         }

@@ -1,6 +1,7 @@
 package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +80,38 @@ public final class LostQuorums {
       }
     }
     return quorums;
+  }
+
+  /**
+   * Returns the lost quorums that a declaration of {@code nodeId} would complete, by database name.
+   * The fence of the other holder ends their leases, so the declaration can wait for that. Returns
+   * none for a repeated declaration, or if the lost nodes are a majority of the voters, whose
+   * leases never end.
+   */
+  public static Map<String, Set<Integer>> listQuorumsOfDeclaration(
+      MetadataService metadata, int nodeId) {
+    Set<Integer> fencedIds = metadata.listFencedNodeIds();
+    ClusterMetadata state = metadata.getCurrent();
+    if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+        || (fencedIds.contains(nodeId) && !PendingLosses.listNodeIds(state).contains(nodeId))) {
+      return Map.of();
+    }
+    // The state shows whether a committed declaration is unconfirmed.
+    Set<Integer> lostIds = new TreeSet<>(fencedIds);
+    lostIds.removeIf(id -> LostDisks.isDeclared(state, id));
+    lostIds.add(nodeId);
+    Map<String, Set<Integer>> nodeIdsByDatabase = new TreeMap<>();
+    for (Quorum quorum : findQuorums(state, lostIds)) {
+      if (quorum.nodeIds().contains(nodeId)) {
+        nodeIdsByDatabase
+            .computeIfAbsent(quorum.database().name(), _ -> new TreeSet<>())
+            .addAll(quorum.nodeIds());
+      }
+    }
+    nodeIdsByDatabase
+        .values()
+        .removeIf(ids -> state.hasVoterMajority(id -> ids.contains(id) || fencedIds.contains(id)));
+    return nodeIdsByDatabase;
   }
 
   /** Returns the longest {@link MetadataService#computeFenceDelay}, and fails like it. */

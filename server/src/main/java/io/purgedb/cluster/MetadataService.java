@@ -126,6 +126,11 @@ public interface MetadataService {
    */
   CompletableFuture<Boolean> declareLost(int nodeId);
 
+  /** As {@link #declareLost}, but without the fence, so the directory may still return. */
+  default CompletableFuture<Boolean> releaseVoter(int nodeId) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /**
    * Returns the nodes that must exchange no document with any other: those that were removed, the
    * {@link PendingLosses}, and those that were declared lost and have no new data directory. It may

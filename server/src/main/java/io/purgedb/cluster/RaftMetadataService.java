@@ -260,8 +260,16 @@ public final class RaftMetadataService implements MetadataService {
     return CompletableFuture.completedFuture(nodeId)
         .thenComposeAsync(_ -> lostDisks.addDeclaration(getCurrent(), nodeId), loop)
         .thenRun(divergedNodes::removeEndedEntries)
-        .thenApply(
-            _ -> getVoterState() == VoterState.RECOVERING && group.voter().declareLost(nodeId));
+        .thenApply(_ -> skipNodeInRecovery(nodeId));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> releaseVoter(int nodeId) {
+    return CompletableFuture.completedFuture(nodeId).thenApplyAsync(this::skipNodeInRecovery, loop);
+  }
+
+  private boolean skipNodeInRecovery(int nodeId) {
+    return getVoterState() == VoterState.RECOVERING && group.voter().declareLost(nodeId);
   }
 
   @Override

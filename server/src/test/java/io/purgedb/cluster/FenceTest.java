@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,6 +118,68 @@ final class FenceTest {
 
     assertThat(group.readLatest(0).listDepartedNodeIds()).containsExactly(lostIds.getFirst());
     assertThat(PendingLosses.listNodeIds(group.readLatest(0))).containsExactly(lostIds.getLast());
+  }
+
+  @Test
+  void pairHasNoLeaseOnceItsSecondDeclarationIsPermitted() {
+    isolateNodes(lostIds);
+    assertThat(computeDeclarationDelay(lostIds.getFirst())).isZero();
+    group.scheduler.await(group.services[0].declareLost(lostIds.getFirst()));
+    assertThat(listQuorumsOfDeclaration(lostIds.getLast())).containsKey("db");
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(takeLease(lostIds.getLast()).databases()).containsKey("db");
+
+    group.scheduler.runFor(computeDeclarationDelay(lostIds.getLast()));
+
+    assertThat(computeDeclarationDelay(lostIds.getLast())).isZero();
+    lostIds.forEach(nodeId -> assertUnavailable(() -> takeLease(nodeId)));
+  }
+
+  @Test
+  void declarationDoesNotWaitIfTheNodeKnewTheFenceOfItsPeerOrWasDeclaredBefore() {
+    group.killNode(lostIds.getFirst());
+    declareLost(lostIds.getFirst());
+    group.killNode(lostIds.getLast());
+
+    lostIds.forEach(nodeId -> assertThat(listQuorumsOfDeclaration(nodeId)).isEmpty());
+  }
+
+  @Test
+  void votersResumeDuringTheWaitOfADeclarationAndTheNodeCanReturn() {
+    IntStream.range(0, NODE_COUNT).forEach(group::losePower);
+    List<Integer> survivorIds =
+        IntStream.range(0, NODE_COUNT).filter(id -> !lostIds.contains(id)).boxed().toList();
+    survivorIds.forEach(group::startNode);
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    survivorIds.forEach(
+        id -> group.scheduler.await(group.services[id].declareLost(lostIds.getFirst())));
+    assertUnavailable(() -> computeDeclarationDelay(lostIds.getLast()));
+
+    survivorIds.forEach(
+        id -> group.scheduler.await(group.services[id].releaseVoter(lostIds.getLast())));
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(computeDeclarationDelay(lostIds.getLast())).isPositive();
+    group.startNode(lostIds.getLast());
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(takeLease(lostIds.getLast()).databases()).containsKey("db");
+  }
+
+  @Test
+  void expectedFailureDeclaredMajorityOfTheVotersHasNoLease() {
+    SimulatedMetadataGroup small = startGroup(3);
+    DatabaseInfo held = small.createDatabase(0, "db").databases().get("db");
+    small.network.isolate(0);
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(LostQuorums.listQuorumsOfDeclaration(small.services[0], nodeId)).isEmpty();
+      small.scheduler.await(small.services[0].declareLost(nodeId));
+    }
+    small.scheduler.runFor(MetadataService.MEMBERSHIP_TIMEOUT.plusMinutes(1));
+
+    KnownBugs.expectFailure(
+        "K6",
+        () ->
+            assertUnavailable(() -> small.scheduler.await(small.services[1].readFromQuorum(held))));
   }
 
   @Test
@@ -231,6 +295,15 @@ final class FenceTest {
   private Duration computeFenceDelay() {
     return group.scheduler.await(
         group.services[0].computeFenceDelay(database, Set.copyOf(lostIds)));
+  }
+
+  private Map<String, Set<Integer>> listQuorumsOfDeclaration(int nodeId) {
+    return LostQuorums.listQuorumsOfDeclaration(group.services[0], nodeId);
+  }
+
+  private Duration computeDeclarationDelay(int nodeId) {
+    return group.scheduler.await(
+        LostQuorums.computeMaxDelay(group.services[0], listQuorumsOfDeclaration(nodeId)));
   }
 
   private ClusterMetadata takeLease(int nodeId) {

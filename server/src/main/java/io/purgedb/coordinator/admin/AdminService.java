@@ -170,9 +170,13 @@ public final class AdminService {
   /**
    * Lets the copies and metadata voters that now wait for {@code lostNodeId} continue without it.
    * Fails with status 409, and changes nothing, if any reachable node gets an answer from it, or if
-   * a saved change may be on no other disk and {@code acceptsLoss} is false.
+   * a saved change may be on no other disk and {@code acceptsLoss} is false. Fails with status 503
+   * while it may acknowledge changes together with another lost node.
+   *
+   * @param areLostNodesStopped the operator's confirmation, which replaces the wait for that lease
    */
-  public CompletableFuture<LossResult> declareLost(int lostNodeId, boolean acceptsLoss) {
+  public CompletableFuture<LossResult> declareLost(
+      int lostNodeId, boolean acceptsLoss, boolean areLostNodesStopped) {
     checkMember(lostNodeId);
     if (lostNodeId == workers.getFirst().getLocalNodeId()) {
       throw createNotLostError(lostNodeId);
@@ -198,8 +202,39 @@ public final class AdminService {
                                 + " --accept-loss (`accept_loss=true`). "
                                 + ShardLoss.formatWarning(losses));
                       }
-                      return sendDeclaration(lostNodeId, probes.byNode().keySet(), losses);
+                      Set<Integer> reachableIds = probes.byNode().keySet();
+                      return checkDeclarationFenced(lostNodeId, reachableIds, areLostNodesStopped)
+                          .thenCompose(_ -> sendDeclaration(lostNodeId, reachableIds, losses));
                     }));
+  }
+
+  public CompletableFuture<LossResult> declareLost(int lostNodeId, boolean acceptsLoss) {
+    return declareLost(lostNodeId, acceptsLoss, /* areLostNodesStopped= */ false);
+  }
+
+  /** The wait for the leases needs the metadata group, which may itself wait for the node. */
+  private CompletableFuture<Void> checkDeclarationFenced(
+      int lostNodeId, Set<Integer> reachableIds, boolean areStopped) {
+    Map<String, Set<Integer>> quorums = LostQuorums.listQuorumsOfDeclaration(metadata, lostNodeId);
+    if (quorums.isEmpty() || areStopped) {
+      return LostQuorumCheck.checkStopped(metadata, quorums);
+    }
+    return callNodes(reachableIds, AdminWorker.RELEASE_VOTER, lostNodeId)
+        .thenCompose(_ -> LostQuorumCheck.checkLeasesExpired(metadata, quorums))
+        .exceptionally(
+            failure -> {
+              DatabaseException.requireStatus(failure, 503);
+              DatabaseException refusal = (DatabaseException) DatabaseException.unwrap(failure);
+              throw LostQuorums.isFencePending(refusal)
+                  ? refusal
+                  : new DatabaseException(
+                      503,
+                      LostQuorums.FENCE_PENDING,
+                      ("Node %d was not declared lost, because it may serve %s with another lost node. %s"
+                              + " Repeat the request, or stop those nodes and add --confirm-stopped"
+                              + " (`confirm_stopped=true`).")
+                          .formatted(lostNodeId, quorums.keySet(), refusal.getReason()));
+            });
   }
 
   /**

@@ -65,6 +65,12 @@ public final class AdminWorker {
                       new Release(
                           parts.stream().mapToInt(Release::copyCount).sum(),
                           parts.stream().anyMatch(Release::isVoterReleased))));
+
+  /** Needs feature level 6. Answers whether the callee's voter stopped waiting for the node. */
+  static final Method<Integer, Boolean> RELEASE_VOTER =
+      AdminJson.createMethod(119, Integer.class, Boolean.class)
+          .withRouting(WorkerRouting.toAnyWorker());
+
   static final Method<LossAcceptance, Integer> ACCEPT_LOSS =
       AdminJson.createMethod(79, LossAcceptance.class, Integer.class)
           .withRouting(
@@ -126,6 +132,10 @@ public final class AdminWorker {
         PROBE_NODE,
         nodeId -> rpc.call(nodeId, PING, true, PROBE_TIMEOUT_NANOS).exceptionally(_ -> false));
     rpc.register(DECLARE_LOST, this::declareLost);
+    rpc.register(
+        RELEASE_VOTER,
+        nodeId ->
+            parts.metadata().releaseVoter(nodeId).whenCompleteAsync((_, _) -> {}, parts.loop()));
     rpc.register(ACCEPT_LOSS, this::acceptLoss);
     CopyVerification.registerMethods(parts);
   }

@@ -155,11 +155,12 @@ public final class AdminRoutes {
   }
 
   private CompletableFuture<LossResult> declareLost(Request request) {
-    checkParameterNames(request, List.of("node", "accept_loss"));
+    checkParameterNames(request, List.of("node", "accept_loss", "confirm_stopped"));
     Parameters parameters = request.getParameters();
     return service.declareLost(
         getInteger(parameters, "node", Integer.MAX_VALUE),
-        parameters.getBoolean("accept_loss", false));
+        parameters.getBoolean("accept_loss", false),
+        parameters.getBoolean("confirm_stopped", false));
   }
 
   private CompletableFuture<AcceptedLoss> acceptLoss(Request request) {

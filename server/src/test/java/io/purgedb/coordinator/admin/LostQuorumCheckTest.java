@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.LostQuorums;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.node.Worker;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -19,19 +22,46 @@ final class LostQuorumCheckTest {
   private final InMemoryMetadataService cluster = new InMemoryMetadataService(5);
   private final List<Integer> holderIds = cluster.createDatabase("db", 1).placement().getFirst();
   private Duration fenceDelay = Duration.ofMinutes(1);
-  private final MetadataService metadata =
-      (MetadataService)
-          Proxy.newProxyInstance(
-              MetadataService.class.getClassLoader(),
-              new Class<?>[] {MetadataService.class},
-              (_, method, arguments) ->
-                  switch (method.getName()) {
-                    case "computeFenceDelay" -> CompletableFuture.completedFuture(fenceDelay);
-                    case "probeNode" ->
-                        CompletableFuture.completedFuture(
-                            arguments[0].equals(holderIds.getFirst()));
-                    default -> method.invoke(cluster, arguments);
-                  });
+  private final MetadataService metadata = addFenceDelay(cluster);
+
+  private MetadataService addFenceDelay(MetadataService delegate) {
+    return (MetadataService)
+        Proxy.newProxyInstance(
+            MetadataService.class.getClassLoader(),
+            new Class<?>[] {MetadataService.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "computeFenceDelay" -> CompletableFuture.completedFuture(fenceDelay);
+                  case "probeNode" ->
+                      CompletableFuture.completedFuture(arguments[0].equals(holderIds.getFirst()));
+                  default -> method.invoke(delegate, arguments);
+                });
+  }
+
+  @Test
+  void declarationOfASecondHolderWaitsForTheLeaseOrAConfirmation() {
+    QueryCluster nodes = new QueryCluster(9, 3);
+    MetadataService shared = nodes.getQueries(0).getMetadata();
+    List<Integer> pairIds =
+        shared.getCurrent().databases().get("patients").placement().stream()
+            .filter(ids -> ids.stream().allMatch(id -> id > 4))
+            .findFirst()
+            .orElseThrow()
+            .subList(0, 2);
+    AdminService admin =
+        new AdminService(
+            nodes.getWorkers(0).stream().map(Worker::getAdminWorker).toList(),
+            addFenceDelay(shared));
+    pairIds.forEach(nodes.network::isolate);
+    shared.submit(new MetadataCommand.ChangeNodes(List.of(), pairIds.subList(0, 1), true)).join();
+
+    assertThat(nodes.awaitFailure(admin.declareLost(pairIds.getLast(), true)).getError())
+        .isEqualTo(LostQuorums.FENCE_PENDING);
+
+    assertThat(nodes.await(admin.declareLost(pairIds.getLast(), true, true)).warning()).isNotNull();
+    fenceDelay = Duration.ZERO;
+    assertThat(nodes.await(admin.declareLost(pairIds.getLast(), true)).warning()).isNotNull();
+  }
 
   @Test
   void lossOfTwoRemovedHoldersWaitsForTheirLeases() {
