@@ -12,8 +12,12 @@ The operator places the holds again under their names, which the receipt and the
 **A gap in that fix** (D213), found by an independent test, run by a model. The successor of a reshard or of `restore --replace` has a newer id, so it purged the targets.
 It now inherits a marker and the recorded releases. A release from before a further loss no longer counts, because a lost change may have reused the name.
 
-**Limits.** Backups and standbys do not carry the marker, so place the holds again before a restore into another cluster or a promotion. A lost hold protects nothing against other requests, since no disk has its scope. An order whose hold was released just before the loss also waits, until a hold of that name is placed and released.
+**Other clusters.** Backups and standbys lacked the marker, and a standby also removed the hold that its primary had lost, so a restore or a promotion purged the targets.
+The header of a backup and the settings of a link now carry the marker and the 256 latest releases, and a marked standby records no release of its own. A rejoin hands them over too.
+They are a separate member of the settings, because a standby of 0.5.0 would try forever to mirror a property that it does not know.
+
+**Limits.** A lost hold protects nothing against other requests, since no disk has its scope. An order whose hold was released just before the loss also waits, until a hold of that name is placed and released.
 
 **Cost.** One small property for each released name, only in such a database.
 
-**Test.** `LegalHoldTest.orderKeepsItsTargetsIfAnAcceptedMetadataLossDropsTheirHolds`, `PropertyTransferTest.successorDistinguishesALostHoldFromAReleasedOne`.
+**Test.** `LegalHoldTest.orderKeepsItsTargetsIfAnAcceptedMetadataLossDropsTheirHolds`, `LostHoldTransferTest`, `PropertyTransferTest.successorDistinguishesALostHoldFromAReleasedOne` and `backupDistinguishesALostHoldFromAReleasedOne`.

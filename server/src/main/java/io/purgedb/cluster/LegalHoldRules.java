@@ -4,7 +4,9 @@ import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.rule.LegalHold;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class LegalHoldRules {
 
   /**
    * With a hold's name: the version of its release, in a database that outlasted a metadata loss.
+   * It is 0 for a release that a backup has recorded.
    */
   private static final String RELEASE_PREFIX = DatabaseProperty.RELEASED_HOLD.getPropertyName();
 
@@ -32,6 +35,9 @@ public final class LegalHoldRules {
   // Each node parses all holds of a database after every change of its properties.
   private static final int MAX_HOLD_COUNT = 1000;
   private static final int MAX_TOTAL_LENGTH = 2 << 20;
+
+  /** The first command of a restore must hold them. An omitted release only delays a purge. */
+  private static final int MAX_EXPORTED_RELEASE_COUNT = 256;
 
   private LegalHoldRules() {}
 
@@ -50,8 +56,65 @@ public final class LegalHoldRules {
   public static boolean isHoldLost(ClusterMetadata state, DatabaseInfo database, String name) {
     return recordsReleases(state, database)
         && !database.properties().containsKey(PROPERTY_PREFIX + name)
-        && Long.parseLong(database.properties().getOrDefault(RELEASE_PREFIX + name, "0"))
-            <= state.getHistory().findLastAcceptedVersion();
+        && !isValidRelease(state, database, RELEASE_PREFIX + name);
+  }
+
+  /** A database that is newer than the last loss has inherited only valid releases. */
+  private static boolean isValidRelease(
+      ClusterMetadata state, DatabaseInfo database, String property) {
+    String version = database.properties().get(property);
+    return version != null
+        && Math.max(database.id(), Long.parseLong(version))
+            > state.getHistory().findLastAcceptedVersion();
+  }
+
+  /**
+   * Returns the properties with which a copy of {@code database} in another cluster tells a lost
+   * hold from a released one, or none if no hold can be lost.
+   */
+  public static Map<String, String> exportLossRecords(
+      ClusterMetadata state, DatabaseInfo database) {
+    Map<String, String> records = new TreeMap<>();
+    if (recordsReleases(state, database)) {
+      records.put(LOSS_MARKER, "true");
+      database.properties().entrySet().stream()
+          .filter(entry -> entry.getKey().startsWith(RELEASE_PREFIX))
+          .filter(entry -> isValidRelease(state, database, entry.getKey()))
+          .sorted(Comparator.comparingLong(entry -> -Long.parseLong(entry.getValue())))
+          .limit(MAX_EXPORTED_RELEASE_COUNT)
+          .forEach(entry -> records.put(entry.getKey(), "0"));
+    }
+    return records;
+  }
+
+  /**
+   * Returns the commands that give {@code database} the {@link #exportLossRecords} of its peer. A
+   * standby also drops its other releases, because the peer may have reused their names.
+   */
+  public static List<MetadataCommand> importLossRecords(
+      ClusterMetadata state, DatabaseInfo database, Map<String, String> records) {
+    if (!records.containsKey(LOSS_MARKER)) {
+      return List.of();
+    }
+    List<MetadataCommand> commands = new ArrayList<>();
+    if (!database.properties().containsKey(LOSS_MARKER)) {
+      commands.add(new MetadataCommand.SetDatabaseProperty(database.id(), LOSS_MARKER, "true"));
+    }
+    if (LinkRules.hasPhase(database, LinkPhase::acceptsStream)) {
+      database.properties().keySet().stream()
+          .filter(name -> name.startsWith(RELEASE_PREFIX) && !records.containsKey(name))
+          .forEach(
+              name ->
+                  commands.add(new MetadataCommand.SetDatabaseProperty(database.id(), name, null)));
+    }
+    String version = Long.toString(state.version() + 1);
+    records.keySet().stream()
+        .filter(name -> name.startsWith(RELEASE_PREFIX) && !isValidRelease(state, database, name))
+        .forEach(
+            name ->
+                commands.add(
+                    new MetadataCommand.SetDatabaseProperty(database.id(), name, version)));
+    return commands;
   }
 
   /**
@@ -61,6 +124,10 @@ public final class LegalHoldRules {
     Map<String, String> properties = new TreeMap<>(replaced.properties());
     if (recordsReleases(state, replaced)) {
       properties.put(LOSS_MARKER, "true");
+      properties
+          .keySet()
+          .removeIf(
+              name -> name.startsWith(RELEASE_PREFIX) && !isValidRelease(state, replaced, name));
     }
     return properties;
   }
@@ -100,7 +167,11 @@ public final class LegalHoldRules {
       if (released != null && state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
         UnblockedVersions.recordRelease(properties, released, state.version() + 1);
       }
-      if (released != null && recordsReleases(state, database)) {
+      // A standby also removes the holds that its primary has lost.
+      boolean importsReleases =
+          LinkRules.hasPhase(database, LinkPhase::acceptsStream)
+              && properties.containsKey(LOSS_MARKER);
+      if (released != null && recordsReleases(state, database) && !importsReleases) {
         properties.put(
             RELEASE_PREFIX + command.name().substring(PROPERTY_PREFIX.length()),
             Long.toString(state.version() + 1));

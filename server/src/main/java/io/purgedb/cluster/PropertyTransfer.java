@@ -60,6 +60,17 @@ public enum PropertyTransfer {
     return mergeProperties(Map.of(), source);
   }
 
+  /** Returns the properties for the header of a backup or registry export of {@code database}. */
+  public static SortedMap<String, String> selectBackupProperties(
+      ClusterMetadata state, DatabaseInfo database) {
+    Map<String, String> properties = new TreeMap<>(database.properties());
+    properties
+        .keySet()
+        .removeIf(name -> DatabaseProperty.findByName(name) == DatabaseProperty.RELEASED_HOLD);
+    properties.putAll(LegalHoldRules.exportLossRecords(state, database));
+    return BACKUP.selectProperties(properties);
+  }
+
   public boolean copiesProperty(String name) {
     return getPolicy(name) != Policy.TARGET;
   }
@@ -101,12 +112,13 @@ public enum PropertyTransfer {
             case REPLACEMENT, LEVEL_5_REPLACEMENT, RESHARD -> Policy.SOURCE;
             case BACKUP, NEWER_FILE, DELETION, STANDBY -> Policy.TARGET;
           };
-      case ERASURE_FIELD,
-          BACKUP_TIME,
-          REGISTRY_EXPORT_TIME,
-          FORMER_LINK,
-          METADATA_LOSS,
-          RELEASED_HOLD ->
+      // They go with the holds. A standby gets them through LegalHoldRules.importLossRecords.
+      case METADATA_LOSS, RELEASED_HOLD ->
+          switch (this) {
+            case BACKUP, NEWER_FILE, REPLACEMENT, RESHARD -> Policy.SOURCE;
+            case LEVEL_5_REPLACEMENT, DELETION, STANDBY -> Policy.TARGET;
+          };
+      case ERASURE_FIELD, BACKUP_TIME, REGISTRY_EXPORT_TIME, FORMER_LINK ->
           switch (this) {
             case REPLACEMENT, RESHARD -> Policy.SOURCE;
             case BACKUP, NEWER_FILE, LEVEL_5_REPLACEMENT, DELETION, STANDBY -> Policy.TARGET;

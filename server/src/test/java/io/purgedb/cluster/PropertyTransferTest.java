@@ -22,6 +22,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,6 +141,30 @@ final class PropertyTransferTest {
         .isTrue();
   }
 
+  @Test
+  void backupDistinguishesALostHoldFromAReleasedOne() {
+    BackupProtocol.Header earlier = createHeader();
+    for (String name : List.of("reused", "released")) {
+      metadata.acceptLossSince(metadata.getCurrent());
+      String property = LEGAL_HOLD.getPropertyName() + name;
+      submit(new MetadataCommand.SetDatabaseProperty(original.id(), property, CURRENT));
+      submit(new MetadataCommand.SetDatabaseProperty(original.id(), property, null));
+    }
+    Map<String, String> backup = earlier.withRestrictionsOf(createHeader()).properties();
+    deleteDatabase(false);
+
+    submit(
+        new MetadataCommand.FinishRestore(
+            beginRestore(NAME, backup, false, 1, RestorePhase.COMPLETING)));
+
+    Predicate<String> isLost =
+        name -> LegalHoldRules.isHoldLost(metadata.getCurrent(), getDatabase(), name);
+    assertThat(Stream.of("missing", "reused", "released").filter(isLost))
+        .containsExactly("missing", "reused");
+    metadata.acceptLossSince(metadata.getCurrent());
+    assertThat(isLost).accepts("released");
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 1", "false, 1", "false, 4"})
   void recreatedDatabaseKeepsWhatReceiptsAndAuditsDependOn(boolean hasPurges, int shardCount) {
@@ -245,7 +271,7 @@ final class PropertyTransferTest {
         original.hashKey(),
         1,
         1,
-        PropertyTransfer.BACKUP.selectProperties(getDatabase().properties()));
+        PropertyTransfer.selectBackupProperties(metadata.getCurrent(), getDatabase()));
   }
 
   private void setAll(String value) {

@@ -53,7 +53,7 @@ record LinkSession(BackupContext context, PeerCluster peer, DatabaseInfo databas
 
   PeerProtocol.Settings getSettings() {
     ClusterMetadata cluster = context.metadata().getCurrent();
-    return PeerProtocol.Settings.selectFrom(cluster.getDatabase(database.id()), cluster.version());
+    return PeerProtocol.Settings.selectFrom(cluster, cluster.getDatabase(database.id()));
   }
 
   /**

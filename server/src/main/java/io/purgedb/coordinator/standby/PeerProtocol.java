@@ -3,7 +3,11 @@ package io.purgedb.coordinator.standby;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.admin.AdminJson;
@@ -36,12 +40,29 @@ final class PeerProtocol {
 
   record Creation(String name, int shardCount, byte[] hashKey) {}
 
-  /** The settings of the primary in its metadata version {@code version}. */
-  record Settings(long version, int revsLimit, Map<String, String> properties) {
-    static Settings selectFrom(DatabaseInfo database, long version) {
+  /**
+   * The settings of the primary in its metadata version {@code version}.
+   *
+   * @param lossRecords see {@link LegalHoldRules#exportLossRecords}; release 0.5.0 neither sends
+   *     nor reads them
+   */
+  record Settings(
+      long version,
+      int revsLimit,
+      Map<String, String> properties,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> lossRecords) {
+    static Settings selectFrom(ClusterMetadata cluster, DatabaseInfo database) {
+      return new Settings(
+          cluster.version(),
+          database.revsLimit(),
+          selectProperties(database),
+          LegalHoldRules.exportLossRecords(cluster, database));
+    }
+
+    static Map<String, String> selectProperties(DatabaseInfo database) {
       Map<String, String> properties = new TreeMap<>(database.properties());
       properties.keySet().removeIf(name -> !LinkRules.isMirrored(name));
-      return new Settings(version, database.revsLimit(), properties);
+      return properties;
     }
   }
 

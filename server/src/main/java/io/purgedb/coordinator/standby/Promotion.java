@@ -23,8 +23,7 @@ import java.util.TreeSet;
 record Promotion(List<ShardPosition> heads, Set<Long> propertyDigests) {
   static Promotion describeDatabase(DatabaseInfo database, List<ShardPosition> heads) {
     Set<Long> digests = new TreeSet<>();
-    PeerProtocol.Settings.selectFrom(database, 0)
-        .properties()
+    PeerProtocol.Settings.selectProperties(database)
         .forEach((name, value) -> digests.add(digestProperty(database, name, value)));
     digests.add(digestRevsLimit(database, database.revsLimit()));
     return new Promotion(heads, digests);

@@ -97,6 +97,11 @@ final class SettingsMerge {
                                             opening.resolution()))))
         .thenCompose(
             merge -> {
+              merge.commands.addAll(
+                  LegalHoldRules.importLossRecords(
+                      session.context().metadata().getCurrent(),
+                      merge.database,
+                      opening.settings().lossRecords()));
               opening
                   .settings()
                   .properties()

@@ -111,7 +111,13 @@ record StreamReceiver(LinkSession session) {
     if (database.revsLimit() != expected.revsLimit()) {
       return List.of(new MetadataCommand.SetRevsLimit(database.id(), expected.revsLimit()));
     }
-    Map<String, String> actual = PeerProtocol.Settings.selectFrom(database, 0).properties();
+    List<MetadataCommand> lossRecords =
+        LegalHoldRules.importLossRecords(
+            session.context().metadata().getCurrent(), database, expected.lossRecords());
+    if (!lossRecords.isEmpty()) {
+      return lossRecords;
+    }
+    Map<String, String> actual = PeerProtocol.Settings.selectProperties(database);
     return Stream.concat(actual.keySet().stream(), expected.properties().keySet().stream())
         .filter(name -> !Objects.equals(actual.get(name), expected.properties().get(name)))
         .map(
