@@ -15,16 +15,18 @@ A durable record of the handover's start was rejected: data from before it would
 ## A source that restarts
 
 **Fix.** From feature level 6, the source stores that its handover is *unstarted*, and clears that before it answers a pull. Older data lacks the flag, and so proves nothing. Below that level, 0.5.0 could answer a pull and leave the flag.
-A source whose machine reboots still proves nothing, because its directory may be a snapshot from before a pull.
 
 **Test.** `MoveTest.restartedSourceStillProvesThatTheEmptiedTargetNeverVoted`.
 
-## Still open: a source whose machine reboots
+## A source whose machine reboots
 
-`MoveTest.expectedFailureEmptiedTargetIsNoLossAfterARebootOfTheSource` shows it. It takes two lost disks and a reboot within one handover, and the shard refuses service instead of answering wrongly.
+**Cause.** Its directory may be a snapshot from before a pull, so its flag proved nothing.
 
-Trusting the flag after a reboot was rejected: a snapshot of the source would then hide the loss of a target that has voted.
-What remains to try is the evidence of the intact holder. A target votes only after both holders have recorded its incarnation, so it has not if that holder knows none above the source's.
-The source would have to report its incarnation, and pass its witnesses' check.
+**Fix.** Such a source asks the holders. A target votes only after both have recorded an incarnation above the source's, so an intact holder that knows none denies every vote.
+A snapshot with the flag is from after the cut-over, and so still has every change that the source acknowledged. No message changes.
+
+**Cost.** One more round trip in that recovery.
+
+**Tests.** `MoveTest.emptiedTargetIsNoLossAfterARebootOfTheSource`, formerly an expected failure. `snapshotOfTheSourceDoesNotHideTheLossOfATargetThatVoted` loses a saved write if the flag alone is trusted.
 
 The one seed of `bin/simulate --orders` in [the field index's entry](../field-index.md) that left a shard unavailable (J45) has this description too. Its number was not recorded, so that is unconfirmed.

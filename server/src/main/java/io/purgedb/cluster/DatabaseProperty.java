@@ -15,7 +15,8 @@ public enum DatabaseProperty {
   LEGAL_HOLD(LegalHoldRules.PROPERTY_PREFIX),
   LEGAL_HOLDS_VERSION(LegalHoldRules.VERSION_PROPERTY),
   /**
-   * Marks a successor or copy of a database whose holds an accepted loss of metadata may have dropped.
+   * Marks a successor or copy of a database whose holds an accepted loss of metadata may have
+   * dropped.
    */
   METADATA_LOSS("_metadata_loss"),
   /** With a hold's name: the metadata version of its release after such a loss. */

@@ -139,11 +139,11 @@ public final class CopyRole {
   }
 
   /**
-   * Returns whether no disk of the target can have voted, because none has pulled from this
-   * outgoing copy.
+   * Returns whether this disk has served no pull since the copy became outgoing. After a reboot it
+   * may be a snapshot from before one, which still has every change that the copy acknowledged.
    */
-  public boolean provesUnstartedHandover() {
-    return isHandoverUnstarted && !copy.isRecovering();
+  public boolean isHandoverUnstarted() {
+    return isHandoverUnstarted;
   }
 
   /** Call it before the sync that precedes the answer to a pull. */
@@ -182,11 +182,9 @@ public final class CopyRole {
       targetLink.nodeId = move.targetNodeId();
     }
     pulledLinks = new ArrayList<>();
+    copy.links.forEach(link -> link.nodeId = nodeIds.get(link.peerIndex));
     if (next.kind() != Kind.OUTGOING) {
-      for (PeerLink link : copy.links) {
-        link.nodeId = nodeIds.get(link.peerIndex);
-        pulledLinks.add(link);
-      }
+      pulledLinks.addAll(copy.links);
     }
     if (hasSource) {
       pulledLinks.add(sourceLink);

@@ -185,7 +185,7 @@ public final class SyncProtocol {
           buffer ->
               new IncarnationRequest(readShard(buffer), buffer.readByte(), readVarInt(buffer)));
 
-  /** Returns {@link CopyRole#provesUnstartedHandover} of the source of a move. */
+  /** Returns whether the source of a move proves that no disk of the target has voted. */
   public static final Method<IncarnationRequest, Boolean> CHECK_UNSTARTED_HANDOVER =
       new Method<>(197, INCARNATION_REQUEST, Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));

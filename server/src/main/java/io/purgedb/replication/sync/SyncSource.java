@@ -23,6 +23,7 @@ import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
 import io.purgedb.replication.copy.SyncedState;
+import io.purgedb.replication.quorum.QuorumProtocol;
 import io.purgedb.replication.sync.ChangeMerger.ScanResult;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -85,14 +86,43 @@ public final class SyncSource {
     RuleTransfer.registerMethods(rpc, copies);
     rpc.register(SyncProtocol.GET_INCARNATION, this::getIncarnation);
     rpc.register(
-        SyncProtocol.CHECK_UNSTARTED_HANDOVER,
-        request -> {
-          ShardCopy copy = copies.findCopy(request.shard());
-          return completedFuture(
-              copy != null
-                  && copy.role.getGeneration() == request.generation()
-                  && copy.role.provesUnstartedHandover());
-        });
+        SyncProtocol.CHECK_UNSTARTED_HANDOVER, request -> checkUnstartedHandover(rpc, request));
+  }
+
+  /**
+   * The target of a move votes only after it has pulled from the source, and both holders have
+   * recorded an incarnation above the source's. A rebooted source may have forgotten the first, so
+   * an intact holder must deny the second.
+   */
+  private CompletableFuture<Boolean> checkUnstartedHandover(Rpc rpc, IncarnationRequest request) {
+    ShardCopy copy = copies.findCopy(request.shard());
+    if (copy == null
+        || copy.role.getGeneration() != request.generation()
+        || !copy.role.isHandoverUnstarted()) {
+      return completedFuture(false);
+    }
+    if (!copy.isRecovering()) {
+      return completedFuture(true);
+    }
+    int incarnation = copy.getIncarnation().number();
+    return Futures.collectAll(
+            copy.links.stream()
+                .filter(link -> rpc.isResponsive(link.getNodeId()))
+                .map(
+                    link ->
+                        rpc.call(
+                                link.getNodeId(),
+                                SyncProtocol.GET_INCARNATION,
+                                request,
+                                QuorumProtocol.TIMEOUT_NANOS / 2)
+                            .thenApply(
+                                holder ->
+                                    holder.isActive()
+                                        && !holder.hasLostState()
+                                        && holder.observed().incarnation() == incarnation)
+                            .exceptionally(_ -> false))
+                .toList())
+        .thenApply(denials -> denials.contains(true));
   }
 
   private CompletableFuture<SyncProtocol.IncarnationResponse> getIncarnation(

@@ -24,7 +24,6 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.Sequences;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -419,10 +418,40 @@ class MoveTest {
   }
 
   @SeededTest
-  void expectedFailureEmptiedTargetIsNoLossAfterARebootOfTheSource(long seed) {
-    emptyTargetAndPeerAfterCutOver(seed, SimulatedNode::cutPower);
+  void emptiedTargetIsNoLossAfterARebootOfTheSource(long seed) {
+    KnownRevision revision = emptyTargetAndPeerAfterCutOver(seed, SimulatedNode::cutPower);
 
-    KnownBugs.expectFailure("N412", () -> assertThat(scenario.tryRead(scenario.third)).isTrue());
+    assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void snapshotOfTheSourceDoesNotHideTheLossOfATargetThatVoted(long seed) {
+    createScenario(seed);
+    preCopyWithoutCutOver();
+    advanceMove();
+    scenario.runForSeconds(2);
+    SimulatedFileSystem.Snapshot beforePull = scenario.first.disk.createSnapshot();
+    // The source's witnesses miss the pull, and the target cannot finish the move.
+    scenario.network.setFilter(
+        (sourceId, _, message) -> sourceId != scenario.first.id || !Scenario.isRequest(message));
+    scenario.simulation.cluster.metadata.setAvailability(true, false);
+    target.metadata.setConnected(true);
+    scenario.scheduler.runUntil(
+        () ->
+            getTargetStatus().state() == CopyStatus.State.SERVING
+                && listAwaitedNodeIds().isEmpty());
+    scenario.first.cutPower();
+    scenario.first.restoreDisk(beforePull);
+    scenario.network.isolate(scenario.third.id);
+    scenario.saveUpdate(target, null);
+    Stream.of(target, scenario.second).forEach(SimulatedNode::eraseDisk);
+    scenario.network.setFilter((_, _, _) -> true);
+    scenario.network.heal();
+    scenario.simulation.cluster.metadata.setAvailability(true, true);
+    Stream.of(scenario.first, scenario.second, target).forEach(SimulatedNode::start);
+    scenario.runForSeconds(30);
+
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
   }
 
   @SeededTest
