@@ -15,4 +15,6 @@
 **Test.** `PurgeFeedTest.newConsumerDoesNotWaitForTheIdsOfAnInheritedRegistry`. `expectedFailureNewConsumerWaitsForAnUnconfirmedInheritedRegistry` shows the remainder.
 
 **Rejected for the remainder** (reasoned, not run). Skipping unconfirmed records without ids: a selector order can store one on a single copy, and be saved after the registration.
-Refusing the registration would also refuse it during a burst of purges. What remains to try is to record the copy's sequence at the end of the registry's transfer.
+Refusing the registration would also refuse it during a burst of purges. Recording the copy's sequence when it first sees the database serve is unsafe: with stale metadata it has by then voted for new purges, which may be saved after the registration.
+Recording it while only the transfer has appended records is safe, but ends at the first pulled record, so it would help only if no pull at all succeeds.
+What remains to try is a flag in each purge record that anti-entropy passes on, which changes the log's format.

@@ -43,10 +43,16 @@ a new copy and advanced there. The stored cursor replaced the consumer's only if
 
 **Cause.** Any lost node switched the guard off, for every shard, so that no waiting move could delay the replacement of a lost copy.
 
-**Fix.** The guard always advances the consumers without a backlog, and treats a lost holder as one without a checkpoint. A move skips only the wait, and only while the move of a lost copy is queued behind the running ones.
+**Fix.** The guard always advances the consumers without a backlog, and treats a lost holder as one without a checkpoint. A move still skipped the wait while that of a lost copy was queued, because waiting moves count towards the 32 of a node.
+From feature level 6, the moves of lost copies count only each other, so no wait delays them and none is skipped. A node can then take part in 64 moves.
 
-**Limit.** A backlog can still be lost in that time, or if a lost node had the last copy with its ids. The consumer then gets 410, and no purge is skipped.
+**Tests.** `lostCopyIsReplacedAtOnceAndTheBacklogSurvivesOnTheLastOriginalCopy` replaces the half of a test that expected the move of the last such copy not to wait. `consumerThatHasCaughtUpSurvivesTheLossOfEveryNodeInTurn` covers a consumer without a backlog.
+`moveWaitsForTheBacklogWhileTheMovesOfLostCopiesAreQueued` and `TopologyRulesTest.lostCopiesMoveWhileOtherMovesOfTheirTargetDoNotAdvance` cover the queue.
 
-**Tests.** `lostCopyIsReplacedAtOnceAndTheBacklogSurvivesOnTheLastOriginalCopy` replaces the half of a test that expected the move of the last such copy not to wait. `consumerThatHasCaughtUpSurvivesTheLossOfEveryNodeInTurn` covers the rest.
+## Still open: the last copy with the ids is lost
+
+All three copies must leave during one backlog, the last two by a loss. The consumer then gets 410, and no purge is skipped (`expectedFailureBacklogSurvivesTheLossOfEveryNodeInTurn`).
+A lost copy must be replaced at once, so no wait helps. What remains is the rejected transfer above: a new copy replays the retained records before it merges the registry,
+and stores for each consumer the cursor from which its records without ids may be skipped. It was not built, because its mistakes would be skipped purges instead of a refusal.
 
 **Unverified.** A consumer's checkpoints on the other two copies advance only when it reaches the head. One that gains on a backlog for longer than the expiry policy allows may therefore be expired there.

@@ -18,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * The part of the {@link MetadataRules} that changes nodes, voters and moves. Each change also
@@ -25,7 +26,10 @@ import java.util.function.Consumer;
  * rebalancing. An instance builds one next version.
  */
 final class TopologyRules {
-  /** The moves that one node takes part in at a time, as source or target. */
+  /**
+   * The moves that one node takes part in at a time, as source or target. From feature level 6, the
+   * moves of lost copies count only each other, because others may wait for a purge consumer.
+   */
   static final int MAX_MOVES_PER_NODE = 32;
 
   private static final int MAX_NODE_ID = 65_535;
@@ -132,18 +136,32 @@ final class TopologyRules {
 
   /** Starts the planned moves that the limits permit, and returns the next version. */
   ClusterMetadata continueRebalancing() {
+    List<PlannedMove> plan = MovePlanner.planMoves(buildState());
+    if (previous.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      startMoves(plan, this::isLost);
+    }
+    startMoves(plan, _ -> true);
+    removeDepartedNodes();
+    return buildState();
+  }
+
+  /** Starts and counts only the moves whose source {@code isSelected} accepts. */
+  private void startMoves(List<PlannedMove> plan, IntPredicate isSelected) {
     Map<Integer, Integer> moveCounts = new HashMap<>();
     for (DatabaseInfo database : databases.values()) {
       for (Move move : database.moves().values()) {
-        moveCounts.merge(move.sourceNodeId(), 1, Integer::sum);
-        moveCounts.merge(move.targetNodeId(), 1, Integer::sum);
+        if (isSelected.test(move.sourceNodeId())) {
+          moveCounts.merge(move.sourceNodeId(), 1, Integer::sum);
+          moveCounts.merge(move.targetNodeId(), 1, Integer::sum);
+        }
       }
     }
-    List<PlannedMove> plan = MovePlanner.planMoves(buildState());
+    List<PlannedMove> selected =
+        plan.stream().filter(planned -> isSelected.test(planned.sourceNodeId())).toList();
     // Raising the limit in steps spreads the moves over the nodes, and the shards in order spread
     // them over the workers.
     for (int limit = 1; limit <= MAX_MOVES_PER_NODE; limit++) {
-      for (PlannedMove planned : plan) {
+      for (PlannedMove planned : selected) {
         if (moveCounts.getOrDefault(planned.sourceNodeId(), 0) < limit
             && moveCounts.getOrDefault(planned.targetNodeId(), 0) < limit
             && tryStartMove(planned)) {
@@ -152,8 +170,6 @@ final class TopologyRules {
         }
       }
     }
-    removeDepartedNodes();
-    return buildState();
   }
 
   /**

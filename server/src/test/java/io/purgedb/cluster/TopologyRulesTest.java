@@ -157,6 +157,34 @@ final class TopologyRulesTest {
   }
 
   @Test
+  void lostCopiesMoveWhileOtherMovesOfTheirTargetDoNotAdvance() {
+    createCluster(6, 0);
+    changeNodes(List.of(6), List.of(0), false);
+    int lostId =
+        IntStream.range(1, 6)
+            .filter(
+                id ->
+                    getDatabase().placement().stream()
+                        .noneMatch(ids -> ids.containsAll(List.of(0, id))))
+            .findFirst()
+            .orElseThrow();
+    List<Move> stalled = List.copyOf(getDatabase().moves().values());
+    changeNodes(List.of(), List.of(lostId), true);
+
+    for (int round = 0; round < 20; round++) {
+      List<AdvanceMoves.Step> steps =
+          getDatabase().moves().values().stream()
+              .filter(move -> move.sourceNodeId() == lostId)
+              .map(move -> new AdvanceMoves.Step(getDatabase().id(), move))
+              .toList();
+      submitCommand(new AdvanceMoves(steps));
+    }
+
+    assertThat(countCopies(lostId)).isZero();
+    assertThat(getDatabase().moves().values()).containsAll(stalled);
+  }
+
+  @Test
   void repeatedStepDoesNotAdvanceAMoveTwice() {
     createCluster(3, 0);
     changeNodes(List.of(3), List.of(), false);

@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
@@ -139,12 +140,14 @@ public final class MoveDriver {
     return false;
   }
 
-  /** No move waits while that of a lost copy is queued, because a node runs only some at a time. */
+  /** Below feature level 6, a waiting move would keep the move of a lost copy in the queue. */
   private ConsumerCheck startConsumerCheck(ShardId shard, Move move, List<String> lastConsumers) {
     CompletableFuture<List<String>> call = consumerGuard.listAwaitedConsumers(shard, move);
+    boolean skipsWait =
+        !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6) && hasQueuedLostCopy();
     return new ConsumerCheck(
         new ConsumerWait(shard, move, lastConsumers),
-        hasQueuedLostCopy() ? call.handle((_, _) -> List.of()) : call);
+        skipsWait ? call.handle((_, _) -> List.of()) : call);
   }
 
   private boolean hasQueuedLostCopy() {

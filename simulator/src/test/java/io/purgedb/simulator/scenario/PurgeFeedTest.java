@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import io.purgedb.cluster.NodeInfo;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.WaitingMove;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -35,6 +38,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 
 /** The purge feed under faults. */
 class PurgeFeedTest {
@@ -224,6 +228,39 @@ class PurgeFeedTest {
     consumeFeed(3);
     assertThat(deliveredIds).containsAll(ids);
     assertMovesFinish();
+  }
+
+  @Test
+  void moveWaitsForTheBacklogWhileTheMovesOfLostCopiesAreQueued() {
+    List<String> ids = startWaitingMove(1);
+    InMemoryMetadataService metadata = fixture.cluster.metadata;
+    List<NodeInfo> added = List.of(new NodeInfo(5, "", "node5", 1, false));
+    metadata.submit(new ChangeNodes(added, List.of(), false)).join();
+    // Node 5 gets more copies than it can hand over at a time.
+    metadata.createDatabase("other", 48);
+    fixture.runForSeconds(1);
+
+    fixture.getNode(5).crashProcess();
+    metadata.submit(new ChangeNodes(List.of(), List.of(5), true)).join();
+    fixture.scheduler.runUntil(() -> !metadata.getCurrent().assignsCopiesTo(5));
+
+    assertThat(fixture.getDatabase().placement().getFirst()).containsExactlyInAnyOrder(1, 2, 3);
+    consumeFeed(3);
+    assertThat(deliveredIds).containsAll(ids);
+  }
+
+  @SeededTest
+  void expectedFailureBacklogSurvivesTheLossOfEveryNodeInTurn(long seed) {
+    startClusterWithConsumedPurges(seed);
+    purgeNewDocuments(0, "unread");
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      fixture.replaceLostNode(nodeId, nodeId + 3);
+      assertMovesFinish();
+    }
+
+    KnownBugs.expectFailure(
+        "P76", () -> assertThatCode(() -> consumeFeed(3)).doesNotThrowAnyException());
+    assertThatThrownBy(() -> consumeFeed(3)).hasFieldOrPropertyWithValue("status", 410);
   }
 
   @SeededTest
