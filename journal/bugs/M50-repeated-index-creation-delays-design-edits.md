@@ -15,4 +15,7 @@
 **Continuous writes** of one design document still delayed the edits of the others. From feature level 6, `SetIndexes` compares and raises one of 64 versions, which the keyed hash of the id selects (`IndexVersions`), so no property holds an id.
 A fence names its buckets as a bit mask, so concurrent fences of one node still share a command. `DesignFenceTest.writesOfOneDesignDocumentDoNotRestartTheCommandOfAnother` and `concurrentWritesFenceEachOfTheirDocuments` test that.
 
-The cost is up to 64 small properties for each database. Two documents share a bucket with a probability of 1/64, and then delay each other as before.
+With one bucket for each document, 1 of 64 pairs still delayed each other. A document now has four, as in a Bloom filter, and its command starts again only if all of them were raised.
+That leaves 1 of 65,536 pairs. The first of those tests now selects two ids that share a bucket.
+
+The cost is up to 64 small properties for each database.

@@ -14,8 +14,9 @@ import java.util.stream.IntStream;
 
 /**
  * The versions with which a {@link SetIndexes} is compared. A database has one, and from feature
- * level 6 one more for each of 64 <em>buckets</em> of design documents, so that their commands
- * rarely conflict. A version for each document would retain a purged id.
+ * level 6 one more for each of 64 <em>buckets</em>. As in a Bloom filter, a design document has
+ * four, and its command conflicts only if all of them were raised. A version for each document
+ * would retain a purged id.
  */
 public final class IndexVersions {
   /** The bucket mask that selects every design document. */
@@ -29,11 +30,18 @@ public final class IndexVersions {
   /** With a bucket mask in hex: the id in a fence, which no design document has. */
   private static final String FENCE_PREFIX = "#";
 
+  private static final int BUCKETS_PER_GROUP = 16;
+
   private IndexVersions() {}
 
-  /** Returns the mask with the one bit of the bucket of {@code designId}. */
+  /** Returns the mask of the buckets of {@code designId}, which has one in each group. */
   public static long computeBucketMask(DatabaseInfo database, String designId) {
-    return 1L << (database.computeKey(designId.getBytes(UTF_8)).low() & (Long.SIZE - 1));
+    long hash = database.computeKey(designId.getBytes(UTF_8)).low();
+    long mask = 0;
+    for (int offset = 0; offset < Long.SIZE; offset += BUCKETS_PER_GROUP) {
+      mask |= 1L << (offset + (hash >>> offset & (BUCKETS_PER_GROUP - 1)));
+    }
+    return mask;
   }
 
   /** Returns a command that changes no index, and raises the versions of {@code bucketMask}. */
@@ -47,7 +55,7 @@ public final class IndexVersions {
       ClusterMetadata state, DatabaseInfo database, SetIndexes command) {
     List<String> names = listPropertyNames(state, database, command.designDocumentId());
     if (getVersion(database, DATABASE_PROPERTY) > command.readVersion()
-        || names.stream().anyMatch(name -> getVersion(database, name) > command.readVersion())) {
+        || names.stream().allMatch(name -> getVersion(database, name) > command.readVersion())) {
       throw DatabaseException.createConflict();
     }
     SortedMap<String, String> properties = new TreeMap<>(database.properties());

@@ -42,8 +42,7 @@ final class DesignFenceTest {
 
   @Test
   void writesOfOneDesignDocumentDoNotRestartTheCommandOfAnother() {
-    String otherId = findIdOfOtherBucket();
-    MetadataCommand otherCommand = createRemoval(otherId);
+    MetadataCommand otherCommand = createRemoval(findIdWithSharedBucket());
 
     cluster.write(DESIGN_ID, VALIDATION);
     cluster.write(DESIGN_ID, VALIDATION);
@@ -123,11 +122,12 @@ final class DesignFenceTest {
         cluster.getDatabase().id(), designId, List.of(), cluster.metadata.getCurrent().version());
   }
 
-  private String findIdOfOtherBucket() {
+  private String findIdWithSharedBucket() {
     long bucketMask = IndexVersions.computeBucketMask(cluster.getDatabase(), DESIGN_ID);
-    return IntStream.range(0, 100)
+    return IntStream.range(0, 1000)
         .mapToObj(index -> DESIGN_ID + index)
-        .filter(id -> IndexVersions.computeBucketMask(cluster.getDatabase(), id) != bucketMask)
+        .filter(
+            id -> (IndexVersions.computeBucketMask(cluster.getDatabase(), id) & bucketMask) != 0)
         .findFirst()
         .orElseThrow();
   }
