@@ -17,7 +17,7 @@ So each node first stores the new level as its minimum, in a file that the forme
 At 1,000 requests/s with 20,000 documents, one run on a busy machine had 0 failures in 31,429 requests through running nodes, over six restarts, and a read p99 of 7 to 9 ms.
 The count omits the seconds that overlap a node's own restart.
 
-**Not covered.** A node of the former release that joins during a raise keeps its connections until it restarts. No test changes the format of the metadata or of an index.
+**Not covered.** The scenario changes neither the format of the metadata nor that of an index.
 A release that adds a level must pass `FeatureLevelService.getLevel` to its encoders; this one has no such encoder.
 
 **Under load.** One run with `--documents 200000 --rate 8150`, a replica set's share of the target, had three nodes of 2 workers and the generator on 8 reserved cores. None of 790,046 requests through running nodes failed, and the copies were identical.

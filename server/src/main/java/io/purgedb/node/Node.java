@@ -242,6 +242,7 @@ public final class Node implements AutoCloseable {
         (ClusterMetadata state) -> {
           if (state.version() > 0) {
             transport.getClusterFence().setClusterId(state.clusterId());
+            transport.getClusterFence().closeOutdatedSockets();
           }
           // node.yaml takes precedence, so that an operator can change a member's address.
           Map<Integer, InetSocketAddress> addresses = collectAddresses(state.nodes().values());

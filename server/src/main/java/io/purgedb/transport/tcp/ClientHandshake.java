@@ -73,7 +73,7 @@ final class ClientHandshake extends Handshake {
   @Override
   HandshakeMessage handleMessage(Channel socket, HandshakeMessage remote) {
     HandshakeMessage.checkEqual("node_id", remote.nodeId(), peerNodeId);
-    clusterFence.admitSocket(socket, remote.clusterHash());
+    clusterFence.admitSocket(socket, remote);
     return localMessage;
   }
 

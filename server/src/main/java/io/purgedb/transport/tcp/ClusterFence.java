@@ -19,6 +19,9 @@ public final class ClusterFence {
   /** The sockets that were admitted before this node knew its cluster. */
   private final Map<Channel, Long> remoteHashesBySocket = new ConcurrentHashMap<>();
 
+  /** The sockets of nodes that cannot follow a raise to this release's highest level. */
+  private final Map<Channel, FeatureLevels> earlierLevelsBySocket = new ConcurrentHashMap<>();
+
   private long clusterHash;
 
   private volatile Supplier<FeatureLevels> featureLevels = () -> FeatureLevels.SUPPORTED;
@@ -31,6 +34,19 @@ public final class ClusterFence {
 
   FeatureLevels getFeatureLevels() {
     return featureLevels.get();
+  }
+
+  /**
+   * Closes the connections to nodes that support none of the current levels. A raise checks only
+   * the members, and a joining node connects before it is one.
+   */
+  public void closeOutdatedSockets() {
+    earlierLevelsBySocket.forEach(
+        (socket, levels) -> {
+          if (levels.max() < getFeatureLevels().min()) {
+            socket.close();
+          }
+        });
   }
 
   /** Sets this node's cluster, and closes the connections to nodes of any other. */
@@ -49,8 +65,13 @@ public final class ClusterFence {
     return clusterHash;
   }
 
-  /** Throws if {@code remoteHash} is that of another cluster. */
-  synchronized void admitSocket(Channel socket, long remoteHash) {
+  /** Throws if {@code remote} is from another cluster. */
+  synchronized void admitSocket(Channel socket, HandshakeMessage remote) {
+    if (remote.getLevels().max() < FeatureLevels.SUPPORTED.max()) {
+      earlierLevelsBySocket.put(socket, remote.getLevels());
+      socket.closeFuture().addListener(_ -> earlierLevelsBySocket.remove(socket));
+    }
+    long remoteHash = remote.clusterHash();
     if (remoteHash == 0 || remoteHash == clusterHash) {
       return;
     }

@@ -108,7 +108,7 @@ record HandshakeMessage(
     }
   }
 
-  private FeatureLevels getLevels() {
+  FeatureLevels getLevels() {
     int minLevel = version & 0xFFFF;
     return new FeatureLevels(minLevel, minLevel + (version >>> Short.SIZE));
   }

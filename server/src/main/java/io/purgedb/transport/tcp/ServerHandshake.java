@@ -61,7 +61,7 @@ final class ServerHandshake extends Handshake {
         HandshakeMessage.create(
             transport, Math.clamp(remote.laneIndex(), 0, TcpTransport.LANE_COUNT - 1));
     socket.writeAndFlush(local.encode());
-    transport.getClusterFence().admitSocket(socket, remote.clusterHash());
+    transport.getClusterFence().admitSocket(socket, remote);
     return local;
   }
 

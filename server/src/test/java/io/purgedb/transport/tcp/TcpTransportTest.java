@@ -26,6 +26,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -223,6 +224,27 @@ class TcpTransportTest {
 
     assertThat(client.disconnects.take()).isZero();
     assertThat(server.messages).isEmpty();
+  }
+
+  @Test
+  void raiseOfTheFeatureLevelDisconnectsOnlyNodesOfAnEarlierRelease() throws Exception {
+    TestNode server = startNode(0);
+    TestNode earlier = startNode(1);
+    TestNode current = startNode(2);
+    earlier.transport.getClusterFence().setFeatureLevels(() -> new FeatureLevels(5, 5));
+    for (TestNode client : List.of(earlier, current)) {
+      client.addPeer(server);
+      client.send(0, 0, new byte[1]);
+      server.messages.take();
+    }
+
+    server.transport.getClusterFence().setFeatureLevels(() -> new FeatureLevels(6, 6));
+    server.transport.getClusterFence().closeOutdatedSockets();
+
+    assertThat(earlier.disconnects.poll(30, TimeUnit.SECONDS)).isZero();
+    current.send(0, 0, new byte[1]);
+    server.messages.take();
+    assertThat(current.disconnects).isEmpty();
   }
 
   @Test
