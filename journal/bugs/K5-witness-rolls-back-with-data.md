@@ -20,3 +20,4 @@ The counters of 0.5.0 are taken over once.
 Snapshots of every whole machine, and changes of the last second that have no `erased` receipt, [stay undetectable](../rollback-witnesses.md#what-stays-impossible).
 
 **Tests.** `RollbackTest.shardRefusesServiceAfterARollbackToBeforeAnErasure` with three nodes and default settings, and `WitnessFileTest`.
+`RollbackWitnessTest.expectedFailurePurgeOutlastsSnapshotsOfEveryMachine` shows what stays.

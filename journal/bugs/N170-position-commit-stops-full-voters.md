@@ -6,11 +6,9 @@
 
 **Cause.** A worker proposed its log position. A voter that cannot store an entry answers nothing, so the group had no majority for reads.
 
-**Fix.** A worker first asks every reachable member for its free space, and skips the period if one has less than 32 MiB.
+**First fix.** A worker asked every member for its free space, and skipped the commit if one had less than 32 MiB. Any other metadata change still stopped full voters.
 
-**Limit.** A disk that fills between that answer and the commit, or a full voter that returns after a commit, still waits for space, as after any other metadata change.
-Preallocated metadata files would avoid that, and were not built.
+**Fix.** [Rollback witnesses](../rollback-witnesses.md) replaced those commits, and a voter now has a [reserve](M214-no-leader-after-reboot-on-full-disk.md) for its files.
+After 10 minutes without a leader, a database needs all three holders of one shard. That is the cost of the [lease](K6-removed-nodes-remain-a-quorum.md) that fences lost nodes.
 
-**Cost** (reasoned, not measured). One small request to each member for each commit. While any disk is that full, the recorded positions do not advance.
-
-**Tests.** `OperatorMistakeTest.noPositionIsRecordedWhileAMemberHasAFullDisk` and `RaftMetadataServiceTest.reportsTheFullDiskOfAnyRunningMember`.
+**Test.** `RaftMetadataServiceTest.votersElectALeaderAfterRebootsOnFullDisks`.

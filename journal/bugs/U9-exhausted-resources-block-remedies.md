@@ -8,3 +8,9 @@
 | Full metadata blocks node changes and restores | One limit applied to every command; node changes now always fit, and restores have a reserve of 4 MiB ([S7](S7-index-definitions-block-revocation.md)) | `MetadataLimitsTest.fullMetadataAcceptsRevocationsAndNodeChanges` and `restoreFitsOnceNewDatabasesDoNot` |
 
 A restore still gets 413 if large settings have filled that reserve too.
+
+## Still open: view sources fill the metadata (J25)
+
+Each database stores its own sources, so a view of 1 KB in each of 10,000 databases exceeds the 8 MiB. Further databases and indexes then get 413, and nothing is lost
+(`MetadataLimitsTest.expectedFailureEqualViewsOfManyDatabasesFit`). A higher limit would only move the refusal, and every node stores and may send the whole state.
+What remains to try is to store equal definitions once, which changes the format of states and deltas.

@@ -13,5 +13,5 @@ and then removes the definitions that its targets still have in that state. The 
 
 **Cost.** One metadata commit for each attempt of an order that names a design document.
 
-**Test.** `ErasureOrderTest.resumedOrderForADesignDocumentIsNotSavedFromTheCache`. It replaces an expected failure that demanded the rejected fence.
+**Test.** `ErasureOrderTest.resumedOrderForADesignDocumentIsNotSavedFromTheCache`, which restarts the order's node, and `repeatedOrderForADesignDocumentIsNotSavedFromTheCache`. They replace an expected failure that demanded the rejected fence.
 `OrderEvidenceTest.orderRemovesAnIndexThatItsNodeDidNotKnow` asserted that the index remained at `saved`, which was this bug; it now asserts that it is gone by then.

@@ -128,6 +128,27 @@ final class MetadataLimitsTest {
         "K16", () -> assertThat(secondBatchBytes).isLessThan(2 * firstBatchBytes));
   }
 
+  /** The sources have as many bytes as a view of 1 KB in each of 10,000 databases. */
+  @Test
+  void expectedFailureEqualViewsOfManyDatabasesFit() {
+    List<IndexDefinition> views =
+        List.of(
+            new IndexDefinition(
+                0, "", "view", IndexDefinition.Type.VIEW, List.of("f".repeat(100_000))));
+    List<Long> ids =
+        IntStream.range(0, 100)
+            .mapToObj(index -> metadata.createDatabase("db" + index, 1).id())
+            .toList();
+
+    long acceptedCount =
+        ids.stream()
+            .filter(id -> isAccepted(new SetIndexes(id, "_design/d", views, Long.MAX_VALUE)))
+            .count();
+
+    assertThat(acceptedCount).isGreaterThan(80);
+    KnownBugs.expectFailure("J25", () -> assertThat(acceptedCount).isEqualTo(ids.size()));
+  }
+
   private SetIndexes createIndexes(String designName, int count, String namePrefix, String field) {
     return new SetIndexes(
         databaseId,

@@ -241,7 +241,22 @@ class ErasureOrderTest {
   }
 
   @SeededTest
+  void repeatedOrderForADesignDocumentIsNotSavedFromTheCache(long seed) {
+    assertOrderForADesignDocumentAwaitsItsFence(seed, () -> {});
+  }
+
+  @SeededTest
   void resumedOrderForADesignDocumentIsNotSavedFromTheCache(long seed) {
+    // Only this process has the id, so the order resumes by its key.
+    assertOrderForADesignDocumentAwaitsItsFence(
+        seed,
+        () -> {
+          fixture.getNode(0).crashProcess();
+          fixture.restartNode(0);
+        });
+  }
+
+  private void assertOrderForADesignDocumentAwaitsItsFence(long seed, Runnable afterSubmission) {
     startCluster(seed);
     submitOrder(new ErasureService.IdScope(ids));
     waitForState(State.SAVED);
@@ -250,6 +265,7 @@ class ErasureOrderTest {
     fixture.cluster.nodes.forEach(node -> node.metadata.setRefusesCommands(true));
 
     submitOrder(new ErasureService.IdScope(List.of("_design/search")));
+    afterSubmission.run();
     fixture.runForSeconds(30);
 
     assertThat(readReceipt().state()).isEqualTo(State.RUNNING);

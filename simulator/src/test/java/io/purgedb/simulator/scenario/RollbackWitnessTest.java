@@ -10,10 +10,12 @@ import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Leaf;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ReplacedDirectory;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -258,6 +260,23 @@ class RollbackWitnessTest {
     assertThat(fixture.readDocument(ids.get(0)).leaves()).isEmpty();
     assertThat(fixture.readDocument(ids.get(1)).leaves()).hasSize(1);
     fixture.waitForEqualCopies();
+  }
+
+  @Test
+  void expectedFailurePurgeOutlastsSnapshotsOfEveryMachine() {
+    ErasureFixture fixture = new ErasureFixture(1, 1, 0);
+    holders = fixture.cluster.nodes;
+    List<String> ids = fixture.saveDocuments("patient", 1, "{}");
+    fixture.waitForEqualCopies();
+    snapshots = holders.stream().map(node -> node.disk.createSnapshot()).toList();
+    fixture.purgeDocuments(0, ids);
+    fixture.runForSeconds(5);
+
+    rollBackHolders();
+    fixture.runForSeconds(8);
+
+    List<Leaf> leaves = fixture.readDocument(ids.getFirst()).leaves();
+    KnownBugs.expectFailure("K5", () -> assertThat(leaves).isEmpty());
   }
 
   @SeededTest
