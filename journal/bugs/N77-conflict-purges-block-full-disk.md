@@ -19,6 +19,6 @@ Until an allocation failed, writes left only the space of the largest record onc
 
 **Fix.** Writes leave it twice. Small order records on a full disk still use the second half.
 
-**Cost.** A large write more often waits for an allocation, and a record that is the largest needs three times its size as ready space (reasoned).
+**Cost.** It [delayed large writes](N290-large-writes-wait-for-allocation.md).
 
 **Test.** `FullDiskStoreTest.writesThatPrecedeAFailedAllocationLeaveSpaceToRewriteTheLargestRecord`. Two cases of `FullDiskAdmissionTest` had used this bug to produce a purge without space; they now delete ready segments.

@@ -192,7 +192,12 @@ public final class LogSegmentFiles {
   }
 
   public boolean hasFreeSpace() {
-    return !isDiskFull && freeBytes >= config.minFreeBytes();
+    return hasFreeSpaceFor(0);
+  }
+
+  /** Returns whether the disk reserve remains after an allocation of {@code sizeBytes}. */
+  boolean hasFreeSpaceFor(long sizeBytes) {
+    return !isDiskFull && freeBytes - sizeBytes >= config.minFreeBytes();
   }
 
   /** Returns whether the latest allocation failed, and no space was freed since. */
@@ -449,8 +454,10 @@ public final class LogSegmentFiles {
 
   /** Returns the ready bytes beyond those that a log that ends at {@code endPosition} needs. */
   private long computeSurplusBytes(long endPosition) {
+    // A write of the largest size then leaves the rewrite bytes without waiting for an allocation.
+    long reserveBytes = maxRecordBytes + getRewriteBytes() + compactionReserveBytes;
     return allocatedPosition
-        - Math.max(endPosition + getRewriteBytes() + compactionReserveBytes, requestedPosition)
+        - Math.max(endPosition + reserveBytes, requestedPosition)
         - RESERVE_SEGMENT_COUNT * Math.max(computeCapacity(endPosition), getLargestCapacityBytes());
   }
 

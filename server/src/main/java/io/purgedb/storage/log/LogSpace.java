@@ -95,10 +95,12 @@ public final class LogSpace {
   }
 
   /**
-   * Returns what a write leaves for a pass of compaction, and for a purge of the largest record.
+   * Returns what a write leaves for a pass of compaction, and for a purge of the largest record. If
+   * its own record becomes the largest and the disk has room, that space is allocated afterwards.
    */
   private long computeWriteReserveBytes(long sizeBytes) {
-    return files.getCompactionReserveBytes() + Math.max(sizeBytes, files.getMaxRecordBytes());
+    long ownBytes = files.hasFreeSpaceFor(3 * sizeBytes) ? 0 : sizeBytes;
+    return files.getCompactionReserveBytes() + Math.max(ownBytes, files.getMaxRecordBytes());
   }
 
   /** Includes the space in which compaction copies the largest record. */

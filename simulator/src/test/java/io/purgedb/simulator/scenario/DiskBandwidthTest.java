@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,13 +66,41 @@ class DiskBandwidthTest {
     assertThat(cluster.findDivergence()).isNull();
   }
 
+  /** The limits are the durations under the admission rule of 0.5.0, plus a tenth. */
+  @Test
+  void largeWriteWaitsOnlyForItsOwnSpaceAndThatOfItsCompaction() {
+    scheduler = new Scheduler(1);
+    Worker.Config worker =
+        new Worker.Config(StoreConfig.DEFAULT, ReplicationConfig.DEFAULT, IndexConfig.DEFAULT);
+    cluster =
+        new SimulatedCluster(
+            scheduler, new ClusterConfig(3, 1, 1, 4, WriteRouting.LOCAL_COPY, worker), null);
+    scheduler.runFor(Duration.ofSeconds(3));
+    cluster.nodes.forEach(
+        node -> node.getProcess().limitWriteRate(node.disk::getWrittenBytes, 2_000_000));
+    Content content = SuppressionFixture.createContent("{\"a\":\"" + "x".repeat(4_000_000) + "\"}");
+    SimulatedNode node = cluster.nodes.getFirst();
+
+    Duration firstDuration = scheduler.await(writeAndRead(node, "first", content));
+    scheduler.runFor(Duration.ofSeconds(40));
+    Duration secondDuration = scheduler.await(writeAndRead(node, "second", content));
+
+    assertThat(firstDuration).isLessThan(Duration.ofMillis(9700));
+    assertThat(secondDuration).isLessThan(Duration.ofMillis(2800));
+  }
+
   private CompletableFuture<Duration> writeAndRead(SimulatedNode node, String name) {
+    return writeAndRead(node, name, CONTENT);
+  }
+
+  private CompletableFuture<Duration> writeAndRead(
+      SimulatedNode node, String name, Content content) {
     byte[] id = name.getBytes(UTF_8);
     long startNanos = scheduler.getNanos();
     return node.call(
         () ->
             node.getDocuments()
-                .edit(cluster.getDatabase(), new Edit.Update(id, null, CONTENT))
+                .edit(cluster.getDatabase(), new Edit.Update(id, null, content))
                 .thenCompose(_ -> node.getDocuments().read(cluster.getDatabase(), id, false))
                 .thenApply(_ -> Duration.ofNanos(scheduler.getNanos() - startNanos)));
   }

@@ -153,7 +153,7 @@ class FullDiskAdmissionTest {
 
     fullNode.crashProcess();
     // Earlier releases let the winner use the ready space for its own rewrite.
-    LogFiles.deleteReadySegments(fullNode.disk, 3);
+    LogFiles.deleteReadySegments(fullNode.disk, 7);
     fullNode.disk.setCapacityBytes(fullNode.disk.getUsedBytes());
     assertSaved(runEdits(1, 2, id -> new Edit.Purge(id, List.of(CONFLICT))));
     return fullNode;
