@@ -1,6 +1,6 @@
 # J22: A restore at full speed fails the purges of other databases
 
-**Found by** the [backup scenario](../backup-repository.md), run by a model. **Open.**
+**Found by** the [backup scenario](../backup-repository.md), run by a model.
 
 **Symptom.** 627 purges of another database failed during a restore, with a p99 of 10 s. No other request failed.
 
@@ -10,6 +10,11 @@ With disks of 500 KB/s and 12 batches of 80 KB in flight, 19 of 300 purges faile
 **Failed attempt.** A copy refused the merges of a restore while `Store.isErasureOverdue`. No purge failed, but the restore stored 28 batches in place of 98, and with 48 batches in flight 45 of 300 ordinary writes failed.
 The test's client retried without a pause and gave up after 3,000 equal errors, which overstates both. Still, the refusal starts only when purges are already refused, and a minute of it would fail the restore.
 
-**What remains to try.** Delay the reply to a merge, or bound the restore's bytes in flight, by the duration of the log's commits, so that a round never becomes overdue. Two batches reached 89 of the 98 without a failed purge.
+**Fix.** Each worker limits the bytes of the merges that it has started and not yet synced (`MergeWindow`). The window starts at 128 KiB, grows by each merge that takes under 200 ms while others wait, and halves after one that takes over 400 ms.
+One merge may always run, and none waits for over 10 s. It also applies to a reshard, a standby's stream and a handover. Chunks of attachments do not pass it.
 
-**Test.** `RestoreBandwidthTest` is expected to fail: with disks of 300 KB/s, 100 of its 600 purges do.
+**Result.** On the test's disks of 300 KB/s, none of 600 purges failed, instead of 100, and no upload failed. The backup scenario in which the failures first showed was not run again.
+
+**Cost** (reasoned). Where a commit always takes over 400 ms, a worker merges one large batch at a time.
+
+**Test.** `RestoreBandwidthTest.purgesSucceedDuringARestore`, formerly an expected failure.

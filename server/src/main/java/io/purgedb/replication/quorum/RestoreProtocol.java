@@ -8,6 +8,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
@@ -135,6 +136,7 @@ public final class RestoreProtocol {
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final EditGate gate;
+  private final MergeWindow window;
 
   public RestoreProtocol(
       QuorumContext context, Store store, LocalCopies copies, CopyWriter writer, EditGate gate) {
@@ -142,7 +144,8 @@ public final class RestoreProtocol {
     this.copies = copies;
     this.writer = writer;
     this.gate = gate;
-    context.rpc().register(MERGE_BATCH, this::mergeBatch);
+    this.window = new MergeWindow(context.loop());
+    context.rpc().register(MERGE_BATCH, this::serveMergeRequest);
     context
         .rpc()
         .register(
@@ -278,6 +281,16 @@ public final class RestoreProtocol {
 
   private static Method<Long, Boolean> createDatabaseMethod(int id) {
     return new Method<>(id, Codec.LONG, Codec.BOOLEAN);
+  }
+
+  private CompletableFuture<MergeReply> serveMergeRequest(MergeRequest request) {
+    long sizeBytes =
+        request.inputs().stream()
+            .mapToLong(input -> DocumentSizes.estimateEncodedBytes(input.state()))
+            .sum();
+    return request.mode() == Mode.DRY_RUN
+        ? mergeBatch(request)
+        : window.runMerge(sizeBytes, () -> mergeBatch(request));
   }
 
   private CompletableFuture<MergeReply> mergeBatch(MergeRequest request) {

@@ -19,7 +19,6 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.StoreConfig;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ class RestoreBandwidthTest extends RestoreTestBase {
   private static final Content CONTENT =
       SuppressionFixture.createContent("{\"a\":\"" + "x".repeat(8000) + "\"}");
 
+  private final List<CompletableFuture<?>> uploads = new ArrayList<>();
   private int documentCount;
   private boolean isUploading = true;
 
@@ -71,8 +71,8 @@ class RestoreBandwidthTest extends RestoreTestBase {
     isUploading = false;
     scheduler.runUntil(() -> purges.stream().allMatch(CompletableFuture::isDone));
 
-    KnownBugs.expectFailure(
-        "J22", () -> assertThat(purges).noneMatch(CompletableFuture::isCompletedExceptionally));
+    assertThat(purges).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(uploads).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   /** Uploads one batch after another while {@code isUploading}, until one fails. */
@@ -82,9 +82,14 @@ class RestoreBandwidthTest extends RestoreTestBase {
     }
     List<Document> batch = Stream.generate(this::createDocument).limit(10).toList();
     SimulatedNode node = cluster.nodes.getFirst();
-    node.call(
-            () -> restores.getService(node).getRestores().uploadDocuments(staging, batch, Set.of()))
-        .thenRun(() -> uploadBatches(staging));
+    uploads.add(
+        node.call(
+                () ->
+                    restores
+                        .getService(node)
+                        .getRestores()
+                        .uploadDocuments(staging, batch, Set.of()))
+            .thenRun(() -> uploadBatches(staging)));
   }
 
   private Document createDocument() {
