@@ -8,7 +8,7 @@
 
 **Fix.** `EMFILE` and `ENFILE` raise `DescriptorLimitException`. The copy refuses that search, and background work is retried.
 
-**Limit.** An index whose files cannot be opened at its start is still rebuilt.
+At its start, an index [waits for a descriptor](N356-free-space-poll-needs-descriptor.md). It is rebuilt only if none is free for 30 s, which loses nothing.
 
 **Cost.** None.
 

@@ -10,8 +10,11 @@
 
 **Second fix.** A node that needed a new log or registry file at that moment still stopped. A store or index that cannot open a file or sync a directory now closes half of its idle descriptors, and repeats the call.
 
-**Limit.** The node still stops if that store has no idle descriptor, or if a directory listing or a file of the metadata needs one. A reserve of descriptors for the whole process remains to try.
+**Third fix.** The node still stopped without an idle descriptor, and if a directory listing, the first durable write of a segment or a new voter group needed one. Every call that opens a file or lists a directory
+now waits for a descriptor, as it would for a slow disk (`DescriptorWait`). A store or index first closes idle files. After 30 s the call fails as before, because a restart ends a leak and waiting does not.
 
-**Cost.** None.
+**Rejected on paper.** A reserve of descriptors: a new connection can take the one that was just released, and a lowered limit can exclude them all.
 
-**Test.** `FreeSpaceTest`, and `OpenStoreFileTest.exhaustedDescriptorsAreTakenFromIdleFiles`.
+**Cost.** Two system calls before a store or index opens a file or writes durably. At the limit, a search that must reopen a file waits instead of getting 503 at once.
+
+**Tests.** `FreeSpaceTest`, `OpenStoreFileTest.exhaustedDescriptorsAreTakenFromIdleFiles`, and `DescriptorWaitTest.fileOperationsWaitForAFreeDescriptor` in a process with 256 descriptors.

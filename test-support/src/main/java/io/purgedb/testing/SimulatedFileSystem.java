@@ -301,9 +301,14 @@ public final class SimulatedFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasFreeDescriptor() {
+    return openHandleCount < maxOpenHandleCount;
+  }
+
+  @Override
   public FileHandle open(Path path) throws IOException {
     checkAlive();
-    if (openHandleCount >= maxOpenHandleCount) {
+    if (!hasFreeDescriptor()) {
       throw new DescriptorLimitException(path, "Too many open files");
     }
     if (tree.find(path) == null) {

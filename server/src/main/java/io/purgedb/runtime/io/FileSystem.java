@@ -42,6 +42,9 @@ public interface FileSystem {
 
   void syncDirectory(Path directory) throws IOException;
 
+  /** Returns false if a call that needs a file descriptor would now wait for one, or fail. */
+  boolean hasFreeDescriptor() throws IOException;
+
   /** Returns the free bytes of the file system that holds {@code directory}. */
   long getFreeBytes(Path directory) throws IOException;
 

@@ -127,6 +127,8 @@ final class ReopeningFileHandle implements FileHandle {
   @Override
   public void writeDurably(ByteBuffer source, long offset) throws IOException {
     try (Lease lease = acquireLease()) {
+      // The first durable write opens a second descriptor.
+      fileSystem.freeDescriptor();
       fileSystem.badBlocks.writeRange(lease.file, path, source, offset, lease.file::writeDurably);
       fileSystem.badBlocks.checkSyncs();
     }
@@ -214,12 +216,11 @@ final class ReopeningFileHandle implements FileHandle {
 
   /** Requires that the file has no descriptor. Creates an absent file. */
   void openDescriptor() throws IOException {
+    fileSystem.freeDescriptor();
     FileHandle file =
-        fileSystem.runWithDescriptor(
-            () ->
-                mappedBytes == NOT_MAPPED
-                    ? fileSystem.delegate.open(path)
-                    : fileSystem.delegate.openMapped(path, mappedBytes));
+        mappedBytes == NOT_MAPPED
+            ? fileSystem.delegate.open(path)
+            : fileSystem.delegate.openMapped(path, mappedBytes);
     synchronized (this) {
       descriptor = file;
       wasUsed = true;

@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * renamed only through this instance, and only if it has one handle.
  */
 public final class ReopeningFileSystem implements FileSystem {
-  @FunctionalInterface
-  interface FileOperation<T> {
-    T runOperation() throws IOException;
-  }
-
   final FileSystem delegate;
   final BadBlocks badBlocks;
   private final int maxOpenCount;
@@ -90,21 +85,18 @@ public final class ReopeningFileSystem implements FileSystem {
     closeIdleDescriptors(maxOpenCount);
   }
 
-  /**
-   * Repeats {@code operation} after closing idle descriptors, while the process has no free one.
-   */
-  <T> T runWithDescriptor(FileOperation<T> operation) throws IOException {
-    while (true) {
-      try {
-        return operation.runOperation();
-      } catch (DescriptorLimitException exhaustion) {
-        int openCount = getOpenCount();
-        closeIdleDescriptors(openCount / 2 + 1);
-        if (getOpenCount() >= openCount) {
-          throw exhaustion;
-        }
-      }
+  /** Closes half of the idle descriptors at a time, while the process has no free one. Blocks. */
+  void freeDescriptor() throws IOException {
+    for (int previousCount = Integer.MAX_VALUE;
+        getOpenCount() < previousCount && !delegate.hasFreeDescriptor(); ) {
+      previousCount = getOpenCount();
+      closeIdleDescriptors(previousCount / 2 + 1);
     }
+  }
+
+  @Override
+  public boolean hasFreeDescriptor() throws IOException {
+    return delegate.hasFreeDescriptor();
   }
 
   private synchronized int getOpenCount() {
@@ -137,6 +129,7 @@ public final class ReopeningFileSystem implements FileSystem {
 
   @Override
   public List<Path> list(Path directory) throws IOException {
+    freeDescriptor();
     return delegate.list(directory);
   }
 
@@ -153,11 +146,8 @@ public final class ReopeningFileSystem implements FileSystem {
 
   @Override
   public void syncDirectory(Path directory) throws IOException {
-    runWithDescriptor(
-        () -> {
-          delegate.syncDirectory(directory);
-          return directory;
-        });
+    freeDescriptor();
+    delegate.syncDirectory(directory);
   }
 
   @Override

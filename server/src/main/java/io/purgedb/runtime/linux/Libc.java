@@ -146,7 +146,12 @@ final class Libc {
 
   private Libc() {}
 
+  /** Waits at the limit of open files; see {@link DescriptorWait}. */
   static int open(Path path, int flags) throws IOException {
+    return DescriptorWait.runWithDescriptor(() -> openWithoutWaiting(path, flags));
+  }
+
+  static int openWithoutWaiting(Path path, int flags) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment name = arena.allocateFrom(path.toString());
       return (int)
@@ -403,6 +408,11 @@ final class Libc {
       case EACCES -> new AccessDeniedException(path.toString(), null, reason);
       default -> new FileSystemException(path.toString(), null, reason);
     };
+  }
+
+  /** Returns whether {@code reason} is the C library's text for EMFILE or ENFILE. */
+  static boolean describesDescriptorLimit(String reason) {
+    return reason.equals(describeErrno(EMFILE)) || reason.equals(describeErrno(ENFILE));
   }
 
   private static String describeErrno(int errno) {

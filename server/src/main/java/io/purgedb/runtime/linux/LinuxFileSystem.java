@@ -1,5 +1,6 @@
 package io.purgedb.runtime.linux;
 
+import io.purgedb.runtime.io.DescriptorLimitException;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
@@ -7,6 +8,7 @@ import io.purgedb.runtime.scheduler.DiskScheduler;
 import io.purgedb.runtime.scheduler.DiskStatistics;
 import java.io.IOException;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The machine's file system. New files and directories are accessible to their owner only. */
 public final class LinuxFileSystem implements FileSystem {
+  private static final Path NULL_DEVICE = Path.of("/dev/null");
+
   private final DiskScheduler scheduler = new DiskScheduler(System::nanoTime);
   private final @Nullable Path dataDirectory;
   private final @Nullable Path markerDirectory;
@@ -76,8 +80,28 @@ public final class LinuxFileSystem implements FileSystem {
 
   @Override
   public List<Path> list(Path directory) throws IOException {
+    return DescriptorWait.runWithDescriptor(() -> listWithoutWaiting(directory));
+  }
+
+  private static List<Path> listWithoutWaiting(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.sorted().toList();
+    } catch (FileSystemException failure) {
+      // The JDK reports the limit only in the text of the reason.
+      String reason = String.valueOf(failure.getReason());
+      throw Libc.describesDescriptorLimit(reason)
+          ? new DescriptorLimitException(directory, reason)
+          : failure;
+    }
+  }
+
+  @Override
+  public boolean hasFreeDescriptor() throws IOException {
+    try {
+      Libc.close(Libc.openWithoutWaiting(NULL_DEVICE, Libc.O_RDONLY), NULL_DEVICE);
+      return true;
+    } catch (DescriptorLimitException _) {
+      return false;
     }
   }
 

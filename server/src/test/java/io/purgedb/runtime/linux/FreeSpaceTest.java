@@ -12,6 +12,11 @@ import org.junit.jupiter.api.io.TempDir;
 final class FreeSpaceTest {
   @Test
   void repeatedMeasurementNeedsNoDescriptor(@TempDir Path directory) throws Exception {
+    runWithFewDescriptors(FreeSpaceTest.class, directory);
+  }
+
+  /** Runs {@code mainClass} on {@code directory} in a process with 256 descriptors. */
+  static void runWithFewDescriptors(Class<?> mainClass, Path directory) throws Exception {
     Process process =
         new ProcessBuilder(
                 "bash",
@@ -23,7 +28,7 @@ final class FreeSpaceTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                FreeSpaceTest.class.getName(),
+                mainClass.getName(),
                 directory.toString())
             .redirectErrorStream(true)
             .start();
@@ -38,7 +43,7 @@ final class FreeSpaceTest {
     fileSystem.getFreeBytes(directory);
     try {
       while (true) {
-        Libc.open(directory, Libc.O_RDONLY);
+        Libc.openWithoutWaiting(directory, Libc.O_RDONLY);
       }
     } catch (DescriptorLimitException _) {
       fileSystem.getFreeBytes(directory);
