@@ -16,22 +16,20 @@ import io.purgedb.shard.StateScan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Finds the shards that lack the selector of a rule that another shard has. A transfer sends a rule
- * of all partitions only once, and its order may have reached only some shards. Thread-safe.
+ * Finds the shards that lack the selector of a rule that another shard has, or its latest state. A
+ * transfer sends each state of a rule of all partitions only once, and its order may have reached
+ * only some shards. Thread-safe.
  */
 record RuleGaps(StateReader reader, StateWriter writer) {
-  /** The merge of the states of one rule, and the shards in which it has no gap. */
-  private record RuleCoverage(Rule rule, BitSet completeShards) {}
-
   /** Bounds the size of one message. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -117,7 +115,7 @@ record RuleGaps(StateReader reader, StateWriter writer) {
       Map<RuleId, List<Integer>> splitShards,
       boolean includesAllPartitions,
       Predicate<Rule> isSpared) {
-    Map<RuleId, RuleCoverage> coverages = new TreeMap<>();
+    Map<RuleId, Map<Rule, BitSet>> shardsByStateById = new TreeMap<>();
     return reader
         .scanSources(
             StateReader.listShards(database),
@@ -127,38 +125,46 @@ record RuleGaps(StateReader reader, StateWriter writer) {
                   .map(RuleCodec::decodeRecord)
                   .filter(RuleBatch::isTransferable)
                   .forEach(
-                      rule -> {
-                        RuleCoverage coverage =
-                            Objects.requireNonNull(
-                                coverages.merge(
-                                    rule.id(),
-                                    new RuleCoverage(rule, new BitSet()),
-                                    (known, _) ->
-                                        new RuleCoverage(
-                                            known.rule.mergeRule(rule), known.completeShards)));
-                        if (hasSelector(rule) || isSpared.test(rule)) {
-                          coverage.completeShards.set(shardIndex);
-                        }
-                      });
+                      rule ->
+                          shardsByStateById
+                              .computeIfAbsent(rule.id(), _ -> new LinkedHashMap<>(2))
+                              .computeIfAbsent(rule, _ -> new BitSet())
+                              .set(shardIndex));
               return completedFuture(true);
             })
         .thenApply(
             _ -> {
+              int shardCount = database.getShardCount();
               List<RuleGap> gaps = new ArrayList<>();
-              for (RuleCoverage coverage : coverages.values()) {
+              for (Map<Rule, BitSet> shardsByState : shardsByStateById.values()) {
+                Rule merged = shardsByState.keySet().stream().reduce(Rule::mergeRule).orElseThrow();
                 BitSet indexes = new BitSet();
-                if (coverage.rule.hasPartition()) {
-                  splitShards.getOrDefault(coverage.rule.id(), List.of()).forEach(indexes::set);
-                } else if (includesAllPartitions && hasSelector(coverage.rule)) {
-                  indexes.set(0, database.getShardCount());
+                if (merged.hasPartition()) {
+                  splitShards.getOrDefault(merged.id(), List.of()).forEach(indexes::set);
+                } else if (includesAllPartitions && hasSelector(merged)) {
+                  indexes.set(0, shardCount);
                 }
-                indexes.andNot(coverage.completeShards);
+                shardsByState.forEach(
+                    (state, shards) ->
+                        shards.stream()
+                            .filter(
+                                index ->
+                                    isSpared.test(state)
+                                        || isComplete(state, merged, index, shardCount))
+                            .forEach(indexes::clear));
                 if (!indexes.isEmpty()) {
-                  gaps.add(new RuleGap(coverage.rule, indexes));
+                  gaps.add(new RuleGap(merged, indexes));
                 }
               }
               return gaps;
             });
+  }
+
+  /** Each shard of a partition's rule receives every state of it. */
+  private static boolean isComplete(Rule state, Rule merged, int shardIndex, int shardCount) {
+    return hasSelector(state)
+        && (merged.hasPartition()
+            || state.mergeRule(merged.selectShard(shardIndex, shardCount)).equals(state));
   }
 
   private static boolean hasSelector(Rule rule) {

@@ -66,6 +66,29 @@ class PartialRuleTest extends RestoreTestBase {
   }
 
   @Test
+  void releaseThatAFileHoldsForOneShardReachesTheShardsWithAnEarlierState() {
+    String orderId = saveSelectorOrder();
+    RestoreFixture.Backup backup = restores.takeBackup();
+    releaseOrder(orderId);
+    RestoreFixture.Backup later = restores.takeBackup();
+    restores.eraseDatabase();
+
+    long id = restores.beginRestore(backup, true);
+    restores.uploadRegistry(
+        id,
+        new RestoreFixture.Backup(
+            later.source(), later.number(), later.rules().subList(0, 1), later.states()),
+        backup);
+    assertThat(restores.finishRestore(id)).isEqualTo(new DatabaseState.Serving());
+
+    assertThat(restores.takeBackup().rules())
+        .flatMap(RuleBatch::rules)
+        .map(Rule::phase)
+        .hasSize(4)
+        .containsOnly(RulePhase.RELEASED);
+  }
+
+  @Test
   void splitOfAFilesOnlyBatchGivesEveryHeldTargetToItsShard() {
     IDS.forEach(id -> saveDocument(id, null, MATCH));
     fixture.callAnyNode(
