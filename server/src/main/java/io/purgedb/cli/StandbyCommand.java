@@ -7,6 +7,7 @@ import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -81,6 +82,31 @@ final class StandbyCommand {
         paramLabel = "TIME",
         description = "With --force: accept the lack of the writes and purges after TIME.")
     @Nullable Instant confirmedTime;
+
+    /** One time confirms all databases, so the operator needs the time of each. */
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      if (!isForced || confirmedTime != null) {
+        return super.call();
+      }
+      List<String> refusals = new ArrayList<>();
+      try (ApiClient client = connection.createClient()) {
+        for (String name : names) {
+          try {
+            System.out.println(name + ": " + runAction(client, name));
+          } catch (ApiException refusal) {
+            refusals.add(refusal.getMessage());
+          }
+        }
+      }
+      if (refusals.size() > 1) {
+        refusals.add("To promote several databases at once, confirm the earliest of their times.");
+      }
+      if (!refusals.isEmpty()) {
+        throw new ConfigException(String.join(System.lineSeparator(), refusals));
+      }
+      return 0;
+    }
 
     @Override
     String runAction(ApiClient client, String name) throws IOException, InterruptedException {
