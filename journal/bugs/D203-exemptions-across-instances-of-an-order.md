@@ -9,9 +9,11 @@
 
 D205 and D206 were shown on the rule set, and not on real processes.
 
-**What remains** (reasoned). An exemption counts across one handover, and not for the repetition of a repetition. Leaves that earlier releases wrote under deferred targets stay without an exemption until their next edit.
+An exemption counts along the whole chain of repetitions whose rules the shard has. No run produced a second repetition; it was shown on the rule set too.
+
+**What remains** (reasoned). Leaves that earlier releases wrote under deferred targets stay without an exemption until their next edit.
 
 **Cost.** While a restore's repetition stands, a matching replicated conflict of the first write after the release gets 403.
 
 **Tests.** In `RuleAdmissionTest`: `ordinaryWriteAdmitsNoEarlierBranchWhileARestoreRepeatsTheOrder`, `recreatedDeferredTargetSurvivesAnInstanceOfTheRuleWithoutThatTarget` and `releasedRepetitionOfAHandoverAdmitsNoWriteThatItsOriginalForbids`.
-`RuleMergeTest.exemptionFromTheOriginalCountsOnlyForAReleasedRepetition`.
+`RuleMergeTest.exemptionFromTheOriginalCountsOnlyForAReleasedRepetition` and `exemptionCountsAcrossARepetitionOfARepetition`.

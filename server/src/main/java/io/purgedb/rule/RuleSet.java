@@ -477,16 +477,31 @@ public final class RuleSet {
 
   /**
    * After a handover, the former primary's leaves name an order and the new primary's its
-   * repetition. A restore can bring either to the other's rule.
+   * repetition, which a further handover may have repeated. A restore can bring each to the rule of
+   * another.
    */
   private boolean isExempt(Leaf leaf, RuleId id) {
-    List<Exemption> exemptions = leaf.exemptions();
-    return !exemptions.isEmpty()
-        && (hasExemption(exemptions, id)
-            || hasExemption(exemptions, id.deriveHandoverId())
-            || (findPhase(id) == RulePhase.RELEASED
-                && exemptions.stream()
-                    .anyMatch(exemption -> exemption.ruleId().deriveHandoverId().equals(id))));
+    for (Exemption exemption : leaf.exemptions()) {
+      RuleId exemptId = exemption.ruleId();
+      if (exemptId.equals(id)
+          || isRepetitionOf(exemptId, id)
+          || (isRepetitionOf(id, exemptId) && findPhase(id) == RulePhase.RELEASED)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Follows the handovers of {@code originalId} as far as this set has their rules. */
+  private boolean isRepetitionOf(RuleId id, RuleId originalId) {
+    if (id.high() != originalId.high()) {
+      return false;
+    }
+    RuleId nextId = originalId.deriveHandoverId();
+    while (!nextId.equals(id) && findPhase(nextId) != null) {
+      nextId = nextId.deriveHandoverId();
+    }
+    return nextId.equals(id);
   }
 
   private static boolean hasExemption(List<Exemption> exemptions, RuleId id) {

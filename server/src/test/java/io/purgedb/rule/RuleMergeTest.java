@@ -24,6 +24,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -114,6 +115,31 @@ class RuleMergeTest {
             new RuleSet(Rules.HASH_KEY, List.of(repetition))
                 .findViolatedRules(Rules.ID, exempt.getWinner()))
         .hasSize(phase == RulePhase.RELEASED ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ENFORCED", "RELEASED"})
+  void exemptionCountsAcrossARepetitionOfARepetition(RulePhase lastPhase) {
+    RuleId lastId = RULE_ID.deriveHandoverId().deriveHandoverId();
+    RuleSet rules =
+        new RuleSet(
+            Rules.HASH_KEY,
+            List.of(
+                new Rule(RULE_ID, RulePhase.RELEASED, Rules.hashSelector(MATCH)),
+                new Rule(RULE_ID.deriveHandoverId(), RulePhase.RELEASED, Rules.hashSelector(MATCH)),
+                new Rule(lastId, lastPhase, Rules.hashSelector(MATCH))));
+    Function<RuleId, List<RuleId>> findViolations =
+        exemptId ->
+            rules.findViolatedRules(
+                Rules.ID,
+                createUpdate(PARENT, MATCH, 1000)
+                    .withExemptions(List.of(new Exemption(exemptId, 1)))
+                    .applyTo(PARENT)
+                    .getWinner());
+
+    assertThat(findViolations.apply(lastId)).isEmpty();
+    assertThat(findViolations.apply(RULE_ID))
+        .isEqualTo(lastPhase == RulePhase.RELEASED ? List.of() : List.of(lastId));
   }
 
   @ParameterizedTest
