@@ -13,8 +13,10 @@ The new primary stores an unsent selector order without its selector, which a re
 
 Copying the selector to the original was rejected for R112. It needs the repetition's deferred targets too, which the original would purge a second time, possibly after their re-creation.
 
-**What remains.** An order that was still `running` on the former primary cannot be released before the rejoin ends, so a document that it keeps unresolved can only be dropped.
+**An order that was still running** on the former primary got no record before the rejoin ended, so it could not be released, and a document that it kept unresolved could only be dropped.
+It now waits like the others. Its original record supersedes the waiting one, so it continues after the rejoin. A released one fails instead, because it would purge targets that clients have written since.
 
 **Cost** (reasoned). A handover that ends with unresolved documents scans the unsent changes once more.
 
-**Tests.** In `HandoverTest`: `writeThatFollowsTheReleaseOfARepetitionIsNotUnresolved`, `repetitionStandsAsLongAsItsOriginal` and `releaseOfAnUnsentOrderDuringTheRejoinKeepsItsReceipt`.
+**Tests.** In `HandoverTest`: `writeThatFollowsTheReleaseOfARepetitionIsNotUnresolved`, `repetitionStandsAsLongAsItsOriginal`, `releaseOfAnUnsentOrderDuringTheRejoinKeepsItsReceipt`,
+`releaseOfAnOrderThatWasRunningLetsTheOperatorKeepItsTarget` and `orderThatWasRunningContinuesAfterAnUnresolvedRejoin`.

@@ -223,7 +223,7 @@ public final class ErasureService {
     return readReleasableRecord(records, orderId)
         .thenComposeAsync(
             order ->
-                order.isStanding()
+                order.needsRelease()
                     ? LinkedOrders.checkOriginalReleased(records, order)
                         .thenComposeAsync(
                             _ -> RuleGapRepair.repairBeforeRelease(scheduler, records, order), loop)

@@ -165,15 +165,15 @@ public final class LinkedOrders {
   }
 
   /**
-   * Stores those of a former primary's {@code receipts} whose orders are saved and unknown here as
-   * {@link OrderRecord.AwaitingHandover}, so that they can be released.
+   * Stores those of a former primary's {@code receipts} whose orders are unknown here as {@link
+   * OrderRecord.AwaitingHandover}, so that they can be released.
    */
   public CompletableFuture<?> addReceipts(DatabaseInfo database, List<Document> receipts) {
     OrderRecords records = recordsFactory.apply(database);
     return scheduler.resources.mapRecords(
         receipts.stream()
             .map(OrderRecords::parseRecord)
-            .filter(order -> !order.isRunning() && !order.outcome().hasNoRule())
+            .filter(order -> !order.outcome().hasNoRule())
             .map(order -> order.withShardCount(database.getShardCount()).withAwaitedHandover())
             .toList(),
         order ->
@@ -192,6 +192,14 @@ public final class LinkedOrders {
         .thenCompose(_ -> records.mergeRecord(order))
         .thenCompose(_ -> records.markUnfinished(order))
         .thenRunAsync(() -> scheduler.resumeJob(records.database(), order.getId()), loop);
+  }
+
+  /**
+   * Stores the failures that an accepted loss has caused, because a standby has no loss marker.
+   * Fails with status 503 if one is missing and {@code database} refuses edits.
+   */
+  public CompletableFuture<?> storeLossFailures(DatabaseInfo database) {
+    return new LostJobSearch(scheduler.resources, recordsFactory.apply(database)).restoreLostJobs();
   }
 
   /** See {@link OrderReopener}. */

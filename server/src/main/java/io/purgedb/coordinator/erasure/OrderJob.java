@@ -26,7 +26,7 @@ final class OrderJob
   enum Effect {
     /** Purges the targets, or waits for the {@link BatchJob} that decides the selector. */
     PURGE_DOCUMENTS,
-    /** Fails the order if the link ends before the former primary has handed over its record. */
+    /** Fails the order if the handover ends without a record that supersedes the awaited one. */
     AWAIT_HANDOVER,
     PURGE_REQUEST,
     ENFORCE_RULE,
@@ -163,7 +163,13 @@ final class OrderJob
         yield end.thenCompose(
             _ -> {
               lossMarker = records.getLossMarker();
-              return records.readRecord(orderId).thenCompose(this::failUnlessSaved);
+              return records
+                  .readRecord(orderId)
+                  .thenCompose(
+                      stored ->
+                          stored.isAwaitingHandover()
+                              ? failUnlessSaved(stored)
+                              : completedFuture(new Reloaded(stored)));
             });
       }
       case PURGE_REQUEST -> {

@@ -172,8 +172,8 @@ record OrderRecord(
   record Accepted() implements Phase {}
 
   /**
-   * A former primary has saved the order, and this database may lack some of its purges. The order
-   * can be released. It needs feature level 6.
+   * A former primary has the order, and this database may lack some of its purges. The order can be
+   * released. It needs feature level 6.
    */
   record AwaitingHandover() implements Phase {}
 
@@ -222,7 +222,7 @@ record OrderRecord(
 
   private static final Comparator<OrderRecord> PROGRESS_ORDER =
       Comparator.comparingInt(OrderRecord::getReopeningCount)
-          .thenComparingInt(order -> PHASES.indexOf(order.phase.getClass()))
+          .thenComparingInt(OrderRecord::getPhaseRank)
           .thenComparingLong(order -> order.outcome.purgedCount)
           .thenComparing(order -> order.outcome.error != null)
           .thenComparingLong(order -> -order.getRetention().retainedCount)
@@ -244,6 +244,14 @@ record OrderRecord(
             || first.getReopeningCount() != second.getReopeningCount()
         ? merged
         : merged.withRetention(first.retention.mergeRetention(second.retention));
+  }
+
+  /**
+   * The record of an order that was running on a former primary supersedes an awaited one, so that
+   * the order continues. After a release it must not, because clients may have written its targets.
+   */
+  private int getPhaseRank() {
+    return isAwaitingHandover() && release == null ? -1 : PHASES.indexOf(phase.getClass());
   }
 
   static String formatTime(EventLoop loop) {
@@ -270,6 +278,11 @@ record OrderRecord(
   OrderRecord withAwaitedHandover() {
     return new OrderRecord(
         submission, outcome.withPurgedCount(0), new AwaitingHandover(), release, null, null);
+  }
+
+  /** An order that is not standing has no release yet if it was running on a former primary. */
+  boolean needsRelease() {
+    return isStanding() || (isAwaitingHandover() && release == null);
   }
 
   /** Returns whether the order refuses writes, or will once it is saved. */

@@ -184,6 +184,7 @@ final class LinkJob implements Job<Linked, LinkPhase, Linked>, JobStore<Linked> 
         .freezes()
         .freezeMembers(stateVersion)
         .thenCompose(_ -> context.reader().saveChangesOfAllCopies(database))
+        .thenCompose(_ -> context.erasures().getLinkedOrders().storeLossFailures(database))
         .thenCompose(_ -> StreamPass.runPass(session));
   }
 

@@ -330,6 +330,8 @@ public final class PeerResponder {
     return context
         .freezes()
         .checkMembers()
+        .thenCompose(_ -> metadata.readLatest())
+        .thenCompose(_ -> context.erasures().getLinkedOrders().storeLossFailures(database))
         .thenCompose(_ -> jobs.runPhase(database, session.getLink().withPhase(LinkPhase.DRAINING)))
         .thenRun(
             () -> {

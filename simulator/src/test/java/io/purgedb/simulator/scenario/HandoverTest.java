@@ -31,6 +31,7 @@ import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
@@ -44,8 +45,10 @@ import io.purgedb.rule.LegalHold;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +60,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One case each of two histories that a cut link and a forced promotion have separated. */
@@ -202,6 +206,70 @@ final class HandoverTest {
     Receipt receipt = west.waitForState(orderId, Receipt.State.ERASED);
     assertThat(receipt.targetDigest()).isEqualTo(original.targetDigest());
     assertThat(receipt.releasedAt()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,true", "false,false", "true,true", "true,false"})
+  void releaseOfAnOrderThatWasRunningLetsTheOperatorKeepItsTarget(
+      boolean hasSelector, boolean isStanding) {
+    String orderId = startRejoinWithRunningOrder(hasSelector, isStanding);
+
+    west.releaseOrder(orderId);
+
+    assertThat(east.resolveHandover(Set.of("misfiled"), false)).isEmpty();
+    assertThat(west.waitForState(orderId, Receipt.State.FAILED).releasedAt()).isNotNull();
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
+    assertThat(west.readBodies("misfiled")).containsExactly("p2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orderThatWasRunningContinuesAfterAnUnresolvedRejoin(boolean hasSelector) {
+    String orderId = startRejoinWithRunningOrder(hasSelector, true);
+
+    assertThat(east.resolveHandover(Set.of(), true)).isEmpty();
+
+    assertThat(west.waitForState(orderId, Receipt.State.ERASED).standing()).isTrue();
+    assertThat(west.readBodies("misfiled")).isEmpty();
+  }
+
+  /** Stops the former primary between the purge of the order's target and its saved record. */
+  private String startRejoinWithRunningOrder(boolean hasSelector, boolean isStanding) {
+    east.saveBody("misfiled", "p1");
+    cutLink();
+    west.forcePromotion();
+    if (!hasSelector) {
+      west.purgeDocument("misfiled");
+    }
+    west.saveBody("misfiled", "p2");
+    DatabaseInfo former = east.getDatabase();
+    DocumentKey key = former.computeKey("misfiled".getBytes(UTF_8));
+    ErasureService.Order order =
+        new ErasureService.Order(
+            hasSelector ? selectBody("p1") : new ErasureService.IdScope(List.of("misfiled")),
+            "test",
+            "admin",
+            isStanding);
+    CompletableFuture<Receipt> submission =
+        fixture.callWithRetries(
+            () -> east, services -> services.erasures().submitOrder(former, order));
+    fixture.waitUntil(
+        () ->
+            east.cluster.getCopies().stream()
+                .map(SimulatedCopy::store)
+                .anyMatch(
+                    store ->
+                        store.findOrdinal(key) >= 0
+                            && (store.getFlags(store.findOrdinal(key)) & ShardStore.HAS_COVERS)
+                                != 0));
+    DatabaseState.Linked link = (DatabaseState.Linked) former.getState();
+    east.cluster
+        .metadata
+        .submit(
+            new MetadataCommand.ChangeLink(former, link.withPhase(LinkPhase.HANDING_OVER), null))
+        .join();
+    assertThat(fixture.startRejoin()).containsExactly(entry("misfiled", "standing_order"));
+    return submission.join().id();
   }
 
   @ParameterizedTest

@@ -326,6 +326,20 @@ final class StandbyLinkTest {
     assertThat(east.readReceipt(orderId).error()).contains("A loss of saved changes");
   }
 
+  @Test
+  void promotionRightAfterALossFailsAHeldOrder() {
+    east.saveBody("a", "first");
+    east.placeHold("a");
+    String orderId = east.saveOrder(selectBody("first"), true);
+    east.waitForState(orderId, Receipt.State.HELD);
+    fixture.addStandby();
+    recordLoss(east);
+
+    west.runCommand(standbys -> standbys.promoteStandby(NAME));
+
+    assertThat(west.readReceipt(orderId).error()).contains("A loss of saved changes");
+  }
+
   private static void recordLoss(Region region) {
     region.runRequest(
         services ->
