@@ -32,5 +32,18 @@ One raise of the fences for each restore or re-creation, and about 5 bytes in a 
 `DatabaseDeletionTest.recreatedDatabaseSuppressesOnlyTheDocumentsFromBeforeAnOrder`,
 `SuppressionTest.documentFromAfterTheOrderAdmitsABranchAfterAPurgeByRevision` and `FenceHistoryTest`
 
-**Still open:** `SuppressionTest.documentFromBeforeTheOrderAdmitsALaterBranchAfterAPurgeByRevision` and
-`documentFromAfterTheOrderIsAdmittedAfterTheRestoreOfAnOlderBackup` are expected to fail.
+## Still open
+
+That guard is gone since 0.5.0. A released order now admits a replicated match only if it extends a leaf, or inherits an [exemption](../exemption-generation.md). So a matching branch of a superseded revision gets 403, unless a match superseded that revision after the release.
+
+The refusal must stay wherever the branch point may have matched, because the branch is then an edit of an erased record. The branch point's body is gone, so only a recorded fact can show that it was still a leaf after the order.
+A write that matches no rule records none, so no fix exists for stored documents. For new writes, these options were judged on paper:
+
+| Record in each leaf | Why it was not built |
+|---|---|
+| The digest of the rule set | Any later order changes it, so it proves nothing in a database with frequent orders |
+| The time of the write, to compare with the order's | A fast clock would admit an edit of an erased record |
+| A count of the shard's orders, for each generation | It is the one left to try. Orders need one sequence in each shard that survives restores, reshards and rejoins, and an error in it undoes an erasure |
+
+The device keeps its edit, and an ordinary update stores it. `SuppressionTest.documentFromBeforeTheOrderAdmitsALaterBranchAfterAPurgeByRevision` and
+`expectedFailureEditOfARevisionThatWasSupersededAfterTheOrderIsStored` are expected to fail.

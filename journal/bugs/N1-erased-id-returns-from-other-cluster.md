@@ -19,12 +19,9 @@ An order by id, and in a restored database a `_purge` with `"*"`, store a backup
 omits a re-created document if its backup is not above that number, and [covers it](N132-standby-serves-erased-id.md) once the replaced database is frozen. Only the
 clocks order the events of two clusters. A purge by revision needs no number, because it names the tree that it removes.
 
-## Still open
+## Replaced in 0.5.0
 
-A `_purge` with `"*"` stores no number in a database that this release did not restore, such as the original in a failback.
-Storing one there was built, and closed this case. In three alternating runs on a shared machine, it purged 21,300, 18,700 and 28,300 ids/s, against 19,800, 24,800 and 40,400.
-It was not kept for another reason: every such request then depends on the counter's shard. One shard without a quorum would refuse the purges of all others, although two copies of a document's shard must suffice (reasoned).
-An order is durable and resumes, so it can wait.
+[Timelines](../timelines.md) replaced the numbers, and order every purge from that release on. The rest of this file describes the numbers.
 
 No fix is possible for the purges of earlier releases. Their covers are the same whether the purge preceded or followed the other cluster's re-creation.
 
@@ -47,5 +44,4 @@ The orders of one second therefore share one edit, which gave 0.61 and 0.04 s. I
 ## Test
 
 `RestoreContentTest.orderByIdAndPurgeApplyToAnEpochThatOnlyAnEarlierBackupKnows` and
-`ReplacedDatabaseTest.purgeDuringARestoreRemovesALoadedDocumentOfALaterEpoch`. The second class also has
-`orderInAnOriginalDatabaseAppliesToTheBackupOfAnotherCluster`, and the expected failure for the open case.
+`TimelinesTest.purgesAfterTheUpgradeOfTwoClustersDoNotCollide`. `purgesBeforeTheUpgradeOfTwoClustersDoNotCollide` has the expected failure for the open case.

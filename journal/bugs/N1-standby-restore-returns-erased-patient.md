@@ -19,8 +19,7 @@ counted as later than the order.
 An entry's number is at least the one that a backup would get from the clock at that moment, and the fence exceeds it. Within one cluster the counter
 alone still orders backups and orders. Between clusters only the clocks can.
 
-**Still open:** a purge by id closes only the epochs that its cluster knows. If the other cluster has purged and re-created that id, its backup has a
-later epoch, and nothing records which came first.
+A purge by id had [the same gap](N1-erased-id-returns-from-other-cluster.md).
 
 ## Cost
 

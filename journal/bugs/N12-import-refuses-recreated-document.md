@@ -22,6 +22,9 @@ the purged tree, which must be refused. A backup keeps epochs, and restores the 
 Admitting generations above the purged one, which a device's edits of the purged tree reach too. Recomputing the hash, which works only for a document
 that was never updated.
 
+What is left to try: a keyed tag of the epoch in every revision id that the server computes. It would not help the existing revisions or those of devices.
+It changes the id that a retried write must reproduce on a node of another release, and a forged or colliding tag would admit a purged tree, so it was not built for a refusal that loses nothing.
+
 ## Cost
 
 None.

@@ -11,8 +11,7 @@ Without that exception, a purge of a long branch would refuse every later confli
 
 The first version looked only for a generation without a cover, which the covers of another purged branch could hide. A purge now also marks the generation at which its history ends, unless that revision is already covered.
 
-**What cannot be fixed.** Purges of earlier releases have no such marker, and their covers are hashes without parent links. Two purged branches whose histories adjoin left covers of the same form as two purges
-on one branch, the second of which reached the first. The former has uncovered ancestors, and in the latter the same request is a valid edit.
+**Replaced in 0.5.0** by the [ancestry bound](../ancestry-bound.md). The purges of earlier releases had no marker, and two adjoining branches could hide their gap. Each of them now counts as a gap in a stemmed document, at the price of [N220](N220-old-purge-refuses-conflict.md).
 
 **Rejected on paper.** Refusing every revision more than `_revs_limit` generations below a purged one. It refuses the devices of documents whose conflicts are purged regularly, and fails once the limit is raised.
 
@@ -20,4 +19,4 @@ on one branch, the second of which reached the first. The former has uncovered a
 an ancestor, and gets 403.
 
 **Tests.** `RandomPurgeHistoryTest.noAncestorOfAPurgedRevisionIsAdmitted`, `noAncestorOfSeveralPurgedBranchesIsAdmitted`, `coversOfAnotherBranchHideNoStemmedAncestor` and `everyDescendantOfASparedLeafIsAdmitted`.
-Open part: `expectedFailureCoversOfAnEarlierReleaseHideNoStemmedAncestor`.
+For earlier releases: `coversOfAnEarlierReleaseHideNoStemmedAncestor`.

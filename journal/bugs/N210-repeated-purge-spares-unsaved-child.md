@@ -17,4 +17,4 @@ Covering the subtree with the purge of the child: after a restore, that would dr
 **Cost** (reasoned, not measured). One more cover for each such revision. If 0.3.0 purged the child, there is no marker, and a repetition after the upgrade covers no unsaved child.
 
 **Tests.** `RandomPurgeHistoryTest.repeatedPurgeRemovesAnUnsavedChild` and `repeatedPurgeAfterARestoreSparesTheSiblingOfAPurgedChild`.
-Open part: `expectedFailureRepeatedPurgeOfAnEarlierReleaseRemovesAnUnsavedChild`.
+Open part: `unsavedChildOfAnEarlierReleasesPurgeNeedsAPurgeOfAllRevisions` has the expected failure.

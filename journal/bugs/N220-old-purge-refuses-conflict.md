@@ -11,7 +11,11 @@ Descendants inherit both, so neither stemming nor the origin of the covers matte
 
 **Rejected on paper.** A marker among the covers, written by the edit: any change of the covers appends a purge record and fails concurrent uploads.
 
-**What cannot be fixed.** If 0.3.0 also stored the server's edit, nothing records whether that edit followed the purge. The device's edit then looks like a stemmed ancestor, and gets 403 as in [L9](L9-short-history-bypasses-purge.md).
+Release 0.5.0 replaced both by the [ancestry bound](../ancestry-bound.md).
+
+**What cannot be fixed.** The device's edit branches from a revision that was superseded before the purge, or by a release that recorded no proof, and lies below the stemmed part of the purged history.
+A stemmed ancestor of the purged revision has the same form: an unknown hash of that generation, on a known parent. The stored state is equal in both cases, so admitting the edit admits that ancestor, with its content.
+The edit gets 403, as in [L9](L9-short-history-bypasses-purge.md), and stays on the device.
 
 **Cost** (reasoned, not measured). About 11 bytes in each such leaf, in data files, messages and backups. An edit of a document with exact covers scans them once or twice more.
 

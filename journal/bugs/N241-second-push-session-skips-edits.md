@@ -25,6 +25,7 @@ PouchDB 9 reads the `uuid` of `GET /` once for each session and derives the chec
 
 - The `uuid` changes once, after no node serves the replaced database. A second change at the switch was planned, but the sessions that start between the two are those that the last change invalidates anyway.
 - The plan missed anonymous clients of a public database, which get 401 for `GET /`. PouchDB parses that body too, so it holds the `uuid`.
-- **Cost** (reasoned). The `uuid` is server-wide, so the devices of all databases compare their revisions once after any restore. A proxy that hides `GET /` defeats the fix.
+- **Cost** (reasoned). The `uuid` is server-wide, so the devices of all databases compare their revisions once after any restore. A proxy that hides `GET /` defeats the fix, and the server cannot
+  make up for it: PouchDB then derives the checkpoint id from the URL alone, and a checkpoint of a session from before the restore equals one of a new session.
 
 **Test.** `conformance/replication.test.js` runs two live pushes of a real PouchDB across `restore --replace`.

@@ -9,11 +9,11 @@
 **Fix.** It also counts below a stem boundary, which a restore keeps. The hash of a boundary looks like any cover, so a marker now records its generation.
 The boundaries of 0.3.0 have no marker, and are recognized if they lie above every named revision. Below another purged branch they are not. A registry scan therefore marks the purges that count as stemmed only through a current leaf.
 
-**What cannot be fixed.** If 0.3.0 also ran the restore or exported the registry, that leaf is gone. This is the limit of [N190](N190-conflict-admits-stemmed-ancestor.md): covers have no parent links.
+**Replaced in 0.5.0** by the [ancestry bound](../ancestry-bound.md), which also holds if 0.3.0 ran the restore or exported the registry.
 
 **Rejected on paper.** Counting every cover with a known epoch. Purges of an unknown revision and of a later conflict would then refuse conflicts within a complete history.
 
 **Cost** (reasoned, not measured). One more cover for each generation with a boundary. The refusals below a purged, stemmed revision outlast a restore.
 
 **Test.** `RandomPurgeHistoryTest.restoreOfAnUnstemmedHistoryAdmitsNoAncestorOfAPurgedStemmedRevision`.
-Open part: `expectedFailureRestoreByAnEarlierReleaseAdmitsNoAncestorOfAPurgedStemmedRevision`.
+For earlier releases: `restoreByAnEarlierReleaseAdmitsNoAncestorOfAPurgedStemmedRevision`.

@@ -10,8 +10,7 @@ The restore of the later backup then listed nothing, and served the ancestor of 
 **Fix.** `RestoreMerge.raiseStemVersion` includes a leaf if a gap in the covers separates it from a purge since the backup, or if a purge of a stemmed revision stored a boundary above all leaves of the backup.
 The existing check then reports the document as ambiguous. Testing every leaf was rejected by reasoning: the purge of one stemmed branch would make each recent, shorter conflict ambiguous.
 
-**Limit** (reasoned, not reproduced). Covers have no parent links. The ancestor can still return after such a first restore if another branch of the later backup
-reaches the stem boundary of a purged, stemmed revision, or has a covered revision above the gap.
+**Replaced in 0.5.0** by the [ancestry bound](../ancestry-bound.md). The purge records its gap, so the covers of another branch no longer hide it (`AncestryBoundTest.branchThatSpansTheStemmedGenerationsHidesNoAncestorInABackup`).
 
 **Cost** (reasoned, not measured). A restore hashes the history of each stemmed document that has a registry entry once more.
 

@@ -14,5 +14,7 @@ and a restore reports no conflict for a leaf with such an ancestor. The hash is 
 **Cost,** from the encodings: 5 bytes in each such leaf, and about 12 in the registry entry of its purge.
 
 **Limits.** Trees from before 0.5.0 have no hash, and a backup whose history is stemmed above the device's oldest revision cannot be matched.
+No fix exists for either. The first registry entry equals that of an unrelated document. In the second case the backup and the purged tree share no revision, and the replication protocol carries nothing else.
+A hash of the root in every stemmed leaf would cover only a device that still has that root. The restore lists the document, and omits it unless the operator keeps it.
 
-**Test.** `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithItsBackup`.
+**Test.** `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithItsBackup`. `purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup` is expected to fail.

@@ -13,3 +13,5 @@ The headers and markers follow the sources of `@cloudant/couchbackup` and `pouch
 - Exit status 0 for a purged line of JSON Lines would change what scripts rely on. A dump normally predates purges, so there it is no failure.
 
 **Limit.** `_bulk_docs` names every permanent refusal `forbidden`, so the command recognizes a purge by its reason. `DumpImportTest` checks both outcomes.
+
+**Dumps that earlier releases stored (J9).** No automatic repair exists. Such a document equals one that a client stored on purpose with a member `docs` or `rows`, so splitting or purging it could destroy valid data. The changelog has the query that finds them.

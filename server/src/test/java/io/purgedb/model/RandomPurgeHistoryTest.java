@@ -364,6 +364,8 @@ final class RandomPurgeHistoryTest extends RevisionTreeFixture {
         .containsExactly(thirdCopy.getWinner().revision(), conflict);
     assertThat(Documents.applyEdits(state, new Edit.PurgeAll(ID)).merge(thirdCopy).leaves())
         .isEmpty();
+    KnownBugs.expectFailure(
+        "N210", () -> assertThat(listLeaves(state.merge(thirdCopy))).containsExactly(conflict));
   }
 
   @Test

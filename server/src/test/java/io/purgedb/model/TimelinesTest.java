@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.ClusterModel.Defect;
 import io.purgedb.model.RestoreMerge.Outcome;
+import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -96,6 +97,32 @@ class TimelinesTest {
 
     assertThat(merge.outcome()).isEqualTo(Outcome.CONFLICT);
     assertThat(mergeClusters(upgraded, applyEdits(upgraded, CREATE)).state().leaves()).hasSize(1);
+  }
+
+  @Test
+  void purgesBeforeTheUpgradeOfTwoClustersDoNotCollide() {
+    Document created = applyEdits(ABSENT, CREATE);
+    Document erased = Timelines.toLegacyState(applyEdits(created, PURGE));
+    Document recreated = Timelines.toLegacyState(applyEdits(created, PURGE, CREATE));
+
+    RestoreMerge merge = mergeClusters(erased, Documents.toLegacyLeaves(recreated));
+
+    KnownBugs.expectFailure("N1", () -> assertThat(merge.state().leaves()).isEmpty());
+  }
+
+  @Test
+  void purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup() {
+    Document created = applyEdits(ABSENT, CREATE);
+    Verdict.Admitted push =
+        (Verdict.Admitted)
+            EditRules.evaluate(ABSENT, createReplicate(created.getWinner().revision()), 1000);
+    Document pushed = ((Mutation.AddLeaf) push.mutation()).withContentStamp(1).applyTo(ABSENT);
+
+    RestoreMerge merge =
+        mergeClusters(applyEdits(pushed, PURGE), Documents.updateWinner(created, 200, 5));
+
+    assertThat(merge.state().leaves()).isEmpty();
+    KnownBugs.expectFailure("N410", () -> assertThat(merge.droppedLeaves()).isEmpty());
   }
 
   @Test
@@ -310,6 +337,31 @@ class TimelinesTest {
 
     assertThat(restoreAfterKeep(applyEdits(keepBackup(created), PURGE), pushed).leaves()).isEmpty();
     assertThat(restoreAfterKeep(applyEdits(keepBackup(pushed), PURGE), created).leaves()).isEmpty();
+  }
+
+  @Test
+  void keepOmitsAStemmedAncestorOfAKeptLeafThatWasPurgedBesideASibling() {
+    Document siblings = createSiblings();
+    Document backup = siblings;
+    for (Leaf branch : siblings.leaves()) {
+      Revision tip = branch.revision();
+      for (int value = 0; value < 200; value++) {
+        Document next = Documents.applyEdit(backup, createUpdate(tip, value), 5);
+        List<Revision> added = new ArrayList<>(getLeafRevisions(next));
+        added.removeAll(getLeafRevisions(backup));
+        tip = added.getFirst();
+        backup = next;
+      }
+    }
+    assertThat(backup.findDescendant(siblings.getWinner().revision())).isNull();
+    Document kept = keepBackup(backup);
+    Document purged = applyEdits(kept, Documents.createPurge(kept.getWinner().revision()));
+
+    List<Leaf> restored = restoreAfterKeep(purged, siblings).leaves();
+
+    // One sibling is an ancestor of the purged leaf, and the other of the remaining one.
+    assertThat(restored).isNotEmpty();
+    KnownBugs.expectFailure("D260", () -> assertThat(restored).hasSize(1));
   }
 
   private static Document keepBackup(Document backup) {
