@@ -14,6 +14,6 @@ A replicated match below that leaf's generation gets an exemption only if it is 
 
 **Cost** (not measured). Only a database with a selector order pays. The last pass of its restore, and its deletion, read every document. Each discarded document with an ancestor leaves a registry entry.
 
-**Limit.** If the former database is lost, nothing records its revisions. An old match then looks like one that a device never pushed, which a release admits. Such a restore therefore [repeats the order](bugs/K7-backup-before-an-erased-selector.md).
+**Without the former database,** the newest backup or registry export [supplies the leaves](bugs/D110-repeated-order-removes-later-records.md). An export from before feature level 6 has none, so its restore [repeats the order](bugs/K7-backup-before-an-erased-selector.md).
 
 **Test.** `RestoredRuleTest.releasedOrderRefusesAMatchWhoseSuccessorWasDiscarded`.

@@ -9,8 +9,8 @@
 **Fix.** Once it has the registry, a restore lists the orders that were saved after the backup's start (`LaterOrders`).
 
 - For an erased `leaves_only` order it stops, unless it has `--confirm-erased-selectors` or a `--selector` with the order's digest. The command omits the matches itself, so the selector reaches no node.
-- Without the former database or its retained registry, each released selector order is repeated as a new, standing order. Phases only grow, so the original cannot stand again.
-  It refuses [only replicated revisions](D110-repeated-order-removes-later-records.md).
+- Without the former database or its retained registry, the newest file [supplies the successors](D110-repeated-order-removes-later-records.md).
+  If it has none, each released selector order is repeated as a new, standing order for replicated revisions. Phases only grow, so the original cannot stand again.
 
 **Limits.** The two times come from the clocks of two nodes. An order of 0.1.0 has no kind, and stops no restore.
 A repeated order also refuses the replicated records that were written after the release, and its own release admits the superseded match again.

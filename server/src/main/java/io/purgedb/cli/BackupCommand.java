@@ -1,6 +1,7 @@
 package io.purgedb.cli;
 
 import io.purgedb.cli.BackupFile.FrameType;
+import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -35,10 +36,23 @@ class BackupCommand implements Callable<Integer> {
         OutputFile file = options.openFile()) {
       NodeVersion.checkVersion(client);
       DatabaseScanner scanner = new DatabaseScanner(client, options.database);
-      BackupFile.Writer writer = new BackupFile.Writer(file.getStream());
+      boolean hasLeafMarkers =
+          getScope() == StateScan.Scope.REGISTRY && scanner.getHeader().supportsLeafMarkers();
+      BackupFile.Writer writer = new BackupFile.Writer(file.getStream(), hasLeafMarkers);
       Progress progress = new Progress("Entries written");
       BackupPreamble preamble =
           BackupPreamble.writeFrames(scanner, writer, getScope() == StateScan.Scope.ALL, progress);
+      // A document that a purge removes before this scan has its covers in the next one.
+      if (hasLeafMarkers
+          && preamble.rules().listRules().stream().anyMatch(RestoreSource::needsLeafMarkers)) {
+        scanner.scanStates(
+            StateScan.Scope.LEAF_MARKERS,
+            (_, entries) -> {
+              writer.writeFrame(
+                  FrameType.LEAF_MARKERS, BackupProtocol.encodeBody(StateScan.DOCUMENTS, entries));
+              progress.addCount(entries.size());
+            });
+      }
       scanner.scanStates(
           getScope(),
           (_, states) ->

@@ -21,11 +21,11 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of backups and registry exports, version 5: the 8 bytes {@code PurgeDB\n}, a 4-byte
- * version, and frames. A frame is a type byte, a 4-byte length, the payload, and the CRC-32C of the
- * types, lengths and payloads of all frames so far, so it also detects a missing or moved frame.
- * Numbers are big-endian. The first frame is a header and the last is {@link FrameType#END}.
- * Payloads are bodies of {@link BackupProtocol}. A key may have several states, which merge.
+ * The format of backups and registry exports: the 8 bytes {@code PurgeDB\n}, a 4-byte version, and
+ * frames. A frame is a type byte, a 4-byte length, the payload, and the CRC-32C of the types,
+ * lengths and payloads of all frames so far, so it also detects a missing or moved frame. Numbers
+ * are big-endian. The first frame is a header and the last is {@link FrameType#END}. Payloads are
+ * bodies of {@link BackupProtocol}. A key may have several states, which merge.
  */
 final class BackupFile {
   enum FrameType {
@@ -40,6 +40,10 @@ final class BackupFile {
     CHUNK('C'),
     /** The same state again, after its last chunk. */
     OWNER_END('P'),
+    /**
+     * States of {@link StateScan.Scope#LEAF_MARKERS}, in a registry export with a selector rule.
+     */
+    LEAF_MARKERS('L'),
     /** Only version 4 has it, and readers ignore it. */
     END_NUMBER('N'),
     END('E');
@@ -71,6 +75,9 @@ final class BackupFile {
    */
   private static final int VERSION = 5;
 
+  /** Adds {@link FrameType#LEAF_MARKERS}. Only registry exports of feature level 6 have it. */
+  private static final int LEAF_MARKERS_VERSION = 6;
+
   private static final int MIN_VERSION = 1;
 
   /** From this version on, the writer reads the receipts before the documents. */
@@ -92,9 +99,13 @@ final class BackupFile {
     private final CRC32C checksum = new CRC32C();
 
     Writer(OutputStream output) throws IOException {
+      this(output, false);
+    }
+
+    Writer(OutputStream output, boolean hasLeafMarkers) throws IOException {
       stream = new DataOutputStream(output);
       stream.write(MAGIC);
-      stream.writeInt(VERSION);
+      stream.writeInt(hasLeafMarkers ? LEAF_MARKERS_VERSION : VERSION);
     }
 
     synchronized void writeFrame(FrameType type, byte[] payload) throws IOException {
@@ -148,10 +159,10 @@ final class BackupFile {
         throw new IOException(path + " is not a PurgeDB backup or registry export");
       }
       version = ByteBuffer.wrap(prefix).getInt(MAGIC.length);
-      if (version < MIN_VERSION || version > VERSION) {
+      if (version < MIN_VERSION || version > LEAF_MARKERS_VERSION) {
         throw new IOException(
             "%s has format version %d, expected %d to %d"
-                .formatted(path, version, MIN_VERSION, VERSION));
+                .formatted(path, version, MIN_VERSION, LEAF_MARKERS_VERSION));
       }
       Frame frame = readFrame();
       if (frame == null
@@ -165,6 +176,13 @@ final class BackupFile {
     /** Returns whether the file may lack the purges of a receipt. Needs {@link #readHeader}. */
     boolean mayHaveLateReceipts() {
       return version < ORDERED_RECEIPTS_VERSION;
+    }
+
+    /**
+     * Returns whether the file has the leaf markers that its rules need. Needs {@link #readHeader}.
+     */
+    boolean hasLeafMarkers() {
+      return version >= LEAF_MARKERS_VERSION;
     }
 
     /** Returns null at the {@link FrameType#END} frame. */

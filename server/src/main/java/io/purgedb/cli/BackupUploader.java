@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /** Sends the frames of backups and registry exports to one restore. */
@@ -63,8 +64,13 @@ final class BackupUploader {
     this.report = report;
   }
 
-  /** Sends the covers, the rules and the hidden documents of a registry export or of a backup. */
-  void uploadRegistry(Part part) throws IOException, InterruptedException {
+  /**
+   * Sends the covers, the rules and the hidden documents of a registry export or of a backup.
+   *
+   * @param listener receives each frame with its decoded states
+   */
+  void uploadRegistry(Part part, BiConsumer<BackupFile.Frame, List<Document>> listener)
+      throws IOException, InterruptedException {
     ShardSplit split = new ShardSplit(hashKey, part.shardCount(), shardCount);
     Progress progress = new Progress("Entries searched for purges");
     try (TaskPool pool = new TaskPool()) {
@@ -77,22 +83,46 @@ final class BackupUploader {
                     StateScan.projectStates(
                         split.convertStates(states), StateScan.Scope.REGISTRY_AND_HIDDEN);
                 progress.addCount(states.size());
+                listener.accept(frame, states);
                 if (frame.type() == BackupFile.FrameType.RULES) {
                   for (RuleBatch batch :
                       decodeBody(RuleBatch.CODEC, payload).splitFileBatch(split)) {
                     pool.submitTask(
                         () -> restore.sendRequest("rules", encodeBody(RuleBatch.CODEC, batch)));
                   }
-                } else if (!entries.isEmpty()
-                    || System.nanoTime() - lastRequestNanos > MAX_IDLE_NANOS) {
-                  lastRequestNanos = System.nanoTime();
-                  pool.submitTask(
-                      () ->
-                          restore.sendRequest(
-                              "registry", encodeBody(StateScan.DOCUMENTS, entries)));
+                } else {
+                  submitEntries("registry", entries, pool);
                 }
               });
       pool.awaitTasks();
+    }
+  }
+
+  /** Sends the leaf markers of a registry export, or those of the documents of a backup. */
+  void uploadLeafMarkers(Part part) throws IOException, InterruptedException {
+    ShardSplit split = new ShardSplit(hashKey, part.shardCount(), shardCount);
+    try (TaskPool pool = new TaskPool()) {
+      part.frames()
+          .readFrames(
+              frame ->
+                  submitEntries(
+                      "leaf_markers",
+                      frame.type() == BackupFile.FrameType.LEAF_MARKERS
+                          ? split.convertStates(decodeBody(StateScan.DOCUMENTS, frame.payload()))
+                          : StateScan.projectStates(
+                              split.convertStates(frame.decodeStates()),
+                              StateScan.Scope.LEAF_MARKERS),
+                      pool));
+      pool.awaitTasks();
+    }
+  }
+
+  private void submitEntries(String stepName, List<Document> entries, TaskPool pool)
+      throws IOException, InterruptedException {
+    if (!entries.isEmpty() || System.nanoTime() - lastRequestNanos > MAX_IDLE_NANOS) {
+      lastRequestNanos = System.nanoTime();
+      pool.submitTask(
+          () -> restore.sendRequest(stepName, encodeBody(StateScan.DOCUMENTS, entries)));
     }
   }
 

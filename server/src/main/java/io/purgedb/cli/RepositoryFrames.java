@@ -75,6 +75,27 @@ final class RepositoryFrames {
     frames.flushStates();
   }
 
+  /**
+   * Reads the documents of one table that the latest backup has changed since the backup {@code
+   * earlierNumber}, without their chunks.
+   */
+  void readLaterDocuments(
+      int shardIndex, int earlierNumber, Predicate<byte[]> isSelectedId, FrameConsumer consumer)
+      throws IOException, InterruptedException {
+    FrameBuilder frames = new FrameBuilder(consumer, isSelectedId);
+    ShardReader.readLaterStates(
+        repository,
+        shardIndex,
+        earlierNumber,
+        (state, _) -> {
+          if (frames.beginState(state, false)) {
+            frames.endState(state, false);
+          }
+          return false;
+        });
+    frames.flushStates();
+  }
+
   private void readPreamble(FrameConsumer consumer) throws IOException, InterruptedException {
     Manifest.StoredObject preamble = Objects.requireNonNull(repository.getManifest().preamble());
     try (BackupFile.Reader reader =

@@ -65,11 +65,25 @@ final class RepositoryRestoreCommand implements Callable<Integer> {
                 .formatted(backup.number(), backup.getLostCount()));
       }
       RepositoryFrames source = new RepositoryFrames(repository);
+      int shardCount = latestHeader.shardCount();
+      Part registry = new Part(shardCount, source::readRegistry);
+      List<Part> laterDocuments =
+          IntStream.range(0, backup.number() == backups.getLast().number() ? 0 : shardCount)
+              .<FrameSource>mapToObj(
+                  shardIndex ->
+                      consumer ->
+                          source.readLaterDocuments(
+                              shardIndex, backup.number(), isSelectedId, consumer))
+              .map(frames -> new Part(shardCount, frames))
+              .toList();
       upload.restoreDatabase(
           registerRepository(repository, header.withRestrictionsOf(latestHeader)),
-          List.of(new Part(latestHeader.shardCount(), source::readRegistry)),
+          List.of(
+              backups.getLast().getLostCount() == 0
+                  ? RestoreSource.createWithHistory(registry, laterDocuments)
+                  : RestoreSource.createWithoutHistory(registry)),
           // The tables have the latest shard count, and the packs keep the keys of their backup.
-          IntStream.range(0, latestHeader.shardCount())
+          IntStream.range(0, shardCount)
               .<FrameSource>mapToObj(
                   shardIndex ->
                       consumer ->

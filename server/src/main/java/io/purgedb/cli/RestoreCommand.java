@@ -50,27 +50,50 @@ final class RestoreCommand implements Callable<Integer> {
     try (BackupFile.Reader backup = new BackupFile.Reader(path);
         BackupFile.Reader secondPass = new BackupFile.Reader(path);
         BackupFile.Reader registry =
+            registryPath == null ? null : new BackupFile.Reader(registryPath);
+        BackupFile.Reader secondRegistryPass =
             registryPath == null ? null : new BackupFile.Reader(registryPath)) {
       if (!Arrays.equals(backup.readHeader().payload(), headerFrame.payload())
           || !Arrays.equals(secondPass.readHeader().payload(), headerFrame.payload())) {
         throw new IOException(path + " changed while it was read");
       }
+      BackupFile.Frame registryFrame = registry == null ? null : registry.readHeader();
       BackupProtocol.Header registryHeader =
-          registry == null ? null : decodeHeader(registry.readHeader());
+          registryFrame == null ? null : decodeHeader(registryFrame);
       checkRegistry(header, registryHeader);
-      List<Part> registries = new ArrayList<>(List.of(createRegistryPart(header, backup)));
-      if (registry != null && registryHeader != null && !path.equals(registryPath)) {
-        registries.addFirst(createRegistryPart(registryHeader, registry));
+      List<RestoreSource> sources =
+          new ArrayList<>(
+              List.of(
+                  RestoreSource.createWithHistory(createRegistryPart(header, backup), List.of())));
+      if (registry != null
+          && secondRegistryPass != null
+          && registryFrame != null
+          && !path.equals(registryPath)) {
+        sources.addFirst(createRegistrySource(registryFrame, registry, secondRegistryPass));
       }
       // The registry is the newer file, so its security object has the later revocations.
       upload.restoreDatabase(
           registryHeader == null ? header : header.withRestrictionsOf(registryHeader),
-          registries,
+          sources,
           List.of(new Part(header.shardCount(), secondPass)),
           0,
           () -> {});
       return 0;
     }
+  }
+
+  private RestoreSource createRegistrySource(
+      BackupFile.Frame headerFrame, BackupFile.Reader firstPass, BackupFile.Reader secondPass)
+      throws IOException {
+    if (!Arrays.equals(secondPass.readHeader().payload(), headerFrame.payload())) {
+      throw new IOException(registryPath + " changed while it was read");
+    }
+    BackupProtocol.Header header = decodeHeader(headerFrame);
+    Part registry = createRegistryPart(header, firstPass);
+    return headerFrame.type() == BackupFile.FrameType.BACKUP_HEADER || firstPass.hasLeafMarkers()
+        ? RestoreSource.createWithHistory(
+            registry, List.of(new Part(header.shardCount(), secondPass)))
+        : RestoreSource.createWithoutHistory(registry);
   }
 
   /** An order that was saved while the file was written is unfinished, unless a source is newer. */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -66,7 +67,7 @@ final class RestoreUpload {
    */
   void restoreDatabase(
       BackupProtocol.Header header,
-      List<BackupUploader.Part> registries,
+      List<RestoreSource> sources,
       List<BackupUploader.Part> documents,
       long expectedCount,
       Runnable uploadCheck)
@@ -90,14 +91,14 @@ final class RestoreUpload {
         restore.waitWhileInPhase(RestorePhase.MERGING_REGISTRY);
         RestoreReport report = new RestoreReport();
         BackupUploader uploader = new BackupUploader(restore, header.hashKey(), keepIds, report);
-        for (BackupUploader.Part registry : registries) {
-          uploader.uploadRegistry(registry);
+        for (RestoreSource source : sources) {
+          source.uploadRegistry(uploader);
         }
         restore.sendRequest("finish_registry");
 
         ErasedSelector[] laterOrders =
             AdminJson.MAPPER.readValue(
-                restore.sendRequest("later_orders", encodeOrderRequest(header)),
+                restore.sendRequest("later_orders", encodeOrderRequest(header, Set.of())),
                 ErasedSelector[].class);
         LaterOrderFilter filter =
             new LaterOrderFilter(
@@ -111,9 +112,14 @@ final class RestoreUpload {
           throw new ConfigException(
               "nothing was restored, because the documents above may have been purged; list those to restore in --keep FILE, and add --drop-unresolved (or --drop-ambiguous) to omit the others");
         }
+        Set<String> idsWithHistory = new TreeSet<>();
+        for (RestoreSource source : sources) {
+          idsWithHistory.addAll(source.uploadHistory(uploader));
+        }
         JsonNode orderIds = restore.sendRequest("unfinished_orders");
         JsonNode repeatedIds =
-            Json.parse(restore.sendRequest("repeated_orders", encodeOrderRequest(header)));
+            Json.parse(
+                restore.sendRequest("repeated_orders", encodeOrderRequest(header, idsWithHistory)));
         finishRestore(restore);
         // Standard output has only unresolved ids, because it may be redirected to a keep file.
         System.err.printf(
@@ -135,9 +141,14 @@ final class RestoreUpload {
     }
   }
 
-  private static byte[] encodeOrderRequest(BackupProtocol.Header header) {
+  private static byte[] encodeOrderRequest(
+      BackupProtocol.Header header, Set<String> idsWithHistory) {
     return AdminJson.MAPPER.writeValueAsBytes(
-        Map.of("backup_time_millis", header.time().toEpochMilli()));
+        Map.of(
+            "backup_time_millis",
+            header.time().toEpochMilli(),
+            "orders_with_history",
+            idsWithHistory));
   }
 
   /** {@code sourceName} holds the purges until the time of {@code registry}. */

@@ -1,6 +1,5 @@
 package io.purgedb.model;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,32 +11,47 @@ import java.util.stream.Stream;
 public final class DiscardedHistory {
   private DiscardedHistory() {}
 
-  /** Returns whether a leaf of {@code document} may have superseded another revision. */
-  public static boolean hasAncestors(Document document) {
-    return document.leaves().stream().anyMatch(leaf -> leaf.revision().generation() > 1);
+  /**
+   * Returns a registry entry that marks every leaf of {@code document}, if one of them may have
+   * superseded another revision. Store only its {@link #selectMissingLeaves}.
+   */
+  public static Optional<Document> markLeaves(Document document) {
+    return document.leaves().stream().allMatch(leaf -> leaf.revision().generation() == 1)
+        ? Optional.empty()
+        : createEntry(
+            document.key(),
+            document.leaves().stream()
+                .map(
+                    leaf ->
+                        PurgeMarker.MarkerType.DISCARDED_LEAF.createMarker(
+                            document.id(), leaf.revision(), leaf.epoch()))
+                .toList());
   }
 
   /**
-   * Returns a registry entry that marks the highest leaf of {@code former} that {@code successor}
-   * lacks, if there is one. Needs the full history of {@code successor}.
+   * Returns {@code entry} with only the highest of the marked leaves that {@code successor} lacks,
+   * if it lacks any. Needs the full history of {@code successor}.
    */
-  public static Optional<Document> createEntry(Document former, Document successor) {
-    return former.leaves().stream()
-        .filter(leaf -> successor.findDescendant(leaf.revision()) == null)
-        .max(Comparator.comparing(Leaf::revision))
-        .map(
-            leaf ->
-                PurgeMarker.MarkerType.DISCARDED_LEAF.createMarker(
-                    former.id(), leaf.revision(), leaf.epoch()))
-        .map(
-            marker ->
-                new Document(
-                    former.key(),
-                    new byte[0],
-                    List.of(),
-                    Covers.createMarkers(List.of(marker)),
-                    0,
-                    0));
+  public static Optional<Document> selectMissingLeaves(Document entry, Document successor) {
+    List<PurgeMarker> missing =
+        listMarkers(entry.covers())
+            .filter(
+                marker ->
+                    successor.leaves().stream()
+                        .allMatch(
+                            leaf -> leaf.findDistance(successor.id(), marker.keyedHash()) < 0))
+            .toList();
+    int generation = findGeneration(Covers.createMarkers(missing));
+    return createEntry(
+        entry.key(),
+        missing.stream().filter(marker -> marker.keyedHash().generation() == generation).toList());
+  }
+
+  private static Optional<Document> createEntry(DocumentKey key, List<PurgeMarker> markers) {
+    return markers.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Document(key, new byte[0], List.of(), Covers.createMarkers(markers), 0, 0));
   }
 
   /** Returns the highest generation of a discarded leaf, or 0. */
@@ -45,7 +59,7 @@ public final class DiscardedHistory {
     return listMarkers(covers).mapToInt(marker -> marker.keyedHash().generation()).max().orElse(0);
   }
 
-  /** Returns whether {@code write} stores the highest discarded leaf, or a descendant of it. */
+  /** Returns whether {@code write} stores a highest discarded leaf, or a descendant of one. */
   public static boolean continuesHistory(Covers covers, Mutation.AddLeaf write) {
     int generation = findGeneration(covers);
     return write.path().stream()

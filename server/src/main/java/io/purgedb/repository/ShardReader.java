@@ -5,6 +5,7 @@ import io.purgedb.repository.KeyTable.Extent;
 import io.purgedb.repository.KeyTable.Version;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decrypts the versions of one shard. */
@@ -27,9 +28,31 @@ public final class ShardReader {
   public static void readStates(
       Repository repository, int shardIndex, @Nullable Integer backupNumber, Visitor visitor)
       throws IOException, InterruptedException {
+    readVersions(
+        repository,
+        shardIndex,
+        version -> backupNumber == null || version.isInBackup(backupNumber),
+        visitor);
+  }
+
+  /** Visits the states of the latest backup that the backup {@code earlierNumber} lacks. */
+  public static void readLaterStates(
+      Repository repository, int shardIndex, int earlierNumber, Visitor visitor)
+      throws IOException, InterruptedException {
+    int latestNumber = repository.getManifest().backups().getLast().number();
+    readVersions(
+        repository,
+        shardIndex,
+        version -> version.isInBackup(latestNumber) && !version.isInBackup(earlierNumber),
+        visitor);
+  }
+
+  private static void readVersions(
+      Repository repository, int shardIndex, Predicate<Version> isSelected, Visitor visitor)
+      throws IOException, InterruptedException {
     try (Packs packs = new Packs(repository.store)) {
       for (Version version : repository.readTable(shardIndex).versions()) {
-        if (backupNumber != null && !version.isInBackup(backupNumber)) {
+        if (!isSelected.test(version)) {
           continue;
         }
         Document state = packs.readState(version);

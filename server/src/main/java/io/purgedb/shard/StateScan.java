@@ -3,6 +3,7 @@ package io.purgedb.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentSizes;
@@ -12,6 +13,7 @@ import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.rule.IncomingRevision;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
@@ -47,7 +49,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     /** The {@link RuleRecords}. */
     RULES,
     /** The registered devices. Needs feature level 6. */
-    DEVICES;
+    DEVICES,
+    /** The {@link DiscardedHistory#markLeaves} of selectable documents. Needs feature level 6. */
+    LEAF_MARKERS;
 
     private boolean hasSavedDocuments() {
       return this == ALL || this == ALL_AND_RULES;
@@ -196,9 +200,11 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   private static CompletableFuture<Page> readOrdinals(
       DocumentLoader loader, ShardStore copy, Scope scope, Cursor start) {
     long endColdSequence =
-        scope == Scope.ERASURE_RECORDS || scope == Scope.RULES || scope == Scope.DEVICES
-            ? 0
-            : copy.getColdSequence();
+        switch (scope) {
+          case ERASURE_RECORDS, RULES, DEVICES, LEAF_MARKERS -> 0;
+          case ALL, ALL_AND_RULES, ALL_UNCONFIRMED, REGISTRY, REGISTRY_AND_HIDDEN ->
+              copy.getColdSequence();
+        };
     List<DocumentLoader.Target> targets = new ArrayList<>();
     IntArrayList ordinals = new IntArrayList();
     PrimitiveIterator.OfInt candidates = iterateOrdinals(copy, start);
@@ -255,6 +261,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
           case REGISTRY, REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
           case ERASURE_RECORDS, DEVICES -> ShardStore.IS_LOCAL;
           case RULES -> ShardStore.IS_RULE;
+          case LEAF_MARKERS -> ShardStore.HAS_LEAVES;
         };
     int flags = copy.getFlags(ordinal);
     return (flags & mask) != 0
@@ -266,6 +273,12 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
 
   /** Returns the parts of {@code documents} that are in {@code scope}. */
   public static List<Document> projectStates(List<Document> documents, Scope scope) {
+    if (scope == Scope.LEAF_MARKERS) {
+      return documents.stream()
+          .filter(document -> IncomingRevision.isSelectable(document.id()))
+          .flatMap(document -> DiscardedHistory.markLeaves(document).stream())
+          .toList();
+    }
     return documents.stream()
         .filter(document -> !RegistryRecords.isJobRecord(document))
         .filter(

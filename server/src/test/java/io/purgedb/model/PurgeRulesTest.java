@@ -119,7 +119,7 @@ class PurgeRulesTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"ERASURE_RECORDS", "DEVICES"})
+      names = {"ERASURE_RECORDS", "DEVICES", "LEAF_MARKERS"})
   void exportedLegacyCoverConfirmsARevisionOnlyWithItsDocumentId(StateScan.Scope scope) {
     Document stored = conflicted.applyCovers(new Covers(0, List.of(root, tip)));
 

@@ -2,13 +2,19 @@ package io.purgedb.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.system.harness.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -88,7 +94,7 @@ class LaterOrderRestoreTest extends BackupTestBase {
   }
 
   @Test
-  void releasedOrderStandsAgainAfterARestoreWithoutTheFormerDatabase() {
+  void releasedOrderStandsAgainAfterARestoreWithoutTheFormerDatabase() throws IOException {
     String backupTime = parseTime(node.runCommand(0, "backup", name, backup));
     String revision = sendRequest("PUT", "chart", Map.of("patient", 1), 201).path("rev").asString();
     sendRequest("PUT", "chart", Map.of("_rev", revision, "patient", 2), 201);
@@ -96,7 +102,7 @@ class LaterOrderRestoreTest extends BackupTestBase {
     waitForReceipt(orderPath, "erased");
     sendRequest("POST", orderPath + "/release", Map.of(), 200);
     String registry = directory.resolve(name + ".registry").toString();
-    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    String time = exportRegistryAsVersion5(registry);
     node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
 
     node.runCommand(
@@ -132,7 +138,7 @@ class LaterOrderRestoreTest extends BackupTestBase {
   }
 
   @Test
-  void repeatedOrderKeepsTheRecordsThatFollowedTheRelease() {
+  void repeatedOrderKeepsTheRecordsThatFollowedTheRelease() throws IOException {
     node.runCommand(0, "backup", name, backup);
     sendRequest("PUT", "chart", Map.of("patient", 1), 201);
     sendRequest("PUT", "_legal_holds/case", Map.of("ids", List.of("chart")), 201);
@@ -146,12 +152,14 @@ class LaterOrderRestoreTest extends BackupTestBase {
     sendRequest("PUT", "visit", record, 201);
     JsonNode history = sendRequest("GET", "chart?revs=true", null, 200).path("_revisions");
     String laterBackup = directory.resolve(name + ".later").toString();
-    String time = parseTime(node.runCommand(0, "backup", name, laterBackup));
+    node.runCommand(0, "backup", name, laterBackup);
+    String registry = directory.resolve(name + ".registry").toString();
+    String time = exportRegistryAsVersion5(registry);
     node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
 
     assertThat(
             node.runCommand(
-                0, "restore", backup, "--registry", laterBackup, "--confirm-registry-time", time))
+                0, "restore", backup, "--registry", registry, "--confirm-registry-time", time))
         .contains("stands again");
     Object leaf = Map.of("start", history.path("start"), "ids", history.path("ids"), "doc", record);
     JsonNode diff = sendRequest("POST", "_purge_diff", Map.of("chart", List.of(leaf)), 200);
@@ -162,5 +170,105 @@ class LaterOrderRestoreTest extends BackupTestBase {
     assertThat(List.of(diff.path("chart").path("purged").size(), writeStatus, readStatus))
         .as("the device's purged leaves, and the statuses of a new record and a restored one")
         .containsExactly(0, 201, 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"export-registry", "backup", "repository"})
+  void restoreWithoutTheFormerDatabaseRefusesOnlyTheSupersededMatches(String source)
+      throws Exception {
+    boolean usesRepository = source.equals("repository");
+    Map<String, Object> released = Map.of("patient", 1);
+    Map<String, Object> standing = Map.of("patient", 3);
+    String rootRevision = putRevision("corrected", null, Map.of("patient", 2));
+    String unchangedRevision =
+        putRevision("unchanged", putRevision("unchanged", null, Map.of()), Map.of("patient", 2));
+    if (usesRepository) {
+      runRepositoryCommand("init");
+      runRepositoryCommand("backup", name);
+    } else {
+      node.runCommand(0, "backup", name, backup);
+    }
+    String matchRevision = putRevision("corrected", rootRevision, released);
+    putRevision("corrected", matchRevision, Map.of("patient", 2));
+    String createdRevision = putRevision("created", null, released);
+    putRevision("created", createdRevision, Map.of("patient", 2));
+    String deletedRevision = putRevision("deleted", null, standing);
+    sendRequest("DELETE", "deleted?rev=" + deletedRevision, null, 200);
+    String releasedPath = submitOrder(released);
+    String standingPath = submitOrder(standing);
+    waitForReceipt(releasedPath, "erased");
+    waitForReceipt(standingPath, "erased");
+    sendRequest("POST", releasedPath + "/release", Map.of(), 200);
+    String visitRoot = putRevision("visit", null, released);
+    String visitRevision = putRevision("visit", visitRoot, released);
+    String registry = directory.resolve(name + ".registry").toString();
+    String time =
+        parseTime(
+            usesRepository
+                ? runRepositoryCommand("backup", name)
+                : node.runCommand(0, source, name, registry));
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+
+    String output =
+        usesRepository
+            ? runRepositoryCommand("restore", "--backup=1", "--confirm-registry-time=" + time)
+            : node.runCommand(
+                0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
+
+    sendRequest("POST", standingPath + "/release", Map.of(), 200);
+    String deviceHash = "d".repeat(32);
+    assertThat(
+            List.of(
+                pushRevision("corrected", released, matchRevision, rootRevision),
+                pushRevision("created", released, createdRevision),
+                pushRevision("deleted", standing, deletedRevision),
+                pushRevision("visit", released, visitRevision, visitRoot),
+                pushRevision("offline", released, "1-" + deviceHash),
+                pushRevision("unchanged", released, "3-" + deviceHash, unchangedRevision)))
+        .as("the statuses of three superseded matches and three later records")
+        .containsExactly(403, 403, 403, 201, 201, 201);
+    assertThat(output).doesNotContain("stands again");
+  }
+
+  /** Returns the time of an export whose format version says that it has no leaf markers. */
+  private String exportRegistryAsVersion5(String registry) throws IOException {
+    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    byte[] bytes = Files.readAllBytes(Path.of(registry));
+    int versionOffset = 11;
+    bytes[versionOffset] = 5;
+    Files.write(Path.of(registry), bytes);
+    return time;
+  }
+
+  private String putRevision(String id, @Nullable String parent, Map<String, Object> body) {
+    return sendRequest("PUT", parent == null ? id : id + "?rev=" + parent, body, 201)
+        .path("rev")
+        .asString();
+  }
+
+  /** Returns the status of a replicated write. {@code path} starts with the newest revision. */
+  private int pushRevision(String id, Map<String, Object> body, String... path) {
+    Map<String, Object> document = new HashMap<>(body);
+    document.put("_rev", path[0]);
+    document.put(
+        "_revisions",
+        Map.of(
+            "start", Integer.parseInt(path[0].substring(0, path[0].indexOf('-'))),
+            "ids", Stream.of(path).map(each -> each.substring(each.indexOf('-') + 1)).toList()));
+    return node.sendUntilDefinite("PUT", database.getPath(id + "?new_edits=false"), document)
+        .status();
+  }
+
+  private String runRepositoryCommand(String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of("repository"));
+    command.addAll(List.of(arguments));
+    command.add("--repository=" + directory.resolve(name + "-repository"));
+    command.add("--key-directory=" + directory.resolve(name + "-keys"));
+    if (!arguments[0].equals("init")) {
+      return node.runCommand(0, command.toArray(String[]::new));
+    }
+    Path outputFile = Files.createTempFile(directory, "repository", ".log");
+    assertThat(Launcher.startCommand(outputFile, command).waitFor()).isZero();
+    return Launcher.readFile(outputFile);
   }
 }

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -59,12 +60,14 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
   /**
    * Stores one of the {@link RestoreRepetitions} of each order that needs it, and returns the new
    * ids by the released ones. It stores none below feature level 6.
+   *
+   * @param idsWithHistory the orders whose discarded history the client has uploaded
    */
-  public CompletableFuture<Map<String, String>> repeatOrders() {
+  public CompletableFuture<Map<String, String>> repeatOrders(Set<String> idsWithHistory) {
     Map<String, String> newIdsByReleasedId = new TreeMap<>();
     boolean hasLevel6 = context.metadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
     return readRules(hasLevel6 ? StateReader.listShards(staging) : List.of())
-        .thenCompose(this::createRepetitions)
+        .thenCompose(rulesById -> createRepetitions(rulesById, idsWithHistory))
         .thenCompose(
             repetitions ->
                 Futures.runInSequence(
@@ -90,13 +93,14 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
   }
 
   /**
-   * A released rule refuses a superseded match only if the database knows its successor. Neither
-   * the backup nor the registry does, unless a former database with that rule records its {@link
+   * A released rule refuses a superseded match only if the database knows its successor. That needs
+   * a former database or a file with that rule, which supplies the {@link
    * io.purgedb.model.DiscardedHistory}.
    */
   private CompletableFuture<Map<String, Repetition>> createRepetitions(
-      Map<String, Map<Integer, Rule>> rulesById) {
+      Map<String, Map<Integer, Rule>> rulesById, Set<String> idsWithHistory) {
     Map<String, Map<Integer, Rule>> releasedRules = new TreeMap<>(rulesById);
+    releasedRules.keySet().removeAll(idsWithHistory);
     releasedRules
         .values()
         .removeIf(rules -> rules.values().stream().noneMatch(LaterOrders::isReleasedWithHashes));

@@ -9,7 +9,6 @@ import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
-import io.purgedb.rule.IncomingRevision;
 import io.purgedb.rule.RuleSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
@@ -61,23 +60,26 @@ final class RegistryTransfer {
     return reader.scanSources(
         sources,
         StateScan.Scope.ALL,
-        (_, states) -> markDiscardedLeaves(states, target).thenApply(_ -> true));
+        (_, states) ->
+            markDiscardedLeaves(
+                    StateScan.projectStates(states, StateScan.Scope.LEAF_MARKERS), target)
+                .thenApply(_ -> true));
   }
 
-  private CompletableFuture<?> markDiscardedLeaves(List<Document> states, DatabaseInfo target) {
+  /** Stores the {@link DiscardedHistory#selectMissingLeaves} of {@code entries}. */
+  CompletableFuture<?> markDiscardedLeaves(List<Document> entries, DatabaseInfo target) {
     return Futures.collectAll(
-            states.stream()
-                .filter(state -> IncomingRevision.isSelectable(state.id()))
-                .filter(DiscardedHistory::hasAncestors)
+            entries.stream()
                 .map(
-                    state ->
+                    entry ->
                         writer
-                            .readState(target, state.key())
-                            .thenApply(stored -> DiscardedHistory.createEntry(state, stored)))
+                            .readState(target, entry.key())
+                            .thenApply(
+                                stored -> DiscardedHistory.selectMissingLeaves(entry, stored)))
                 .toList())
         .thenCompose(
-            entries ->
-                writer.storeStates(target, entries.stream().flatMap(Optional::stream).toList()));
+            missing ->
+                writer.storeStates(target, missing.stream().flatMap(Optional::stream).toList()));
   }
 
   /**

@@ -255,6 +255,16 @@ public final class RestoreService {
     return writer.storeChunk(staging, owner, bytes);
   }
 
+  /**
+   * Records which leaves of a later source the uploaded documents lack.
+   *
+   * @param entries in the form of {@link io.purgedb.shard.StateScan.Scope#LEAF_MARKERS}
+   */
+  public CompletableFuture<?> uploadLeafMarkers(DatabaseInfo staging, List<Document> entries) {
+    checkPhase(staging, RestorePhase::acceptsDocuments);
+    return context.transfer().markDiscardedLeaves(entries, staging);
+  }
+
   /** Returns the ids of the orders whose receipts in {@code staging} are not final. */
   public CompletableFuture<List<String>> listUnfinishedOrders(DatabaseInfo staging) {
     return context.reader().listUnfinishedOrders(staging);

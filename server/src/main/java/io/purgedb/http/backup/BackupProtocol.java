@@ -38,6 +38,16 @@ public final class BackupProtocol {
       int revsLimit,
       Map<String, String> properties) {
     private static final String NUMBER_PROPERTY = "_backup_number";
+    private static final String LEAF_MARKERS_PROPERTY = "_leaf_markers";
+
+    /** Returns whether every node can scan {@link StateScan.Scope#LEAF_MARKERS}. */
+    public boolean supportsLeafMarkers() {
+      return properties.containsKey(LEAF_MARKERS_PROPERTY);
+    }
+
+    Header withLeafMarkerSupport() {
+      return withProperty(LEAF_MARKERS_PROPERTY, "true");
+    }
 
     /** Returns the number that orders the backup among the erasure orders of 0.3.0 and 0.4.0. */
     public int getBackupNumber() {

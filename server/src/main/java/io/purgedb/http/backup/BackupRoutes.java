@@ -30,6 +30,7 @@ import io.purgedb.http.Response;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
@@ -41,6 +42,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The private protocol of the backup and restore commands, for the server administrator. Every
@@ -108,8 +111,20 @@ public final class BackupRoutes {
         "repeated_orders",
         (staging, request) ->
             openLaterOrders(staging, request)
-                .repeatOrders()
+                .repeatOrders(
+                    Json.parse(request.getBody())
+                        .path("orders_with_history")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .collect(Collectors.toSet()))
                 .thenApply(ids -> Response.serializeJson(200, ids)));
+    addStep(
+        routes,
+        "leaf_markers",
+        (staging, request) ->
+            acknowledgeStep(
+                restores.uploadLeafMarkers(
+                    staging, decodeBody(StateScan.DOCUMENTS, request.getBody()))));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
     addStep(routes, "documents", this::storeDocuments);
@@ -184,8 +199,7 @@ public final class BackupRoutes {
                 throw DatabaseException.createDatabaseNotFound();
               }
 
-              return createResponse(
-                  BackupProtocol.HEADER,
+              BackupProtocol.Header header =
                   new BackupProtocol.Header(
                       database.id(),
                       database.name(),
@@ -193,7 +207,12 @@ public final class BackupRoutes {
                       database.hashKey(),
                       database.getShardCount(),
                       database.revsLimit(),
-                      PropertyTransfer.BACKUP.selectProperties(database.properties())));
+                      PropertyTransfer.BACKUP.selectProperties(database.properties()));
+              return createResponse(
+                  BackupProtocol.HEADER,
+                  state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+                      ? header.withLeafMarkerSupport()
+                      : header);
             });
   }
 
