@@ -168,6 +168,45 @@ for (const query of ['feed=longpoll&since=now', 'feed=continuous']) {
   });
 }
 
+for (const [name, fetch] of [['the global fetch', undefined], ['the fetch of PouchDB', PouchDB.fetch]]) {
+  test(`routing: a body of ${name} fails after a long pause of its node, and survives a short one`, OPTIONS, async (context) => {
+    const cluster = await startMockCluster(context);
+    const urls = [`http://127.0.0.1:${cluster.servers[0].address().port}`];
+    let remainingFailureCount = 0;
+    const fetchFromCopy = createShardAwareFetch({
+      urls,
+      failoverTimeoutMs: 10,
+      async fetch(url, init) {
+        if (!url.endsWith('/_up')) return (fetch ?? globalThis.fetch)(url, init);
+        if (remainingFailureCount-- > 0) throw new Error('probe timeout');
+        if (remainingFailureCount < -20 && cluster.openResponse?.writableEnded === false) cluster.openResponse.end(']');
+        return new Response();
+      },
+    });
+    cluster.handlers[0] = (response) => {
+      cluster.nextResponse = response;
+      response.write('[');
+    };
+    const readFeed = async (failureCount) => {
+      const response = await fetchFromCopy(`${urls[0]}/db/_changes?feed=continuous`);
+      [cluster.openResponse, remainingFailureCount] = [cluster.nextResponse, failureCount];
+      return response.text().finally(() => { cluster.openResponse = undefined; });
+    };
+
+    assert.equal(await readFeed(5), '[]');
+    await assert.rejects(readFeed(Infinity), { name: 'AbortError' });
+  });
+}
+
+test('routing: a read that waits for a paused node returns to the nodes that refused it', OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  let requestCount = 0;
+  cluster.handlers = Array(3).fill((response) => response.writeHead(++requestCount <= 2 ? 503 : 200).end('{}'));
+  cluster.pausedNode = 1;
+
+  assert.equal((await cluster.sendRequest('GET')).status, 200);
+});
+
 test('routing: a slow read succeeds although the last candidate is down', OPTIONS, async (context) => {
   const cluster = await startMockCluster(context);
   const slowResponse = new Promise((resolve) => { cluster.handlers[1] = resolve; });

@@ -4,6 +4,7 @@
 
 const { createHash, randomInt } = require('node:crypto');
 const querystring = require('node:querystring');
+const { isReadable } = require('node:stream');
 
 /**
  * @typedef {(url: string, init?: RequestInit) => Promise<Response>} Fetch
@@ -14,6 +15,12 @@ const querystring = require('node:querystring');
 
 const MAX_DATABASE_COUNT = 10000;
 const MAX_ATTEMPT_COUNT = 4;
+
+/** A response body fails after this many consecutive failed probes of its node. */
+const MAX_FAILED_PROBE_COUNT = 10;
+
+/** A smaller body is sent together with its response head. */
+const MIN_WATCHED_BODY_BYTES = 16384;
 
 /** The errors that occur before a connection exists, so the server has received nothing. */
 const CONNECT_ERROR_CODES = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN', 'UND_ERR_CONNECT_TIMEOUT']);
@@ -86,6 +93,22 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
   }
 
   /**
+   * Aborts `attempt` if its node stops answering before the body has ended. Only the caller knows where to resume.
+   * @param {WeakRef<any>} body A caller may drop a response without reading it.
+   * @param {string} origin @param {AbortController} attempt
+   */
+  function watchBody(body, origin, attempt) {
+    let failedProbeCount = 0;
+    const timer = setTimeout(async () => {
+      if (!isReadable(body.deref()) || attempt.signal.aborted) return;
+      failedProbeCount = (await getProbeResult(origin)) ? 0 : failedProbeCount + 1;
+      if (failedProbeCount < MAX_FAILED_PROBE_COUNT) return void timer.refresh();
+      nodeIdsByOrigin.delete(origin);
+      attempt.abort(new DOMException(`${origin} failed ${failedProbeCount} probes during the response body`, 'AbortError'));
+    }, failoverTimeoutMs).unref();
+  }
+
+  /**
    * Returns the cached table, and refreshes it in the background if that is due.
    * @param {Target} target @param {string[]} origins @param {RequestInit} init
    * @returns {RoutingTable | undefined}
@@ -138,6 +161,8 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
     return new Promise((resolve, reject) => {
       /** @type {Map<AbortController, string>} With their origins. A slow read continues beside its successor, which may be slower. */
       const pendingAttempts = new Map();
+      /** @type {WeakSet<AbortController>} */
+      const overdueAttempts = new WeakSet();
       /** @type {Response | undefined} */
       let refusal;
 
@@ -146,19 +171,23 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
         if (origin === undefined) return;
         const attempt = new AbortController();
         pendingAttempts.set(attempt, origin);
-        let awaitsLongpollBody = false;
         const timer = setTimeout(async () => {
           // A query or a feed may take any time, as long as its node responds.
-          const isHealthy = target.id === undefined && (await getProbeResult(origin));
+          const needsProbe = target.id === undefined || overdueAttempts.has(attempt);
+          const isHealthy = needsProbe && (await getProbeResult(origin));
           if (!pendingAttempts.has(attempt)) return;
-          if (isHealthy) return void timer.refresh();
+          timer.refresh();
+          if (isHealthy) return;
           nodeIdsByOrigin.delete(origin);
-          if (awaitsLongpollBody) {
-            // A longpoll can last for hours, so the origins of its failed attempts may have recovered.
+          const hasSuccessor = overdueAttempts.has(attempt) && [...pendingAttempts.keys()].some((other) => !overdueAttempts.has(other));
+          overdueAttempts.add(attempt);
+          if (!isRead || hasSuccessor) return;
+          if (needsProbe) {
+            // A pause can last for hours, so the origins of the failed attempts may have recovered.
             const pendingOrigins = new Set(pendingAttempts.values());
-            candidates = [...new Set([...candidates, ...origins])].filter((candidate) => !pendingOrigins.has(candidate));
+            candidates = [...new Set([...candidates, ...rotateRandomly(origins)])].filter((candidate) => !pendingOrigins.has(candidate)).slice(0, MAX_ATTEMPT_COUNT);
           }
-          if (isRead) void runNextAttempt();
+          void runNextAttempt();
         }, failoverTimeoutMs);
         let failure;
         try {
@@ -166,7 +195,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
           const signal = AbortSignal.any(signals);
           let response = await fetch(origin + url.pathname + url.search, { ...init, signal });
           // A longpoll waits after its response head, so the attempt lasts until the end of its body.
-          awaitsLongpollBody = isLongpoll && response.status === 200;
+          const awaitsLongpollBody = isLongpoll && response.status === 200;
           if (awaitsLongpollBody) response = await bufferResponse(response);
           SIGNALS_BY_BODY.set(response.body ?? response, [signal, ...signals]);
           refusal?.arrayBuffer().catch(() => {});
@@ -174,6 +203,9 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
           if (refusal === undefined) {
             pendingAttempts.delete(attempt);
             pendingAttempts.forEach((_, other) => other.abort());
+            if (response.body && !awaitsLongpollBody && Number(response.headers.get('content-length') ?? Infinity) >= MIN_WATCHED_BODY_BYTES) {
+              watchBody(new WeakRef(response.body), origin, attempt);
+            }
             return resolve(response);
           }
         } catch (error) {

@@ -10,8 +10,8 @@
 
 **Rejected.** Doing so after each failed attempt would repeat a request for ever if every node fails it.
 
-**Remains** (by reading the code). If all other nodes fail while one is paused, the longpoll waits for the paused one, as any read does.
+**Any read.** If all other nodes failed while one was paused, a read waited for the paused one. It now tries them again after each failed probe, unless another attempt is still within its time.
 
 **Cost.** None.
 
-**Test.** "a longpoll whose last node pauses returns to a node that failed earlier" in `conformance/routing.test.js`.
+**Test.** "a longpoll whose last node pauses returns to a node that failed earlier" and "a read that waits for a paused node returns to the nodes that refused it" in `conformance/routing.test.js`.
