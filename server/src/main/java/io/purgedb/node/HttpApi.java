@@ -53,6 +53,7 @@ import io.purgedb.http.topology.FeatureLevelRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.pipeline.EditPipeline;
 import io.purgedb.replication.Replication;
 import io.purgedb.runtime.linux.BootClock;
@@ -196,7 +197,8 @@ final class HttpApi {
             config.cluster().secret(),
             security.httpTls().hasFiles(),
             !security.corsOrigins().isEmpty(),
-            InstantSource.system()),
+            InstantSource.system(),
+            () -> metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)),
         new HashQueue());
   }
 

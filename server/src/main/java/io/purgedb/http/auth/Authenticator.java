@@ -157,6 +157,10 @@ public final class Authenticator {
       return completedFuture(null);
     }
     LogoutStore logouts = users.getLogouts();
+    if (cookies.hasAdminTag(token)) {
+      Account admin = new Account(token.name(), List.of(Account.SERVER_ADMIN_ROLE), null);
+      return logouts.endSession(admin, token.sessionId(), cookies.getTime());
+    }
     return findAdmin(token.name())
         .map(admin -> completedFuture(List.of(admin)))
         .orElseGet(() -> users.listLeafAccounts(token.name()))

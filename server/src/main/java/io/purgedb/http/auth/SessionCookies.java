@@ -16,6 +16,7 @@ import java.time.InstantSource;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * under the cluster secret, so every node can verify it and a new password voids it. It also covers
  * {@link Account#sessionRevision}, and {@link Account#databaseInstance} because a restored {@code
  * _users} lacks the later logouts.
+ *
+ * <p>Each node has its own list of server administrators. From feature level 6, the second half of
+ * their signatures therefore omits the password hash, so that every node can verify a logout.
  */
 public final class SessionCookies {
   static final Duration LIFETIME = Duration.ofHours(1);
@@ -36,6 +40,7 @@ public final class SessionCookies {
   private static final String COOKIE_NAME = "AuthSession";
   private static final String ALGORITHM = "HmacSHA256";
   private static final int SIGNATURE_BYTES = 32;
+  private static final int TAG_BYTES = SIGNATURE_BYTES / 2;
   private static final int PREFIX_BYTES = 2 * Long.BYTES + SIGNATURE_BYTES;
 
   /** A session id is the time of the login in epoch milliseconds, followed by these bits. */
@@ -48,9 +53,20 @@ public final class SessionCookies {
   private final boolean usesTls;
   private final boolean allowsOtherSites;
   private final InstantSource clock;
+  private final BooleanSupplier hasLevel6;
 
   public SessionCookies(
       String clusterSecret, boolean usesTls, boolean allowsOtherSites, InstantSource clock) {
+    this(clusterSecret, usesTls, allowsOtherSites, clock, () -> true);
+  }
+
+  public SessionCookies(
+      String clusterSecret,
+      boolean usesTls,
+      boolean allowsOtherSites,
+      InstantSource clock,
+      BooleanSupplier hasLevel6) {
+    this.hasLevel6 = hasLevel6;
     this.usesTls = usesTls;
     this.allowsOtherSites = allowsOtherSites;
     this.clock = clock;
@@ -89,11 +105,11 @@ public final class SessionCookies {
     long expiryEpochSecond = computeExpiry().getEpochSecond();
     byte[] name = account.name().getBytes(UTF_8);
     ByteBuffer value = ByteBuffer.allocate(PREFIX_BYTES + name.length);
-    value
-        .putLong(expiryEpochSecond)
-        .putLong(sessionId)
-        .put(computeSignature(expiryEpochSecond, sessionId, account))
-        .put(name);
+    byte[] signature = computeSignature(expiryEpochSecond, sessionId, account);
+    if (account.isServerAdmin() && hasLevel6.getAsBoolean()) {
+      signature = withAdminTag(signature, sessionId, account.name());
+    }
+    value.putLong(expiryEpochSecond).putLong(sessionId).put(signature).put(name);
     return formatHeader(
         Base64.getUrlEncoder().withoutPadding().encodeToString(value.array()), LIFETIME);
   }
@@ -127,8 +143,11 @@ public final class SessionCookies {
   /** Returns the caller that {@code token} proves, given the current state of its account. */
   Caller verifyToken(Token token, Account account) {
     long expiryEpochSecond = token.expiryEpochSecond();
-    if (!MessageDigest.isEqual(
-        token.signature(), computeSignature(expiryEpochSecond, token.sessionId(), account))) {
+    byte[] signature = computeSignature(expiryEpochSecond, token.sessionId(), account);
+    if (!MessageDigest.isEqual(token.signature(), signature)
+        && !(account.isServerAdmin()
+            && MessageDigest.isEqual(
+                token.signature(), withAdminTag(signature, token.sessionId(), account.name())))) {
       return Caller.ANONYMOUS;
     }
     long ageSeconds = clock.instant().getEpochSecond() - expiryEpochSecond + LIFETIME.toSeconds();
@@ -138,6 +157,21 @@ public final class SessionCookies {
         ageSeconds >= RENEWAL_AGE.toSeconds()
             ? formatSessionHeader(account, token.sessionId())
             : null);
+  }
+
+  /**
+   * Returns whether any node of this cluster has issued {@code token} to a server administrator.
+   */
+  boolean hasAdminTag(Token token) {
+    return MessageDigest.isEqual(
+        token.signature(), withAdminTag(token.signature(), token.sessionId(), token.name()));
+  }
+
+  private byte[] withAdminTag(byte[] signature, long sessionId, String name) {
+    byte[] result = signature.clone();
+    byte[] tag = computeMac("admin:" + sessionId + ":" + name);
+    System.arraycopy(tag, 0, result, SIGNATURE_BYTES - TAG_BYTES, TAG_BYTES);
+    return result;
   }
 
   private static @Nullable Token decodeToken(String value) {
@@ -171,6 +205,10 @@ public final class SessionCookies {
             + account.name()
             + ":"
             + Objects.requireNonNull(account.passwordHash()).derivedKey();
+    return computeMac(message);
+  }
+
+  private byte[] computeMac(String message) {
     try {
       return ((Mac) prototypeMac.clone()).doFinal(message.getBytes(UTF_8));
     } catch (CloneNotSupportedException exception) {

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions and logins across repeated logouts, and restores and promotions of {@code _users}. */
 final class SessionEndTest {
@@ -34,14 +36,7 @@ final class SessionEndTest {
   private final DatabaseInfo users = metadata.createDatabase("_users", 1);
   private final InMemoryDocumentService documents = new InMemoryDocumentService();
   private Instant time = Instant.parse("2027-01-01T00:00:00Z");
-  private final Authenticator authenticator =
-      new Authenticator(
-          List.of(Account.createServerAdmin("admin", PasswordHash.create("password", 1))),
-          null,
-          new UserDirectory(
-              metadata, documents, () -> Duration.between(Instant.EPOCH, time).toNanos()),
-          new SessionCookies("secret", false, false, () -> time),
-          new HashQueue(Runnable::run));
+  private final Authenticator authenticator = createAuthenticator("admin", "password");
 
   @BeforeEach
   void createUsers() {
@@ -69,6 +64,31 @@ final class SessionEndTest {
     authenticator.endSession(cookie).join();
 
     assertThat(authenticator.authenticateCookie(renewed).join().account()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"admin", "other"})
+  void logoutOnANodeWithOtherAdministratorsEndsTheSession(String otherName) {
+    String cookie = logIn("admin");
+    Authenticator otherNode = createAuthenticator(otherName, "new");
+    assertThat(otherNode.authenticateCookie(cookie).join().account()).isNull();
+
+    otherNode.endSession(cookie).join();
+
+    assertThat(authenticator.authenticateCookie(cookie).join().account()).isNull();
+  }
+
+  @Test
+  void cookieOfAnotherClusterEndsNoSession() {
+    String cookie =
+        new SessionCookies("other", false, false, () -> time, () -> true)
+            .formatLoginHeader(
+                Account.createServerAdmin("admin", PasswordHash.create("password", 1)));
+    long version = metadata.getCurrent().version();
+
+    authenticator.endSession(cookie).join();
+
+    assertThat(metadata.getCurrent().version()).isEqualTo(version);
   }
 
   @Test
@@ -116,6 +136,16 @@ final class SessionEndTest {
     CompletableFuture<Caller> repetition = authenticateBasic("ann:password");
     metadata.submit(new MetadataCommand.DeleteDatabase(staging.name())).join();
     assertThat(repetition.join().account().name()).isEqualTo("ann");
+  }
+
+  private Authenticator createAuthenticator(String adminName, String password) {
+    return new Authenticator(
+        List.of(Account.createServerAdmin(adminName, PasswordHash.create(password, 1))),
+        null,
+        new UserDirectory(
+            metadata, documents, () -> Duration.between(Instant.EPOCH, time).toNanos()),
+        new SessionCookies("secret", false, false, () -> time, () -> true),
+        new HashQueue(Runnable::run));
   }
 
   private void changePhase(LinkPhase phase) {
