@@ -10,6 +10,16 @@
 
 **Rejected or failed.** An admission limit alone cannot bound merged or stored documents. Splitting a message would save no memory, because the receiver needs the whole document to merge it.
 
-**Cost** (reasoned, not measured). A very large document occupies the connection for large messages while it is sent. A document above 1 GiB, or above the free heap, still cannot be transferred.
+**Cost** (reasoned, not measured). A very large document occupies the connection for large messages while it is sent.
 
 **Test.** `CatchUpSizeTest.fetchCountsHistories` and `TcpTransportTest.deliversAMessageAboveTheQueueLimitAndReportsProgress`.
+
+## A document above 1 GiB
+
+The limits permitted 1,000 leaves with 100,000 revisions each, or 1.6 GB, which no message holds.
+
+**Fix.** A document of over 256 MiB with its histories refuses replicated revisions with 413. Ordinary updates and purges still succeed, and a merge of three such copies fits one message.
+
+**Limits** (reasoned). No client is known to come near this size. A larger document of an earlier release, or one that exceeds the heap, must be purged.
+
+**Test.** `EditRulesTest.refusesAReplicatedRevisionOnceTheHistoriesApproachTheMessageLimit`. No document of that size was transferred.

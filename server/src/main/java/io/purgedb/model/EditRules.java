@@ -12,6 +12,12 @@ public final class EditRules {
   /** Bounds the record of one document, which holds the bodies of all its leaves. */
   public static final int MAX_TOTAL_CONTENT_BYTES = 24 << 20;
 
+  /**
+   * A state with its histories is transferred in one message of at most 1 GiB, which must also hold
+   * the merge of three diverged copies.
+   */
+  private static final long MAX_STATE_BYTES = 256 << 20;
+
   /** No client reads the history of a {@code _local} document, such as a checkpoint. */
   private static final int LOCAL_REVS_LIMIT = 1;
 
@@ -26,7 +32,8 @@ public final class EditRules {
     return switch (edit) {
       case Edit.Update update ->
           evaluateUpdate(document, update, document.isLocal() ? LOCAL_REVS_LIMIT : revsLimit);
-      case Edit.Replicate replicate -> evaluateReplicate(document, replicate, revsLimit);
+      case Edit.Replicate replicate ->
+          limitStateSize(document, evaluateReplicate(document, replicate, revsLimit));
       case Edit.Purge purge -> PurgeRules.evaluatePurge(document, purge);
       case Edit.PurgeAll purge -> PurgeRules.evaluatePurgeAll(document, purge);
     };
@@ -112,6 +119,19 @@ public final class EditRules {
               .withGeneration(generation);
     } while (document.covers().coversExactly(id, root));
     return root;
+  }
+
+  /** Only a replicated revision adds more than one ancestor. */
+  private static Verdict limitStateSize(Document document, Verdict verdict) {
+    return verdict instanceof Verdict.Admitted
+            && DocumentSizes.estimateEncodedBytes(document) > MAX_STATE_BYTES
+        ? new Verdict.Refused(
+            new DatabaseException(
+                413,
+                "document_too_large",
+                "The document's conflicts and their histories exceed %d bytes; purge some of them."
+                    .formatted(MAX_STATE_BYTES)))
+        : verdict;
   }
 
   private static Verdict evaluateReplicate(Document document, Edit.Replicate edit, int revsLimit) {

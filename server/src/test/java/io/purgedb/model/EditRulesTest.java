@@ -4,6 +4,7 @@ import static io.purgedb.model.Documents.ABSENT;
 import static io.purgedb.model.Documents.ID;
 import static io.purgedb.model.Documents.REVS_LIMIT;
 import static io.purgedb.model.Documents.applyEdits;
+import static io.purgedb.model.Documents.createContent;
 import static io.purgedb.model.Documents.createPurge;
 import static io.purgedb.model.Documents.createReplicate;
 import static io.purgedb.model.Documents.createRevision;
@@ -15,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.purgedb.testing.KnownBugs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -349,6 +351,27 @@ class EditRulesTest {
   void replicationOfAKnownAncestorChangesNothing() {
     assertThat(EditRules.evaluate(updated, createReplicate(root), REVS_LIMIT))
         .isInstanceOf(Verdict.Unchanged.class);
+  }
+
+  @Test
+  void refusesAReplicatedRevisionOnceTheHistoriesApproachTheMessageLimit() {
+    int ancestorCount = 99_999;
+    Archive archive = Archive.create(1, new long[2 * ancestorCount]);
+    List<Leaf> leaves = new ArrayList<>();
+    for (int index = 1; index <= 200; index++) {
+      Revision revision = createRevision(ancestorCount + 1, index);
+      leaves.add(new Leaf(revision, 0, index, new long[0], archive, createContent(index)));
+    }
+    Document large = Document.create(ABSENT.key(), ID, leaves, Covers.NONE, 200, 0);
+    Document smaller =
+        Document.create(ABSENT.key(), ID, leaves.subList(0, 160), Covers.NONE, 200, 0);
+    Edit conflict = createReplicate(createRevision(1, 1));
+
+    assertRefused(large, conflict, 413);
+    assertThat(EditRules.evaluate(smaller, conflict, REVS_LIMIT))
+        .isInstanceOf(Verdict.Admitted.class);
+    assertThat(EditRules.evaluate(large, createUpdate(getWinningRevision(large), 1), REVS_LIMIT))
+        .isInstanceOf(Verdict.Admitted.class);
   }
 
   @Test
