@@ -9,7 +9,8 @@
 **Fix.** `Scrubber` reads each store's registry files and log in the background. It reports a damaged record as compaction does, so the copy fetches it from a peer.
 
 **Limits.** A disk that is lost before the next pass reaches the damage is still a second loss, and the shard refuses service. 
-An I/O error is only logged and ends the pass over the log, because a halt would recur after each start.
+No scan can exclude that: a bit can flip after its last read, and the write then has no instance left.
+An [unreadable block](N123-failed-mapped-read.md) without two intact peers is only logged, and ends the pass over the log.
 
 **Restarts.** In 0.5.0 each restart began a new pass, so a node that restarted often never read the end of its log. The scrubber now saves its position every 8 MiB in a store attribute, which 0.5.0 ignores. `ScrubberTest` shows it.
 
@@ -17,4 +18,4 @@ An I/O error is only logged and ends the pass over the log, because a halt would
 to recover, which now also happens without a client's read.
 
 **Tests.** `KnownIssueTest.bitFlipInAnUnreadDocumentIsRepaired` and `ColdRegistryTest.reportsTheLossOfEntriesThatNoLookupReads`.
-`OperatorMistakeTest.unnoticedBitFlipAndALaterDiskLossRefuseService` and `KnownIssueTest.lossOfAChunkOnEveryHolderRefusesService` show the refusal after two losses. The state after `accept-loss` was not tested.
+`OperatorMistakeTest.unnoticedBitFlipAndALaterDiskLossRefuseService` and `KnownIssueTest.lossOfAChunkOnEveryHolderRefusesService` show the refusal after two losses. `OperatorMistakeTest.copiesAgreeAfterTheLossOfADamagedWriteIsAccepted` shows the state after `accept-loss`.

@@ -24,6 +24,9 @@ so zeros over the purged leaf invalidate the record. The retained leaf must ther
 sequence of appends and erasures either loses it or keeps the purged one. This holds for the present record format only. Two designs would avoid it, and neither is built: a small record that
 names a zeroed range and the new checksum; or, if two peers have saved the leaf, a copy that drops the document and recovers.
 
+A third option was rejected on paper: the rewrite could use the two segments that purges leave for compaction. That admits a leaf of up to about two segments, but a failed pass would then block every purge instead of one.
+The second design fails where it is needed: the three copies hold the same data, so their disks tend to be full together, and each drop leaves a saved leaf on fewer disks.
+
 **Upgrade step.** Before the upgrade of a node that is below `storage.disk_reserve`, free space until it accepts writes, and keep twice the largest document free for each worker.
 
 **Tests.** `FullDiskStoreTest.deletesTheSnapshotWhenAPurgeLacksSpaceForTheLargestRecord`, `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`, whose last assertion is expected to fail, and `FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterPurges`.

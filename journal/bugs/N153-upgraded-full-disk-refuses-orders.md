@@ -16,6 +16,7 @@ A round that cannot copy the record no longer withholds that record's space from
 
 **Cost.** The header files stay until the start of the log moves. If another writer takes the space of the deleted segment, purges stop one segment earlier.
 
-**Still open.** If the log has less than about one segment of obsolete bytes, nothing can be stripped, and orders stop until space is freed. Every order adds records, so some free or obsolete space is necessary.
+**Still open.** If the log has less than about one segment of obsolete bytes, nothing can be stripped, and orders stop until space is freed. No fix exists for a disk without free or obsolete space:
+an order must be durable before it may remove anything, its rule and receipt stay for good, and its targets may be smaller than those. Only the threshold of one segment could be lowered, by compacting in place, which is not crash-safe with this format.
 
 **Tests.** `FullDiskStoreTest.purgesFreeTheSegmentsBehindARecordThatHasNoSpace`, which stalled before, and `crashesBehindARecordThatHasNoSpaceLoseNothing`; `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, whose last assertion is expected to fail, and `smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord`.

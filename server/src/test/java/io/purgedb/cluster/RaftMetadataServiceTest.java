@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.raft.StateFileReserve;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
 import java.time.Duration;
@@ -325,6 +326,28 @@ final class RaftMetadataServiceTest {
 
       assertThat(group.readLatest(0).databases()).containsOnlyKeys("patients");
     }
+  }
+
+  @Test
+  void votersWithoutAReserveElectALeaderAfterARebootOnFullDisks() {
+    SimulatedMetadataGroup group = startGroup(3);
+    group.createDatabase(0, "patients");
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      group.losePower(nodeId);
+      group.disks[nodeId].setCapacityBytes(group.disks[nodeId].getUsedBytes());
+    }
+    group.startAllNodes();
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    CompletableFuture<?> readOnFullDisks = group.services[0].readLatest();
+    group.scheduler.runUntil(readOnFullDisks::isDone);
+
+    KnownBugs.expectFailure("M214", () -> assertThat(readOnFullDisks).isCompleted());
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      group.disks[nodeId].setCapacityBytes(Long.MAX_VALUE);
+    }
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(group.readLatest(0).databases()).containsOnlyKeys("patients");
   }
 
   @Test

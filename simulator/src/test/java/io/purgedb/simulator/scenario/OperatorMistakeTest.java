@@ -14,6 +14,7 @@ import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.CopyReport;
 import io.purgedb.coordinator.admin.ShardLoss;
 import io.purgedb.coordinator.admin.StopSafety;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -264,6 +265,32 @@ class OperatorMistakeTest {
 
   @SeededTest
   void unnoticedBitFlipAndALaterDiskLossRefuseService(long seed) {
+    KnownRevision revision = loseBothInstancesOfAWrite(seed);
+
+    assertRefusal();
+    restartNodes(SimulatedNode::remountDirectory, scenario.second);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void copiesAgreeAfterTheLossOfADamagedWriteIsAccepted(long seed) {
+    loseBothInstancesOfAWrite(seed);
+    assertRefusal();
+
+    assertThat(callAdmin(admin -> admin.acceptLoss("records", false)).copyCount()).isEqualTo(2);
+
+    scenario.awaitEqualCopies();
+    scenario.runForSeconds(10);
+    DocumentKey key = scenario.simulation.history.getDocument(Scenario.ID).key;
+    for (SimulatedNode node : scenario.simulation.cluster.nodes) {
+      assertThat(scenario.scheduler.await(getCopy(node).store().load(key, true)).leaves())
+          .isEmpty();
+    }
+    scenario.saveEdit(scenario.first, scenario.createUpdate("other4711zq", null));
+  }
+
+  /** Damages a write on the first copy, and hides the disk of its only other holder. */
+  private KnownRevision loseBothInstancesOfAWrite(long seed) {
     scenario = new Scenario(seed);
     scenario.runForSeconds(1);
     scenario.network.isolate(scenario.third.id);
@@ -282,10 +309,7 @@ class OperatorMistakeTest {
     }
 
     restartNodes(OperatorMistakeTest::rebootWithFailedMount, scenario.second);
-
-    assertRefusal();
-    restartNodes(SimulatedNode::remountDirectory, scenario.second);
-    scenario.assertConvergesTo(revision);
+    return revision;
   }
 
   @SeededTest
