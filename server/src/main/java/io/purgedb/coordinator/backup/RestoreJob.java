@@ -248,7 +248,16 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
             _ ->
                 replaced == null
                     ? completedFuture(null)
-                    : new HeldDocumentTransfer(context, replaced, staging).copyDocuments())
+                    : new HeldDocumentTransfer(context, replaced, staging)
+                        .copyDocuments()
+                        .thenCompose(
+                            _ ->
+                                StepRetries.callWithRetries(
+                                    context.loop(),
+                                    () ->
+                                        new RepositoryTimeLimit(context, replaced, staging)
+                                            .limitTimes()
+                                            .thenApply(_ -> true))))
         .thenCompose(
             _ ->
                 replaced == null

@@ -8,6 +8,7 @@ import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.quorum.HandoverFacts;
@@ -164,6 +165,7 @@ public final class StateWriter {
       DatabaseInfo target, List<RestoreInput> inputs, RestoreProtocol.Mode mode) {
     Map<ShardId, List<RestoreInput>> inputsByShard =
         inputs.stream()
+            .map(input -> isRestore(mode) ? retainDivergedReceipts(input) : input)
             .collect(
                 Collectors.groupingBy(
                     input -> target.getShard(input.state().key()),
@@ -176,6 +178,28 @@ public final class StateWriter {
                     callCopies(batch.getKey(), batch.getValue(), mode)
                         .thenApply(RestoreProtocol.MergeResult::unresolved))
             .toList());
+  }
+
+  private static boolean isRestore(RestoreProtocol.Mode mode) {
+    return switch (mode) {
+      case DRY_RUN, STORE_RESOLVED, STORE_UNAMBIGUOUS, STORE_ALL -> true;
+      case STREAM, PROMOTION, HANDOVER -> false;
+    };
+  }
+
+  /**
+   * The versions of two databases are not comparable, so no stem version may drop the leaf of a
+   * receipt. Its value is the merge of all leaves, to which a stemmed ancestor adds nothing.
+   */
+  private static RestoreInput retainDivergedReceipts(RestoreInput input) {
+    Document state = input.state();
+    return RegistryRecords.isReceipt(state)
+        ? new RestoreInput(
+            new Document(
+                state.key(), state.id(), state.leaves(), state.covers(), state.version(), 0),
+            input.live(),
+            input.isKept())
+        : input;
   }
 
   private CompletableFuture<RestoreProtocol.MergeResult> callCopies(

@@ -1,0 +1,15 @@
+# R317: a restored receipt preceded the `purged_through` of a repository that lacked its purge
+
+**Found by** an independent test on real processes, run by a model.
+
+**Symptom.** `restore --replace --registry` added an `erased` order to a database after its last repository backup. The receipt listed that repository with a later time, and the repository restored the document.
+
+**Cause.** A replacement keeps the times of the repositories, which describe only the purges that the replaced database had.
+
+**Fix.** Before the switch, the restore lowers those times to the second before the earliest order that only its files have audited (`RepositoryTimeLimit`). The next backup raises them again.
+
+**What remains** (reasoned, not reproduced). The times are not lowered if the database was deleted first, and its retained registry has them. Before the next backup, a `repository restore --replace` in the same cluster registers the repository's own time again.
+
+**Test.** `RestoredReceiptTest.repositoryTimePrecedesOnlyAnOrderThatTheFileAdds`.
+
+**Cost.** With a repository, the last pass of a restore reads the receipts of both databases. The times stay lowered if the restore then fails.
