@@ -364,6 +364,18 @@ class TimelinesTest {
     KnownBugs.expectFailure("D260", () -> assertThat(restored).hasSize(1));
   }
 
+  @Test
+  void repeatedKeepOmitsAPurgedDocumentThatRelease050Kept() {
+    Document backup = applyEdits(ABSENT, CREATE);
+    RestoreMerge merge = mergeClusters(applyEdits(ABSENT, PURGE), backup);
+    Document kept =
+        RestoreMerge.addRoot(merge.state(), Documents.ID, 2, merge.droppedLeaves().getFirst());
+
+    List<Leaf> restored = restoreAfterKeep(applyEdits(kept, PURGE), backup).leaves();
+
+    KnownBugs.expectFailure("D318", () -> assertThat(restored).isEmpty());
+  }
+
   private static Document keepBackup(Document backup) {
     return mergeClusters(applyEdits(ABSENT, PURGE), backup).keepDroppedLeaves();
   }
