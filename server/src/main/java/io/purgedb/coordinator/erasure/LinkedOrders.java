@@ -166,7 +166,8 @@ public final class LinkedOrders {
 
   /**
    * Stores those of a former primary's {@code receipts} whose orders are unknown here as {@link
-   * OrderRecord.AwaitingHandover}, so that they can be released.
+   * OrderRecord.AwaitingHandover}, so that they can be released. A known order gains the release,
+   * which its rule already has.
    */
   public CompletableFuture<?> addReceipts(DatabaseInfo database, List<Document> receipts) {
     OrderRecords records = recordsFactory.apply(database);
@@ -183,7 +184,17 @@ public final class LinkedOrders {
                     stored ->
                         stored.map(OrderRecord::isAwaitingHandover).orElse(true)
                             ? addRecord(records, order)
-                            : completedFuture(null)));
+                            : addRelease(records, order)));
+  }
+
+  private static CompletableFuture<Void> addRelease(OrderRecords records, OrderRecord order) {
+    return order.release() == null
+        ? completedFuture(null)
+        : records
+            .updateRecord(
+                order.getId(),
+                stored -> stored.release() == null ? stored.withRelease(order.release()) : stored)
+            .thenRun(() -> {});
   }
 
   private CompletableFuture<Void> addRecord(OrderRecords records, OrderRecord order) {

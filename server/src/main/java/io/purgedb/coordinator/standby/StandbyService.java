@@ -192,10 +192,20 @@ public final class StandbyService {
   public CompletableFuture<?> forcePromotion(String name, @Nullable Instant confirmedTime) {
     return readDatabase(name)
         .thenCompose(
-            database ->
-                LinkRules.hasPhase(database, LinkPhase::isFormerPrimary)
-                    ? resumeServing(jobs.openSession(database), confirmedTime)
-                    : forceStandbyPromotion(name, confirmedTime));
+            database -> {
+              if (LinkRules.hasPhase(database, LinkPhase::isFormerPrimary)) {
+                return resumeServing(jobs.openSession(database), confirmedTime);
+              }
+              // An earlier attempt may have ended the link of a former primary.
+              return !(database.getState() instanceof Linked)
+                      && database.properties().containsKey(LinkRules.DETACHED_PEER_PROPERTY)
+                  ? trackDatabase(database)
+                  : forceStandbyPromotion(name, confirmedTime);
+            });
+  }
+
+  private CompletableFuture<Void> trackDatabase(DatabaseInfo database) {
+    return metadata.submit(new MetadataCommand.TrackDatabase(database.id())).thenRun(() -> {});
   }
 
   /**
@@ -226,8 +236,7 @@ public final class StandbyService {
               }
               return endLink(session, true);
             })
-        .thenCompose(database -> metadata.submit(new MetadataCommand.TrackDatabase(database.id())))
-        .thenRun(() -> {});
+        .thenCompose(this::trackDatabase);
   }
 
   private CompletableFuture<Void> forceStandbyPromotion(

@@ -327,6 +327,21 @@ final class HandoverTest {
   }
 
   @Test
+  void unsentReleaseReachesItsReceiptWhileTheRejoinIsUnresolved() {
+    String orderId = east.saveOrder(selectBody("p1"), true);
+    cutLink();
+    east.releaseOrder(orderId);
+    east.purgeDocument("conflict");
+    west.forcePromotion();
+    west.saveBody("conflict", "west");
+
+    assertThat(fixture.startRejoin()).containsOnlyKeys("conflict");
+
+    west.saveBody("later", "p1");
+    assertThat(west.readReceipt(orderId).standing()).isFalse();
+  }
+
+  @Test
   void repetitionStandsAsLongAsItsOriginal() {
     cutLink();
     String orderId = east.saveOrder(selectBody("p1"), true);
@@ -804,6 +819,8 @@ final class HandoverTest {
     assertThatThrownBy(() -> east.runCommand(standbys -> standbys.forcePromotion(NAME, null)))
         .hasMessageContaining("--confirm-time 1970-01-01T00:00:00Z");
 
+    east.forcePromotion();
+    // The command repeats a request whose response is lost.
     east.forcePromotion();
 
     east.saveBody("edited", "second");
