@@ -12,8 +12,6 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -112,7 +110,6 @@ public final class ScriptHost {
         }
       }
     } catch (OutOfMemoryError | PolyglotException exhaustion) {
-      heapReserve.set(null);
       abortCall(callPhase.get(), MEMORY_FAILURE);
     }
     ScriptProtocol.writeResults(responses, results);
@@ -134,18 +131,26 @@ public final class ScriptHost {
   }
 
   private void enforceTimeLimit(long threadId) {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long watchedPhase = 0;
-    long startNanos = 0;
+    CallUsage start = CallUsage.measureUsage(threadId);
     while (true) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WATCHDOG_PERIOD_MILLIS));
       long phase = callPhase.get();
-      long cpuNanos = threads.getThreadCpuTime(threadId);
-      if (phase != watchedPhase || phase % 2 == 0) {
-        watchedPhase = phase;
-        startNanos = cpuNanos;
-      } else if (cpuNanos - startNanos > TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS)) {
-        abortCall(phase, TIME_FAILURE);
+      try {
+        CallUsage usage = CallUsage.measureUsage(threadId);
+        if (phase != watchedPhase || phase % 2 == 0) {
+          watchedPhase = phase;
+          start = usage;
+        } else if (usage.callerNanos() - start.callerNanos()
+            > TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS)) {
+          abortCall(phase, TIME_FAILURE);
+        } else if (usage.isThrashingSince(start)) {
+          abortCall(phase, MEMORY_FAILURE);
+        }
+      } catch (OutOfMemoryError _) {
+        if (phase % 2 == 1) {
+          abortCall(phase, MEMORY_FAILURE);
+        }
       }
     }
   }
@@ -153,6 +158,7 @@ public final class ScriptHost {
   /** Answers the batch and ends the process, unless the call of {@code phase} has finished. */
   private synchronized void abortCall(long phase, ScriptResult failure) {
     if (callPhase.get() == phase) {
+      heapReserve.set(null);
       results.add(failure);
       Uncheck.run(() -> ScriptProtocol.writeResults(responses, results));
       Runtime.getRuntime().halt(1);
