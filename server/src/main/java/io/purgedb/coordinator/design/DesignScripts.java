@@ -2,6 +2,7 @@ package io.purgedb.coordinator.design;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.view.BuiltInReducer;
 import io.purgedb.index.view.ViewDefinition;
@@ -43,6 +44,9 @@ public final class DesignScripts {
   private static final Set<String> FUNCTION_MEMBERS =
       Set.of("views", "filters", "shows", "lists", "updates", "rewrites", "nouveau", VALIDATION);
 
+  /** A feed keeps its filter while it waits, so thousands must share one copy of a library. */
+  private static final Interner<String> FILTER_TEXTS = Interner.newWeakInterner();
+
   private DesignScripts() {}
 
   static boolean isJavaScript(JsonNode root) {
@@ -58,11 +62,25 @@ public final class DesignScripts {
     if (source == null || !isJavaScript(root)) {
       throw DatabaseException.createNotFound("The design document has no such JavaScript filter.");
     }
+    return internTexts(
+        new Script(
+            databaseId,
+            Script.Kind.FILTER,
+            source,
+            addId(formatModules(body, source), designId, source)));
+  }
+
+  /** Returns the map function of {@code view}, for use as a filter. */
+  public static Script getViewFilter(long databaseId, IndexDefinition view) {
+    return internTexts(listViewScripts(databaseId, view).getFirst());
+  }
+
+  private static Script internTexts(Script script) {
     return new Script(
-        databaseId,
-        Script.Kind.FILTER,
-        source,
-        addId(formatModules(body, source), designId, source));
+        script.databaseId(),
+        script.kind(),
+        FILTER_TEXTS.intern(script.source()),
+        FILTER_TEXTS.intern(script.modules()));
   }
 
   /** Returns the functions of {@code definition} if it is a view, the map function first. */

@@ -87,7 +87,9 @@ final class ChangesHandler implements Handler {
         parsePolicy(parameters, feedType, isDescending ? 0 : options.limit());
     request
         .getResources()
-        .setFeedStateBytes(estimateStateBytes(request.getDatabase(), options.filter(), parameters));
+        .setFeedStateBytes(
+            estimateStateBytes(request.getDatabase(), options.filter(), parameters)
+                + (hasScript ? ScriptFilter.measureStateBytes(request) : 0));
     return queries
         .withContext(request.getResources().getQueryContext())
         .openChanges(request.getDatabase(), options)

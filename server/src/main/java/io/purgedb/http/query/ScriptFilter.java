@@ -51,6 +51,11 @@ final class ScriptFilter implements ChangeFeed.RowFilter {
     return filter != null && (filter.equals("_view") || filter.contains("/"));
   }
 
+  /** Returns the size of the state that the filter of {@code request} shares with no other feed. */
+  static int measureStateBytes(Request request) {
+    return describeRequest(request).length;
+  }
+
   /** Fails with status 404 if the requested function does not exist. */
   static CompletableFuture<ChangeFeed.RowFilter> openFilter(
       QueryService queries, Request request, Parameters parameters, boolean testsAllLeaves) {
@@ -69,7 +74,7 @@ final class ScriptFilter implements ChangeFeed.RowFilter {
         isView
             ? designs
                 .resolveIndex(database, designId, names[1], IndexDefinition.Type.VIEW)
-                .thenApply(view -> DesignScripts.listViewScripts(database.id(), view).getFirst())
+                .thenApply(view -> DesignScripts.getViewFilter(database.id(), view))
             : designs
                 .readBody(database, designId)
                 .thenApply(
