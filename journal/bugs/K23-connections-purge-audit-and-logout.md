@@ -18,7 +18,10 @@ The administrator's cookie needs the lease of the request's database, or a metad
 
 **Regression.** An independent test, run by a model, found that `HEAD /` with that cookie got 503 without a majority, because only `GET` was exempt from the lease. Both are now: `AuthorizerTest.isolatedNodeAdmitsHeadLikeGet`.
 
-**Remains.** A node that is cut off answers a `GET` or `HEAD` outside any database, such as its status, for an ended session of the administrator: `AuthorizerTest.expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession`. It cannot tell that session from a valid one, and refusing both would disable the status page during an outage. The other way out, a logout that waits for every node, would fail whenever one is down. The fix of [N334](N334-stale-metadata-for-the-administrator.md) does not apply, because these requests have no database whose lease they could take. Several accounts together can still reach the connection limit.
+**Remains.** A node that is cut off answers a `GET` or `HEAD` outside any database, such as its status, for an ended session of the administrator: `AuthorizerTest.expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession`. It cannot tell that session from a valid one, and refusing both would disable the status page during an outage. The other way out, a logout that waits for every node, would fail whenever one is down. The fix of [N334](N334-stale-metadata-for-the-administrator.md) does not apply, because these requests have no database whose lease they could take.
 
 **Fixed in 0.5.0.** Such a node refuses both sessions with 503 `session_unconfirmed`, `GET /_session` included. The status page then asks for the password and sends Basic credentials, which no logout revokes.
 Tests: `AuthorizerTest.isolatedNodeHidesItsStatusFromEverySession` and `StatusPageTest.asksForThePasswordOnANodeThatCannotConfirmTheSession`.
+
+**Several accounts** together could take every connection. While all accounts have over 7/8 of the limit, each new connection now makes the newest one of the largest account replaceable, unless that has at most 64.
+A node that is full of smaller accounts is at its capacity, and refuses the new connection. Test: `ConnectionTableTest`.
