@@ -56,10 +56,24 @@ One closed loop on 18 nodes had 11 failures, whose cause was not recorded.
 
 On [sixty nodes](../where-the-time-goes.md), goodput was 395/s at 800 offered and 473/s at 1,600, where 5% and 1% had succeeded before.
 
-**Open.** There, 12% were refused at 400/s, below that peak. In the 24 s after the heal of a zone, goodput fell to 143/s, with 90% refused. The cause is not established, and there is no test.
-A copy that catches up may report a backlog for calls that wait for its barrier, and its declines count as answers. Counting only calls that have passed the barrier remains to try.
+**Open.** There, 12% were refused at 400/s, below that peak. In the 24 s after the heal of a zone, goodput fell to 143/s, with 90% refused.
 
-**Tests.** `QueryOverloadTest` runs the real router and `Rpc` on up to sixty simulated nodes in front of FIFO servers, and has a case for each cause. `QueryQueueTest` tests the queue of the indexes, and `RunningQueriesTest` the exemptions.
+The model of `QueryOverloadTest` shows such a fall at three times the capacity, if one zone holds each call and then declines it, as a copy that catches up does for the 5 s of its barrier.
+Coordinators avoid a returned node for only 2 s. After that it answers nothing, so it reports no backlog, and admission takes it for the spare copy. Its calls later go to the other copies without admission, and hedges are limited to their budget.
+
+| The zone's calls | Goodput, where the other zones allow 0.67 | Highest latency |
+|---|---|---|
+| Declined after 0.3 s | 0.33, and no refusal | 16 s and rising |
+| Declined after 1, 3 and 10 s | 0.33, 0.5 and 0.5 to 0.6 | 3, 4 and 12 s |
+| Never answered | 0.01 to 0.05 after 10 s | |
+| Any of these, at half of the capacity | All | 0.6 s |
+
+The model charges each call the same, so it overstates a fallback that divides a node's shards between two copies. That this is the cause on sixty nodes is not confirmed.
+Untried: a router counts a node that declined or stalled as backlogged, for the shards whose other copies are. It could refuse more in an ordinary overload, so it needs a run on a large cluster.
+
+At 85% of the capacity the model refuses nothing with exponential service times, and up to a fifth for seconds if 5% of the calls take 75% of the time. A queue of a second is then real, so that refusal is the designed one.
+
+**Tests.** `QueryOverloadTest` runs the real router and `Rpc` on up to sixty simulated nodes in front of FIFO servers, has a case for each cause, and an expected failure for the heal. `QueryQueueTest` tests the queue of the indexes, and `RunningQueriesTest` the exemptions.
 
 **Cost.** On more than three nodes, a query gets 503 once all copies of a shard have a queue of a second and 64 calls, even if its clients have fewer than 64 connections to each node.
 A backlog is detected after about 0.8 s, so a step to eight times the capacity first queues 6 s of work in the model. Notices and remote cancellations wait for feature level 6.

@@ -14,6 +14,7 @@ import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedNetwork;
@@ -80,6 +81,27 @@ class QueryOverloadTest {
 
     assertThat(refusalCount).isZero();
     assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(3));
+  }
+
+  /**
+   * A copy that catches up holds each call for the timeout of its barrier, and then declines it.
+   */
+  @Test
+  void expectedFailureOverloadDuringAHealCostsOnlyTheCapacityOfThatZone() {
+    startNodes(12, true);
+    nodes.stream()
+        .filter(node -> node.id % COPY_COUNT == 0)
+        .forEach(node -> node.barrierNanos = TimeUnit.SECONDS.toNanos(5));
+    offerQueries(3 * CAPACITY, 6, nodes);
+    offerQueries(3 * CAPACITY, 6, nodes);
+
+    assertThat(successCount).isPositive();
+    KnownBugs.expectFailure(
+        "C12",
+        () -> {
+          assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(3));
+          assertThat(successCount / 6.0).isGreaterThan(0.9 * CAPACITY * 2 / COPY_COUNT);
+        });
   }
 
   @Test
@@ -239,6 +261,7 @@ class QueryOverloadTest {
     Predicate<Request<Integer>> isStalled = _ -> false;
     long serviceNanos = SERVICE_NANOS;
     long declineEndNanos = Long.MIN_VALUE;
+    long barrierNanos;
     int receivedCount;
     boolean isBusy;
 
@@ -266,6 +289,8 @@ class QueryOverloadTest {
       CompletableFuture<Response<Integer>> response = new CompletableFuture<>();
       if (scheduler.getNanos() < declineEndNanos) {
         response.complete(new Response<>(List.of()));
+      } else if (barrierNanos > 0) {
+        loop.schedule(barrierNanos, () -> response.complete(new Response<>(List.of())));
       } else if (isStalled.test(request)) {
         stalledCalls.add(response);
       } else {
