@@ -17,19 +17,18 @@ If the first scan had that key (`ExpectedRows`), the document has moved, and the
 unless so many rows were removed that the second scan passed the end of the first.
 
 **Completing the response.** The current body of a moved document breaks the order, so only its superseded body is a right row. The first scan therefore writes its rows to an encrypted, unlinked file (`SpooledRows`), which needs no erasure.
-Each streamed page reads that file up to its own end, and adds the rows that it lacks, if `SupersededRowFilter` permits: the document still matches, is not blocked and has no purge, and no order covers that content.
+Each streamed page reads that file up to its own end, and adds the rows that it lacks, if `SupersededRowFilter` permits: the document still matches, is not blocked, has no purge or a leaf that descends from that revision, and no order covers that content.
 A key whose row ranks after the last one of the `limit` is no omission. The first version lacked that rule, and failed the random test with a `limit`.
 
 A document that the filter finds without a match is no omission either. An independent test, run by a model, found that its key stayed expected, so the response failed if it matched again.
 
 **Still incomplete.** The response fails as before if the filter refuses a needed row, below feature level 6, without disk space, beyond 4 MiB of rows that moved during the first scan or out of one page,
 after a [restart for `skip`](N341-sorted-find-with-skip-loses-rows.md), and for the skipped matches before the last 256. For an erased revision no response is right.
-Untried: testing the covers against the spooled revision, so that an earlier purge of the id refuses nothing.
 
 **Remains.** Between two pages, a document can be missed or repeated, as in CouchDB. A bookmark holds no snapshot.
 Change positions in it would not help: a document that moved from after the bookmark to before it leaves the same state as one that moved within the returned rows,
 because superseded values are not kept. Only the returned keys distinguish them, and those have no bound. A refusal of both would end paging at any update of a returned document.
-A snapshot would retain superseded bodies and index terms, which erasure must remove. The reference therefore states keyset paging as the contract.
+A snapshot would retain superseded bodies and index terms, which erasure must remove. The reference therefore states keyset paging as the contract. The same holds for the bookmarks of a ranked search (J36), where `sort=<doc>` returns every match once.
 
 **Cost** (reasoned, not measured). An unsorted query of several batches that ends below its `limit` takes one more round trip, and tests the documents that
 changed meanwhile. Each match takes 48 bytes, which are reserved above 512 KiB; a response fails beyond a million matches for each GB of heap. The page message has two more members.
@@ -41,4 +40,4 @@ The median latency of such queries rose 1.6 to 1.8 times.
 With the file, 12 of 12 queries over 20,000 documents on three real nodes were complete and sorted, during about 500 updates of the sort field a second.
 
 **Tests.** `FindRoutesTest.documentWhoseIndexedValueChangesIsReturnedOnce`, `sortedResultListsUpdatedDocumentsAtTheirNewValues` and
-the three `streamedSortedResult` tests. `StreamedFindTest` covers the file, and its expected failure shows the incomplete response. `FindPagingTest` checks the contract of pages.
+the three `streamedSortedResult` tests. `StreamedFindTest` covers the file, and its expected failure shows the incomplete response on a full disk. `FindPagingTest` checks the contract of pages.

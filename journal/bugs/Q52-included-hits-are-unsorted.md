@@ -8,7 +8,7 @@
 
 **Fix.** `RankedHitCursor` sorts each batch by its current revisions, so a page of one batch is complete, sorted and current.
 A hit that has moved into another batch keeps the `rev` and `order` that ranked it, with the current `doc`, as CouchDB pairs index rows with documents.
-If its document has a purge, those values may be erased, so the hit has its current ones and is out of order: no position among the sent hits is left for it.
+If a purge has removed that revision, the hit has its current values and is out of order: no position among the sent hits is left for it.
 
 **Tests.** In `SearchHitOrderTest`: `pageOfOneBatchIsCompleteAndSortedByItsDocumentsDuringUpdates`, `hitThatMovesIntoAnotherBatchKeepsItsRank` and `movedHitHasNoSortValueOfAPurgedRevision`.
 

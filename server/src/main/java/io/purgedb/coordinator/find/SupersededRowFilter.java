@@ -12,6 +12,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.FindEvaluator.Match;
@@ -26,8 +27,8 @@ import java.util.stream.Gatherers;
 
 /**
  * Decides whether a query may still return a revision that it read earlier, and that an update has
- * superseded since. It may if the document is readable, has no purge, and no erasure order covers
- * the content of that revision.
+ * superseded since. It may if the document is readable, no purge has removed that revision, and no
+ * erasure order covers its content.
  *
  * @param readRuleMatches returns the keys of the probes that an order affects
  */
@@ -45,6 +46,11 @@ public record SupersededRowFilter(
    *     them
    */
   record Selection(List<Match> rows, List<DocumentKey> unmatchedKeys) {}
+
+  /** Returns whether no purge can have removed {@code revision}. {@code state} has its history. */
+  public static boolean isUnpurged(Document state, Revision revision) {
+    return state.covers().isEmpty() || state.findDescendant(revision) != null;
+  }
 
   /** Selects no row below feature level 6, where no shard tests content against its orders. */
   CompletableFuture<Selection> selectRows(
@@ -84,7 +90,7 @@ public record SupersededRowFilter(
   private CompletableFuture<Selection> selectCurrentMatches(
       DatabaseInfo database, List<Match> rows, Predicate<Document> isMatch) {
     return Futures.collectAll(
-            rows.stream().map(row -> documents.read(database, row.document().id(), false)).toList())
+            rows.stream().map(row -> documents.read(database, row.document().id(), true)).toList())
         .thenCompose(
             states ->
                 fanOut.offloadTask(
@@ -96,7 +102,8 @@ public record SupersededRowFilter(
                         Document state = states.get(index);
                         if (!isMatch.test(holds.omitIfBlocked(state))) {
                           unmatchedKeys.add(rows.get(index).document().key());
-                        } else if (state.covers().isEmpty()) {
+                        } else if (isUnpurged(
+                            state, rows.get(index).document().leaves().getFirst().revision())) {
                           selected.add(rows.get(index));
                         }
                       }

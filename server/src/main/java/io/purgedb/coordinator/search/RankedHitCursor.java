@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.search;
 
+import io.purgedb.coordinator.find.SupersededRowFilter;
 import io.purgedb.index.search.SortOrder;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
@@ -41,7 +42,7 @@ final class RankedHitCursor implements SearchHits.HitCursor {
 
   /**
    * @param matcher returns the hit for the winner of a document, or null if that does not match
-   * @param stateReader returns the document of an id with its covers
+   * @param stateReader returns the document of an id with its covers and its history
    */
   RankedHitCursor(
       SortOrder order,
@@ -105,7 +106,7 @@ final class RankedHitCursor implements SearchHits.HitCursor {
         .apply(moved.former().hit().id())
         .thenApply(
             state ->
-                state.covers().isEmpty()
+                SupersededRowFilter.isUnpurged(state, moved.former().hit().revision())
                     ? new LoadedHit(moved.former(), moved.current().document())
                     : moved.current());
   }

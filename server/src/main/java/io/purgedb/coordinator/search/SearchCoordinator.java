@@ -319,7 +319,7 @@ public final class SearchCoordinator {
             order,
             hits,
             document -> matchDocument(document, globalWeights),
-            id -> documents.read(database, id, false)),
+            id -> documents.read(database, id, true)),
         new Highlighter(analyzer, query));
   }
 

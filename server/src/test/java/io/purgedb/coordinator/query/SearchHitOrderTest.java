@@ -82,6 +82,8 @@ class SearchHitOrderTest {
   @ParameterizedTest
   @ValueSource(strings = {"n", "relevance"})
   void hitThatMovesIntoAnotherBatchKeepsItsRank(String sort) {
+    cluster.write("59", "{}");
+    cluster.purge(List.of("59"));
     List<JsonNode> hits =
         searchLargeDocuments(
             sort,

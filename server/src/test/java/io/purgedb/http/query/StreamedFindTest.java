@@ -166,9 +166,18 @@ class StreamedFindTest {
   }
 
   @Test
-  void expectedFailureResultIsCompleteIfAMovedDocumentOnceHadAPurge() {
+  void resultIsCompleteIfAMovedDocumentOnceHadAPurge() {
     cluster.purge(List.of(LAST_ID));
     writeRank(LAST_ID, 999, "new");
+
+    readRowsWithUpdate(() -> writeRank(LAST_ID, 0, "moved"));
+
+    assertThat(rows).extracting(row -> new String(row.id(), UTF_8)).isEqualTo(IDS);
+  }
+
+  @Test
+  void expectedFailureResultIsCompleteIfADocumentMovesWhileTheSpoolIsFull() {
+    spool.capacityBytes = 3 << 20;
 
     Throwable failure =
         catchThrowable(() -> readRowsWithUpdate(() -> writeRank(LAST_ID, 0, "moved")));
