@@ -56,15 +56,31 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
 
   /**
    * Purges the deferred targets that no hold covers, and counts the others, which then refuse
-   * writes until their purge. A shard that fails keeps no other from its purges.
+   * writes until their purge. Those include the {@link MissingTargets}. A shard that fails keeps no
+   * other from its purges.
    */
   CompletableFuture<OrderRecord.Retention> purgeDeferredTargets() {
     StepLimiter limiter = new StepLimiter(resources.loop(), MAX_CONCURRENT_SHARD_COUNT);
+    MissingTargets missing = new MissingTargets(resources, records, order);
     return Futures.concatenateAll(
             order.submission().listRuleShards().stream()
-                .map(index -> limiter.submitStep(() -> purgeDeferredTargets(index)))
+                .map(index -> limiter.submitStep(() -> purgeDeferredTargets(index, missing)))
                 .toList())
-        .thenApply(this::createRetention);
+        .thenCompose(
+            refused ->
+                purgeKeys(missing.listUnusedKeys())
+                    .thenApply(
+                        _ -> {
+                          List<HeldTarget> held = new ArrayList<>(refused);
+                          missing
+                              .collectHoldNames()
+                              .forEach((key, names) -> held.add(new HeldTarget(key, names)));
+                          return createRetention(held);
+                        }));
+  }
+
+  private CompletableFuture<List<HeldTarget>> purgeKeys(List<DocumentKey> keys) {
+    return purgeTargets(keys.stream().map(key -> new Target(key, null, null)).toList(), Map.of());
   }
 
   private OrderRecord.Retention createRetention(List<HeldTarget> held) {
@@ -80,7 +96,8 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
     return new OrderRecord.Retention(held.size(), names, null, hasOnlyHashedHolds ? true : null);
   }
 
-  private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(int shardIndex) {
+  private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(
+      int shardIndex, MissingTargets missing) {
     ShardId shard = new ShardId(records.database().id(), shardIndex);
     return resources
         .rules()
@@ -97,13 +114,8 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
                 (deferred.isEmpty() || deferred.outlastsRelease()
                         ? CompletableFuture.<Void>completedFuture(null)
                         : saveDeferredTargets(shard, new DeferredTargets(deferred.keys(), true)))
-                    .thenCompose(
-                        _ ->
-                            purgeTargets(
-                                deferred.keys().stream()
-                                    .map(key -> new Target(key, null, null))
-                                    .toList(),
-                                Map.of())));
+                    .thenCompose(_ -> missing.removeMissingKeys(deferred.keys()))
+                    .thenCompose(this::purgeKeys));
   }
 
   private CompletableFuture<Void> saveDeferredTargets(ShardId shard, DeferredTargets targets) {

@@ -1,6 +1,8 @@
 package io.purgedb.coordinator.rule;
 
 import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.rule.RuleClient;
@@ -21,6 +23,12 @@ public record RuleCoordinator(DocumentCoordinator documents) implements RuleStor
   @Override
   public CompletableFuture<List<Rule>> readRules(ShardId shard, List<RuleId> ruleIds) {
     return runOnWorker(shard, client -> client.readRules(ruleIds));
+  }
+
+  @Override
+  public CompletableFuture<Document> readTarget(ShardId shard, DocumentKey key) {
+    return documents.runOnWorker(
+        shard, (worker, replicaSet) -> worker.read(replicaSet, key, new byte[0], false));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.rule;
 
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
@@ -20,6 +22,9 @@ public interface RuleStore {
 
   /** Returns those of {@code ruleIds} that exist, in at least the phase saved before the call. */
   CompletableFuture<List<Rule>> readRules(ShardId shard, List<RuleId> ruleIds);
+
+  /** Returns the saved state of a rule's target, without its full history. */
+  CompletableFuture<Document> readTarget(ShardId shard, DocumentKey key);
 
   /**
    * Completes once every copy has synced the saved rules {@code ruleIds} and has dropped its leaves

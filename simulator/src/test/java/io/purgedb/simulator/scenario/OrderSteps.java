@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.rule.RulePreparer;
 import io.purgedb.coordinator.rule.RuleStore;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
@@ -53,6 +55,11 @@ final class OrderSteps {
 
   RuleStore wrapStore(int nodeId, RuleStore store) {
     return new RuleStore() {
+      @Override
+      public CompletableFuture<Document> readTarget(ShardId shard, DocumentKey key) {
+        return store.readTarget(shard, key);
+      }
+
       @Override
       public CompletableFuture<Void> applyRules(
           ShardId shard, List<RuleTarget> targets, List<Rule> rules) {

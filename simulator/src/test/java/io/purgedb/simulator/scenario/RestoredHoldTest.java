@@ -1,11 +1,17 @@
 package io.purgedb.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.erasure.LegalHoldService;
+import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Revision;
+import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RestoredHoldTest extends RestoreTestBase {
@@ -32,5 +38,47 @@ final class RestoredHoldTest extends RestoreTestBase {
     restores.restoreBackup(later);
 
     assertThat(readRevisions("a")).containsExactly(held);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void orderRetainsAHeldTargetThatTheRestoredBackupLacks(boolean hasSelector, boolean isReleased) {
+    startCluster(1);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Revision held = saveDocument("a", null, MATCH);
+    LegalHoldService.HoldRequest request =
+        new LegalHoldService.HoldRequest(
+            "case",
+            "",
+            "admin",
+            false,
+            hasSelector ? List.of() : List.of("a"),
+            hasSelector ? Selector.parseExact(MATCH.getBytes(UTF_8)) : null,
+            null);
+    fixture.callAnyNode(node -> openHolds(node).placeHold(cluster.getDatabase(), request));
+    String orderId = saveSelectorOrder();
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    RestoreFixture.Backup later = restores.takeBackup();
+    fixture.callAnyNode(node -> openHolds(node).releaseHold(cluster.getDatabase(), "case"));
+    restores.eraseDatabase();
+    long id = restores.beginRestore(later, false);
+    restores.uploadRegistry(id, later);
+    restores.uploadDocuments(id, earlier);
+    restores.finishRestore(id);
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.HELD).retainedCount()).isEqualTo(1);
+    if (isReleased) {
+      fixture.callAnyNode(node -> openHolds(node).releaseHold(cluster.getDatabase(), "case"));
+      fixture.waitForState(orderId, Receipt.State.ERASED);
+    }
+    restores.restoreBackup(later);
+
+    assertThat(readRevisions("a")).isEqualTo(isReleased ? List.of() : List.of(held));
+  }
+
+  private LegalHoldService openHolds(SimulatedNode node) {
+    return new LegalHoldService(
+        node.getWorkers().getFirst().getLoop(), node.metadata, fixture.getErasures(node));
   }
 }

@@ -1,0 +1,16 @@
+# D313: after the restore of an earlier backup, an order purged a held document
+
+**Found by** an independent test on real processes, run by a model.
+
+**Symptom.** A new cluster restored a backup from before a held document, with the latest registry. The `held` order became `erased` at once. The later backup no longer restored the document, and the next repository backup destroyed it.
+
+**Cause.** The order relies on the copies to refuse the purge of a held target, and a hold covers only a document with a leaf.
+
+**Fix.** While a hold that its record names is in effect, the order first reads its deferred targets (`MissingTargets`). It retains one without a leaf if that hold names its id, or has no ids and the target has no purge.
+A purge may be that of another order, after the target's own hold ended. The further keys that a reshard gives a target count once.
+
+**What remains** (reasoned, not reproduced). A hold by selector or partition does not retain a missing target whose id had an earlier purge. An order that was still running at the backup names no hold yet.
+
+**Test.** `RestoredHoldTest.orderRetainsAHeldTargetThatTheRestoredBackupLacks`.
+
+**Cost.** One read of each deferred target whenever a hold of the order changes, or its job restarts.
