@@ -207,7 +207,7 @@ public final class BackupRoutes {
                       database.hashKey(),
                       database.getShardCount(),
                       database.revsLimit(),
-                      PropertyTransfer.BACKUP.selectProperties(database.properties()));
+                      PropertyTransfer.selectBackupProperties(state, database));
               return createResponse(
                   BackupProtocol.HEADER,
                   state.hasFeatureLevel(FeatureLevels.LEVEL_6)
