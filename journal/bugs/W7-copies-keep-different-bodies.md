@@ -32,8 +32,9 @@ That is a Paxos round of two copies. If both peers hold the stamp, its content i
 | A raise by every read of a stamped leaf | After a restart every stamp is below the promise, so each first read would be a write |
 | A raise by the failed proposer alone | It only moves the wrong answer to a read that the other two copies answer |
 
-Reading the protocol as Paxos showed two more gaps, which are closed without a test of their own: a copy with a higher stamp acknowledged a repair whose content it did not keep,
+Reading the protocol as Paxos showed two more gaps: a copy with a higher stamp acknowledged a repair whose content it did not keep,
 and a proposal could arrive after its proposer had lost its promise with its disk. A proposal now names its proposer's incarnation.
+`OpenEditBugTest.copyWithAHigherStampDoesNotAcknowledgeARepair` and `delayedProposalOfALostDiskDoesNotReplaceTheSavedBody` each fail without their check.
 
 **Copies that diverged under an earlier release** have no stamps, and equal digests. Only `verify` compares bodies, so it starts their repair (`ContentRepair`): a copy that shares a body with one peer
 gives it the lowest stamp, and anti-entropy replaces the third. A saved body is on two copies, so three different ones are only reported.

@@ -37,6 +37,7 @@ class OpenEditBugTest {
     DISK_STALL_AND_RESTART
   }
 
+  private static final int READ_METHOD_ID = 0;
   private static final String SAVED_BODY = "{\"qzattempt\":2}";
   private static final String UNSAVED_BODY = "{\"qzattempt\":1}";
 
@@ -110,6 +111,60 @@ class OpenEditBugTest {
     assertThat(readConvergedBody(cluster)).isEqualTo(SAVED_BODY);
   }
 
+  @Test
+  void delayedProposalOfALostDiskDoesNotReplaceTheSavedBody() {
+    SimulatedCluster cluster = startCluster();
+    SimulatedNode first = cluster.nodes.get(0);
+    SimulatedNode third = cluster.nodes.get(2);
+    first.getProcess().jumpWallClock(Duration.ofMinutes(1));
+    cluster.network.holdMessagesContaining(UNSAVED_BODY);
+    startEdit(cluster, first, createReplicatedEdit(UNSAVED_BODY));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    first.cutPower();
+    first.eraseDisk();
+    first.start();
+    cluster.scheduler.runUntil(first::hasRecovered);
+    cluster.network.isolate(third.id);
+    assertThat(sendEdit(cluster, cluster.nodes.get(1), createReplicatedEdit(SAVED_BODY)))
+        .isCompleted();
+
+    cluster.network.heal();
+    cluster.network.releaseHeldMessages();
+
+    assertThat(readConvergedBody(cluster)).isEqualTo(SAVED_BODY);
+  }
+
+  @Test
+  void copyWithAHigherStampDoesNotAcknowledgeARepair() {
+    SimulatedCluster cluster = startCluster();
+    SimulatedNode first = cluster.nodes.get(0);
+    SimulatedNode second = cluster.nodes.get(1);
+    SimulatedNode third = cluster.nodes.get(2);
+    // Each peer stores one attempt, of which the proposer does not learn.
+    for (SimulatedNode peer : List.of(second, third)) {
+      deliverBodiesOnlyBetween(cluster, first, peer);
+      cluster.network.blockOneWay(peer.id, first.id);
+      String body = peer.id == second.id ? UNSAVED_BODY : SAVED_BODY;
+      assertThat(sendEdit(cluster, first, createReplicatedEdit(body))).isCompletedExceptionally();
+      cluster.network.heal();
+      cluster.scheduler.runFor(Duration.ofSeconds(5));
+      assertThat(peer.disk.containsText(body)).isTrue();
+    }
+    // The read gets the earlier body, and its repair reaches only the holder of the later one.
+    deliverBodiesOnlyBetween(cluster, second, third);
+    cluster.network.holdMessagesUnless(
+        (_, targetId, message) ->
+            targetId != third.id || Scenario.getMethodId(message) != READ_METHOD_ID);
+
+    String readBody = cluster.scheduler.await(readBody(cluster, second).exceptionally(_ -> ""));
+
+    cluster.network.isolate(second.id);
+    cluster.network.setFilter((_, _, _) -> true);
+    cluster.network.releaseHeldMessages();
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(readBody).isIn("", cluster.scheduler.await(readBody(cluster, third)));
+  }
+
   /**
    * Each step changes the faults, writes a new body for the one revision, and reads on every node.
    */
@@ -149,6 +204,14 @@ class OpenEditBugTest {
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("purgedb.stamp.seeds", 40));
+  }
+
+  private static void deliverBodiesOnlyBetween(
+      SimulatedCluster cluster, SimulatedNode source, SimulatedNode target) {
+    cluster.network.setFilter(
+        (sourceId, targetId, message) ->
+            (sourceId == source.id && targetId == target.id)
+                || !new String(message, UTF_8).contains("qzattempt"));
   }
 
   /** Returns an empty string if the document is absent. */
