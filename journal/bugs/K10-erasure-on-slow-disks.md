@@ -23,5 +23,7 @@ Eight seeds gave 13 to 45 s, probably because the refused purges all enter betwe
 That kept the deadline in eight seeds, but [made ordinary purges fail](N201-purge-throttle-refuses-ordinary-purges.md), and was undone.
 
 **Still open.** `ErasureBackpressureTest` has the expected failure. A throttle would have to tell a disk that lacks bandwidth from one with slow syncs.
+While erasure overwrites each body, a disk that writes less than the purged bytes falls behind without bound, so one slow disk must either miss the deadline or refuse purges that two healthy copies could save.
+Only a key for each document, whose erasure takes a few bytes, avoids both. That is a new record format, and was not attempted.
 
 **Review of the test,** by a model that had not changed it. It had become a passing assertion that the deadline is missed, which hid an open bug. It is an expected failure again, and still requires that no purge is refused.
