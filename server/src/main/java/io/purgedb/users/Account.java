@@ -48,8 +48,13 @@ public record Account(
         name, roles, passwordHash, instance, sessionRevision, !database.getState().isServing());
   }
 
-  public boolean hasSameCredentials(Account other) {
-    return Objects.equals(passwordHash, other.passwordHash)
+  public boolean hasSamePasswordHash(Account other) {
+    return Objects.equals(passwordHash, other.passwordHash);
+  }
+
+  /** Returns whether a cookie of this account is valid for {@code other}, given the same hash. */
+  public boolean hasSameSessions(Account other) {
+    return databaseInstance == other.databaseInstance
         && sessionRevision.equals(other.sessionRevision);
   }
 

@@ -32,6 +32,7 @@ public final class Authenticator {
   /** Longer than any address. */
   private static final int MAX_FORWARDED_LENGTH = 64;
 
+  private static final int MAX_HASH_ATTEMPT_COUNT = 3;
   private static final int MAX_HEADER_LENGTH = 2048;
   private static final String SCHEME_PREFIX = "Basic ";
   private static final String BEARER_PREFIX = "Bearer ";
@@ -187,10 +188,7 @@ public final class Authenticator {
     return findUnchangedAccount(admitted)
         .thenApply(
             found ->
-                found.filter(
-                    current ->
-                        !caller.usesCookie()
-                            || current.databaseInstance() == admitted.databaseInstance()))
+                found.filter(current -> !caller.usesCookie() || admitted.hasSameSessions(current)))
         .thenCompose(
             found ->
                 found.isEmpty()
@@ -212,7 +210,7 @@ public final class Authenticator {
   /** Returns the current state of {@code account}, unless it was removed or has a new password. */
   private CompletableFuture<Optional<Account>> findUnchangedAccount(Account account) {
     return findAccount(account.name())
-        .thenApply(found -> found.filter(account::hasSameCredentials));
+        .thenApply(found -> found.filter(account::hasSamePasswordHash));
   }
 
   /**
@@ -264,10 +262,18 @@ public final class Authenticator {
       throw createMalformedHeaderError();
     }
     Source source = new Source(address, lastHop, nameAndPassword[0]);
+    return verifyPassword(source, nameAndPassword[1], 1);
+  }
+
+  private CompletableFuture<Account> verifyPassword(
+      Source source, String password, int attemptNumber) {
+    if (attemptNumber > MAX_HASH_ATTEMPT_COUNT) {
+      throw DatabaseException.createUnavailable("The user's password hash keeps changing.");
+    }
     return findAccount(source.name())
         .thenCompose(
             found ->
-                matchPassword(source, found, nameAndPassword[1])
+                matchPassword(source, found, password)
                     .thenApply(
                         isMatch -> {
                           // A standby may lack the user's new password.
@@ -276,10 +282,14 @@ public final class Authenticator {
                           }
                           return found.filter(_ -> isMatch);
                         }))
-        // The account may have changed while the hash was queued.
+        // The account may have changed while the hash was queued, and still have this password.
         .thenCompose(
             found -> findUnchangedAccount(found.orElseThrow(this::createWrongPasswordError)))
-        .thenApply(found -> found.orElseThrow(this::createWrongPasswordError));
+        .thenCompose(
+            current ->
+                current
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> verifyPassword(source, password, attemptNumber + 1)));
   }
 
   /** Also hashes the password of an unknown name, so that the latency does not reveal the name. */

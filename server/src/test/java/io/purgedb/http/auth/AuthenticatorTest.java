@@ -263,6 +263,36 @@ final class AuthenticatorTest {
     assertThat(getStatus(login)).isEqualTo(401);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsPasswordThatAnEditKeptWhileItsHashWasQueued(boolean hasNewSalt) {
+    Revision revision = saveUser("ann", null, "secret", "[]");
+    CompletableFuture<Caller> login = startLogin(ADDRESS, "ann:secret");
+    if (hasNewSalt) {
+      saveUser("ann", revision, "secret", "[]");
+    } else {
+      writer.edit(database, createSiblingEdit("ann")).join();
+    }
+    time = time.plus(UserDirectory.LEASE);
+
+    runHashTasks();
+
+    assertThat(getStatus(login)).isEqualTo(200);
+  }
+
+  @Test
+  void editFromAnotherClusterEndsTheRunningRequestsOfACookieButNotOfAPassword() {
+    saveUser("ann", null, "secret", "[]");
+    Caller withCookie = getCookieCaller(createCookie("ann:secret"));
+    Caller withPassword = startLogin(ADDRESS, "ann:secret").resultNow();
+
+    writer.edit(database, createSiblingEdit("ann")).join();
+    time = time.plus(UserDirectory.LEASE);
+
+    assertThat(authenticator.refreshCaller(withCookie).join().account()).isNull();
+    assertThat(authenticator.refreshCaller(withPassword).join().account()).isNotNull();
+  }
+
   @Test
   void failsWith503WhenTheLeaseCannotBeRenewed() {
     saveUser("ann", null, "secret", "[]");
