@@ -67,7 +67,6 @@ So a removed pair acknowledges nothing, and a pair that returns in time loses no
 | One property for each pending node | Between the two commits the first node was no quorum, so a voter completed its loss |
 
 **Cost.** The shards that lost only one of the two nodes finish their moves ten minutes later too, unless the operator confirms that the nodes are stopped.
-Two concurrent removals of one node each take effect at once, and `LostQuorums` then records the pair.
 
 **Tests.** `FenceTest.removalTakesEffectOnlyOnceThePairHasNoLease`, `pairThatReturnsBeforeItsRemovalTakesEffectIsNotLost` and `onlyTheSecondOfTwoRemovalsIsDelayed`.
 They replace an expected failure that demanded that an isolated pair refuse requests 10 s after a commit that it cannot see.
@@ -97,9 +96,21 @@ The wait needs the metadata group, which after a power loss waits for the same n
 | Answering 200, with a pending record as for a removal | The operator would start an empty directory under an id that is not declared yet |
 | Requiring `--confirm-stopped` for a majority of the voters | It would refuse the manual's steps on three nodes, and `accept-loss` asks for it anyway |
 
-**Cost.** Without `--confirm-stopped`, the second declaration takes 613 s, and `accept-loss` as long again. Two declarations that overlap in time both take effect at once, as two such removals do.
+**Cost.** Without `--confirm-stopped`, the second declaration takes 613 s, and `accept-loss` as long again.
 
 **Tests.** `LostQuorumCheckTest.declarationOfASecondHolderWaitsForTheLeaseOrAConfirmation`, `FenceTest.pairHasNoLeaseOnceItsSecondDeclarationIsPermitted` and `votersResumeDuringTheWaitOfADeclarationAndTheNodeCanReturn`.
+
+## Concurrent requests
+
+**Found by** an independent test on six processes, run by a model. Two overlapping removals of one node each both took effect at once, and the pair's writes were lost although it returned.
+
+**Cause.** Each request decided from a state without the other. Two declarations had the same race.
+
+**Fix.** An immediate removal is now conditional on completing no lost quorum, and otherwise becomes pending. A declaration commits nothing, so while another holder is silent it takes a lock on the reachable node with the lowest id (`DeclarationLock`).
+
+**Limit.** A removal that commits in the moment between the check and the commit of the other holder's declaration still takes effect at once. `accept-loss` and the revocations wait for that pair.
+
+**Tests.** `FenceTest.oneOfTwoConcurrentRemovalsIsDelayed`, `AdminServiceTest.declarationsOfTwoSilentHoldersDoNotOverlap`.
 
 ## What has no fix
 

@@ -30,3 +30,4 @@ A snapshot with the flag is from after the cut-over, and so still has every chan
 **Tests.** `MoveTest.emptiedTargetIsNoLossAfterARebootOfTheSource`, formerly an expected failure. `snapshotOfTheSourceDoesNotHideTheLossOfATargetThatVoted` loses a saved write if the flag alone is trusted.
 
 The one seed of `bin/simulate --orders` in [the field index's entry](../field-index.md) that left a shard unavailable (J45) has this description too. Its number was not recorded, so that is unconfirmed.
+With these fixes, `bin/simulate --orders --seeds 2000` has no failure.

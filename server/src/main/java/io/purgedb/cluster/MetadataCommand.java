@@ -92,7 +92,8 @@ public sealed interface MetadataCommand {
    * fails with 503. See {@link Preconditions}.
    *
    * @param expectedVersion the id of the database to delete, or the version that last wrote the
-   *     setting; 0 if there is none
+   *     setting; 0 if there is none. For a removal of lost nodes, the number of lost quorums that
+   *     it completes
    */
   record Conditional(long expectedVersion, MetadataCommand command) implements MetadataCommand {
     /** Matches every version. The write still invalidates the commands submitted before it. */

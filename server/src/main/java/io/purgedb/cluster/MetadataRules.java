@@ -86,7 +86,11 @@ final class MetadataRules {
     MetadataLimits.checkCommand(command);
     ClusterMetadata next = computeNext(state, command, hashKey);
     MetadataLimits.checkChange(state, command, next);
-    return command instanceof ChangeNodes || command instanceof AdvanceMoves
+    MetadataCommand applied =
+        command instanceof MetadataCommand.Conditional conditional
+            ? conditional.command()
+            : command;
+    return applied instanceof ChangeNodes || applied instanceof AdvanceMoves
         ? TopologyRules.startIndirectMoves(next)
         : next;
   }

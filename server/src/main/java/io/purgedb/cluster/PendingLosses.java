@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -51,21 +52,47 @@ public final class PendingLosses {
         .readLatest()
         .thenCompose(
             state -> {
-              // A declared directory cannot return, so a delay would save none of its changes.
-              Set<Integer> nodeIds = new TreeSet<>(command.removedNodeIds());
-              nodeIds.removeIf(id -> state.hasDeparted(id) || LostDisks.isDeclared(state, id));
-              if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)
-                  || LostQuorums.findQuorums(state, nodeIds).isEmpty()) {
+              if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
                 return metadata.submit(command);
               }
-              // Throws if the final command would be refused.
-              new TopologyRules(state).changeNodes(command);
-              return addRecords(metadata, command, nodeIds);
+              return countQuorums(state, command) > 0
+                  ? addRecords(metadata, state, command)
+                  : removeUnlessQuorum(metadata, command);
             });
   }
 
+  /** A concurrent loss of another holder can make the nodes a quorum before the commit. */
+  private static CompletableFuture<ClusterMetadata> removeUnlessQuorum(
+      MetadataService metadata, ChangeNodes command) {
+    return metadata
+        .submit(new MetadataCommand.Conditional(0, command))
+        .exceptionallyCompose(
+            failure -> {
+              DatabaseException.requireStatus(failure, 503);
+              ClusterMetadata state = metadata.getCurrent();
+              return countQuorums(state, command) > 0
+                  ? addRecords(metadata, state, command)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  /** Returns the number of shards in which {@code command} would complete a lost quorum. */
+  static int countQuorums(ClusterMetadata state, ChangeNodes command) {
+    return LostQuorums.findQuorums(state, listReturnableIds(state, command)).size();
+  }
+
+  /** A declared directory cannot return, so a delay would save none of its changes. */
+  private static Set<Integer> listReturnableIds(ClusterMetadata state, ChangeNodes command) {
+    Set<Integer> nodeIds = new TreeSet<>(command.removedNodeIds());
+    nodeIds.removeIf(id -> state.hasDeparted(id) || LostDisks.isDeclared(state, id));
+    return nodeIds;
+  }
+
   private static CompletableFuture<ClusterMetadata> addRecords(
-      MetadataService metadata, ChangeNodes command, Set<Integer> nodeIds) {
+      MetadataService metadata, ClusterMetadata observed, ChangeNodes command) {
+    // Throws if the final command would be refused.
+    new TopologyRules(observed).changeNodes(command);
+    Set<Integer> nodeIds = listReturnableIds(observed, command);
     List<Integer> otherIds =
         command.removedNodeIds().stream().filter(id -> !nodeIds.contains(id)).toList();
     CompletableFuture<ClusterMetadata> result =

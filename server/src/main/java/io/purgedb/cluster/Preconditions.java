@@ -82,6 +82,7 @@ public final class Preconditions {
                   ? state.databases().get(name)
                   : DeletionRules.findDeleting(state, name));
       case DeleteDatabase(String name) -> getIdOrZero(state.databases().get(name));
+      case MetadataCommand.ChangeNodes change -> PendingLosses.countQuorums(state, change);
       default ->
           findSettingChange(state, command)
               .map(change -> change.database().properties().get(change.versionProperty()))

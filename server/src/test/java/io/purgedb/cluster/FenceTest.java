@@ -121,6 +121,23 @@ final class FenceTest {
   }
 
   @Test
+  void oneOfTwoConcurrentRemovalsIsDelayed() {
+    isolateNodes(lostIds);
+
+    IntStream.of(0, 1)
+        .mapToObj(
+            index ->
+                PendingLosses.changeNodes(
+                    group.services[index],
+                    new MetadataCommand.ChangeNodes(List.of(), List.of(lostIds.get(index)), true)))
+        .toList()
+        .forEach(group.scheduler::await);
+
+    assertThat(group.readLatest(0).listDepartedNodeIds()).hasSize(1);
+    assertThat(PendingLosses.listNodeIds(group.readLatest(0))).hasSize(1);
+  }
+
+  @Test
   void pairHasNoLeaseOnceItsSecondDeclarationIsPermitted() {
     isolateNodes(lostIds);
     assertThat(computeDeclarationDelay(lostIds.getFirst())).isZero();

@@ -8,6 +8,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -203,8 +205,23 @@ public final class AdminService {
                                 + ShardLoss.formatWarning(losses));
                       }
                       Set<Integer> reachableIds = probes.byNode().keySet();
-                      return checkDeclarationFenced(lostNodeId, reachableIds, areLostNodesStopped)
-                          .thenCompose(_ -> sendDeclaration(lostNodeId, reachableIds, losses));
+                      Supplier<CompletableFuture<LossResult>> declaration =
+                          () ->
+                              checkDeclarationFenced(lostNodeId, reachableIds, areLostNodesStopped)
+                                  .thenCompose(
+                                      _ -> sendDeclaration(lostNodeId, reachableIds, losses));
+                      // A silent holder may be the subject of a concurrent declaration.
+                      return !areLostNodesStopped
+                              && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
+                              && losses.stream().anyMatch(loss -> !loss.unknownNodes().isEmpty())
+                          ? DeclarationLock.runExclusively(
+                              workers.getFirst(),
+                              reachableIds.stream()
+                                  .min(Integer::compare)
+                                  .orElse(workers.getFirst().getLocalNodeId()),
+                              lostNodeId,
+                              declaration)
+                          : declaration.get();
                     }));
   }
 

@@ -137,6 +137,7 @@ public final class AdminWorker {
         nodeId ->
             parts.metadata().releaseVoter(nodeId).whenCompleteAsync((_, _) -> {}, parts.loop()));
     rpc.register(ACCEPT_LOSS, this::acceptLoss);
+    new DeclarationLock(parts.loop()).registerMethod(rpc);
     CopyVerification.registerMethods(parts);
   }
 

@@ -187,6 +187,22 @@ class AdminServiceTest {
   }
 
   @Test
+  void declarationsOfTwoSilentHoldersDoNotOverlap() {
+    cluster.network.isolate(1);
+    cluster.network.isolate(2);
+    AdminWorker worker = cluster.getWorkers(0).getFirst().getAdminWorker();
+    CompletableFuture<Boolean> first = new CompletableFuture<>();
+    CompletableFuture<Boolean> result = DeclarationLock.runExclusively(worker, 0, 1, () -> first);
+
+    assertThat(cluster.awaitFailure(admin.declareLost(2, true)).getReason())
+        .contains("in progress");
+
+    first.complete(true);
+    cluster.await(result);
+    assertThat(cluster.await(admin.declareLost(2, true)).warning()).isNotNull();
+  }
+
+  @Test
   void refusesTheLossOfTwoHoldersOfAShard() {
     cluster.await(admin.checkLossOfNodes(List.of(2)));
 
