@@ -48,7 +48,10 @@ public final class PurgeRules {
     }
     EditResult result = computeResult(document, covers);
     if (result.remaining().isEmpty() && removesLastLeaf(document, purge)) {
-      covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
+      covers =
+          covers
+              .merge(computeNextRoot(document.covers().merge(covers)))
+              .addTimelines(Timelines.collectRestoredRoots(document, Integer.MAX_VALUE));
     } else {
       Document remaining = document.applyCovers(covers);
       List<ExactCover> subtrees = listNewSubtrees(document, remaining, remaining.covers(), purge);
@@ -94,9 +97,10 @@ public final class PurgeRules {
     }
     RuleId orderId = purge.orderId();
     Covers covers =
-        orderId == null
-            ? Covers.createClosed(epoch, generation)
-            : Covers.createClosed(epoch, generation, orderId);
+        (orderId == null
+                ? Covers.createClosed(epoch, generation)
+                : Covers.createClosed(epoch, generation, orderId))
+            .addTimelines(Timelines.collectRestoredRoots(document, epoch));
     boolean isComplete = orderId == null && covers.watermark() <= document.covers().watermark();
     if (orderId != null
         && document.leaves().isEmpty()

@@ -101,6 +101,26 @@ public final class Timelines {
   }
 
   /**
+   * Returns the roots of the restored trees of {@code previous} through {@code lastEpoch}. A device
+   * may have resent such a tree, which a backup then holds as another life. A root is the oldest
+   * revision that needs no archive, because a purge of all revisions loads none.
+   */
+  static ForeignTimelines collectRestoredRoots(Document previous, int lastEpoch) {
+    ForeignTimelines roots = ForeignTimelines.NONE;
+    for (Leaf leaf : previous.leaves()) {
+      Lineage lineage = leaf.lineage();
+      if (leaf.epoch() <= lastEpoch
+          && lineage.timeline() != OWN
+          && lineage.timeline() != LEGACY
+          && lineage.rootHash() == 0) {
+        Revision root = leaf.getAncestor(leaf.getAncestorCount() - leaf.archive().revisionCount());
+        roots = roots.merge(ForeignTimelines.createRemovedRoot(hashRoot(previous.id(), root)));
+      }
+    }
+    return roots;
+  }
+
+  /**
    * Returns what the purge of {@code named} removes from {@code previous} while the epoch stays
    * open: the lives that it ends, and the revisions that it takes. A later watermark replaces the
    * exact covers, which are the only other evidence of that purge. The root stands for a life of

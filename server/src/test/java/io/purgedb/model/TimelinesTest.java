@@ -110,6 +110,30 @@ class TimelinesTest {
     KnownBugs.expectFailure("N1", () -> assertThat(merge.state().leaves()).isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void purgeOfARestoredTreeIsNoConflictWithTheCopyThatADeviceResent(int editCount) {
+    Document created = applyEdits(ABSENT, CREATE);
+    Verdict.Admitted push =
+        (Verdict.Admitted)
+            EditRules.evaluate(ABSENT, createReplicate(created.getWinner().revision()), 1000);
+    Document resent = ((Mutation.AddLeaf) push.mutation()).withContentStamp(1).applyTo(ABSENT);
+    Document restored = Documents.updateWinner(Timelines.exportState(created, 5), editCount, 1000);
+
+    for (Edit purge : List.of(PURGE, Documents.createPurge(restored.getWinner().revision()))) {
+      Document purged = applyEdits(restored, purge);
+
+      assertThat(mergeClusters(purged, resent).keepDroppedLeaves().leaves()).isEmpty();
+      assertThat(mergeClusters(purged, applyEdits(ABSENT, createUpdate(null, 9))).outcome())
+          .isEqualTo(Outcome.CONFLICT);
+    }
+    Document selected =
+        restored.applyCovers(Covers.createClosed(0, 1 + editCount, new RuleId(1, 1)));
+    RestoreMerge merge = mergeClusters(selected, resent);
+    assertThat(merge.state().leaves()).isEmpty();
+    KnownBugs.expectFailure("D319", () -> assertThat(merge.droppedLeaves()).isEmpty());
+  }
+
   @Test
   void purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup() {
     Document created = applyEdits(ABSENT, CREATE);
