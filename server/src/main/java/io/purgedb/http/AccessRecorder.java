@@ -13,6 +13,8 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the entries of the access log, before the bytes that they describe are sent. Thread-safe.
@@ -21,6 +23,9 @@ public final class AccessRecorder {
   public static final String SETTING_PATTERN = "/{db}/_access_log";
 
   private static final AsciiString END_USER_HEADER = AsciiString.cached("x-end-user");
+
+  /** Keeps an entry far below the size of a page of a search. */
+  private static final int MAX_ENTRY_ID_COUNT = 10_000;
 
   /** The text of one millisecond. */
   private record Timestamp(long millis, byte[] text) {}
@@ -112,6 +117,22 @@ public final class AccessRecorder {
 
   private void writeEntry(Request request, int status, List<byte[]> ids) {
     DatabaseInfo database = Objects.requireNonNull(request.findLoggedDatabase());
+    appendEntries(() -> describeRequest(request, database, status), database, ids);
+  }
+
+  private void appendEntries(
+      Supplier<JsonWriter> entryFactory, DatabaseInfo database, List<byte[]> ids) {
+    int startIndex = 0;
+    do {
+      JsonWriter entry = entryFactory.get().writeName("documents").beginArray();
+      ids.subList(startIndex, Math.min(ids.size(), startIndex + MAX_ENTRY_ID_COUNT))
+          .forEach(id -> entry.writeString(computeHash(database.hashKey(), id)));
+      writer.appendLine(entry.endArray().endObject().endLine().takeBytes());
+      startIndex += MAX_ENTRY_ID_COUNT;
+    } while (startIndex < ids.size());
+  }
+
+  private JsonWriter describeRequest(Request request, DatabaseInfo database, int status) {
     JsonWriter entry = beginEntry(request);
     entry.writeName("database").writeString(database.getPublicName());
     entry.writeName("user").writeString(AuditLog.getUserName(request));
@@ -121,12 +142,27 @@ public final class AccessRecorder {
     }
     entry.writeName("method").writeString(request.getMethod().name());
     entry.writeName("route").writeString(request.route == null ? "" : request.route.pattern());
-    entry.writeName("status").writeNumber(status).writeName("documents").beginArray();
-    ids.forEach(id -> entry.writeString(computeHash(database.hashKey(), id)));
-    writer.appendLine(entry.endArray().endObject().endLine().takeBytes());
+    return entry.writeName("status").writeNumber(status);
   }
 
-  private JsonWriter beginEntry(Request request) {
+  /** Logs the matches of a selector order, which its request does not know. */
+  public void recordOrderMatches(
+      DatabaseInfo database, String orderId, @Nullable String user, List<String> ids) {
+    if (database.hasAccessLog() && !ids.isEmpty()) {
+      appendEntries(
+          () -> {
+            JsonWriter entry = beginEntry();
+            entry.writeName("database").writeString(database.getPublicName());
+            entry.writeName("user").writeString(Objects.requireNonNullElse(user, ""));
+            entry.writeName("event").writeString("erasure_order");
+            return entry.writeName("order").writeString(orderId);
+          },
+          database,
+          ids.stream().map(id -> id.getBytes(StandardCharsets.UTF_8)).toList());
+    }
+  }
+
+  private JsonWriter beginEntry() {
     Timestamp now = timestamp;
     long millis = System.currentTimeMillis();
     if (now.millis() != millis) {
@@ -135,8 +171,11 @@ public final class AccessRecorder {
               millis, Instant.ofEpochMilli(millis).toString().getBytes(StandardCharsets.US_ASCII));
       timestamp = now;
     }
-    JsonWriter entry =
-        new JsonWriter(256).beginObject().writeName("time").writeSafeString(now.text());
+    return new JsonWriter(256).beginObject().writeName("time").writeSafeString(now.text());
+  }
+
+  private JsonWriter beginEntry(Request request) {
+    JsonWriter entry = beginEntry();
     entry.writeName("address").writeString(request.getClient().getAddress().getHostAddress());
     String forwardedFor = request.getForwardedFor();
     return forwardedFor.isEmpty()

@@ -106,9 +106,13 @@ final class HttpApi {
     new DocumentRoutes(pipeline, attachments, spoolPath).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries, attachments, pipeline, spoolPath).addTo(routes);
+    AccessRecorder accessRecorder = new AccessRecorder(accessLog, metadata);
     ErasureService erasures =
         new ErasureService(
-            workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries);
+            workers.stream().map(Worker::getErasureWorker).toList(),
+            coordinator,
+            queries,
+            accessRecorder::recordOrderMatches);
     DeviceRegistry devices = new DeviceRegistry(queries, pipeline);
     FanOut fanOut = new FanOut(workers.stream().map(Worker::getQueryWorker).toList());
     new DeviceRoutes(
@@ -170,7 +174,7 @@ final class HttpApi {
         address,
         httpLoops,
         new Authorizer(routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins()))
-            .setAccessRecorder(new AccessRecorder(accessLog, metadata)),
+            .setAccessRecorder(accessRecorder),
         tls,
         HttpLimits.DEFAULT,
         admin.getRunningQueries());

@@ -147,6 +147,15 @@ record BatchPreparer(OrderResources resources, OrderRecords records, ScanQueue s
         decisions.add(decision.withError(OrderFailures.BATCH_TOO_LARGE, true));
       } else {
         matchCount += findings.matches.size();
+        if (entry.request.purgesMatches()) {
+          resources
+              .matchListener()
+              .recordMatches(
+                  records.getCurrentDatabase(),
+                  decision.orderId(),
+                  entry.request.order().submission().user(),
+                  findings.matches.stream().map(RulePreparer.Match::id).toList());
+        }
         decisions.add(
             entry.request.purgesMatches()
                 ? decision.withMatches(

@@ -145,7 +145,21 @@ public final class ErasureService {
    */
   public ErasureService(
       List<ErasureWorker> workers, DocumentService documents, QueryService queries) {
-    this(workers, documents, queries, UnaryOperator.identity(), UnaryOperator.identity());
+    this(workers, documents, queries, MatchListener.NONE);
+  }
+
+  public ErasureService(
+      List<ErasureWorker> workers,
+      DocumentService documents,
+      QueryService queries,
+      MatchListener matchListener) {
+    this(
+        workers,
+        documents,
+        queries,
+        matchListener,
+        UnaryOperator.identity(),
+        UnaryOperator.identity());
   }
 
   /** The decorators let a simulation observe and delay the steps on each shard. */
@@ -153,6 +167,16 @@ public final class ErasureService {
       List<ErasureWorker> workers,
       DocumentService documents,
       QueryService queries,
+      UnaryOperator<RuleStore> storeDecorator,
+      UnaryOperator<RulePreparer> preparerDecorator) {
+    this(workers, documents, queries, MatchListener.NONE, storeDecorator, preparerDecorator);
+  }
+
+  private ErasureService(
+      List<ErasureWorker> workers,
+      DocumentService documents,
+      QueryService queries,
+      MatchListener matchListener,
       UnaryOperator<RuleStore> storeDecorator,
       UnaryOperator<RulePreparer> preparerDecorator) {
     this.documents = documents;
@@ -169,7 +193,8 @@ public final class ErasureService {
         new DocumentCoordinator(
             parts.stream().map(WorkerParts::replication).toList(), WriteRouting.LOCAL_COPY);
     OrderResources resources =
-        new OrderResources(loop, storeDecorator.apply(new RuleCoordinator(coordinator)));
+        new OrderResources(
+            loop, storeDecorator.apply(new RuleCoordinator(coordinator)), matchListener);
     scheduler =
         new OrderScheduler(
             resources,

@@ -23,14 +23,16 @@ import java.util.function.Function;
 record OrderResources(
     EventLoop loop,
     RuleStore rules,
+    MatchListener matchListener,
     StepLimiter recordSteps,
     StepLimiter smallPurges,
     StepLimiter largePurges) {
 
-  OrderResources(EventLoop loop, RuleStore rules) {
+  OrderResources(EventLoop loop, RuleStore rules, MatchListener matchListener) {
     this(
         loop,
         rules,
+        matchListener,
         new StepLimiter(loop, 32),
         new StepLimiter(loop, 64),
         new StepLimiter(loop, 4));

@@ -19,6 +19,7 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -103,12 +104,16 @@ public final class ErasureRoutes {
     boolean isRequestedByParameter = request.getParameters().getBoolean("dry_run", false);
     boolean isDryRun = parseFlag(body, "dry_run", false) || isRequestedByParameter;
     boolean isStanding = parseFlag(body, "standing", true);
-    ErasureService.Scope scope = parseScope(body, PartitionPaths.findPartition(request));
+    ErasureService.Scope scope = parseScope(request, body);
     DryRunRights.checkScope(request, scope);
     if (isDryRun) {
       return erasures
           .previewOrder(request.getDatabase(), scope)
-          .thenApply(ErasureRoutes::createResponse);
+          .thenApply(
+              preview -> {
+                recordIds(request, preview.sampleIds());
+                return createResponse(preview);
+              });
     }
     return erasures
         .submitOrder(
@@ -170,7 +175,7 @@ public final class ErasureRoutes {
   private CompletableFuture<Response> readIdStates(Request request) {
     ErasureService.IdScope scope =
         new ErasureService.IdScope(
-            parseIds(request.parseJsonObject().path("ids"), MAX_ID_COUNT),
+            recordIds(request, parseIds(request.parseJsonObject().path("ids"), MAX_ID_COUNT)),
             PartitionPaths.findPartition(request));
     return erasures
         .readIdStates(request.getDatabase(), scope.ids())
@@ -199,7 +204,8 @@ public final class ErasureRoutes {
                     "state", "running, saved, held, erased or failed, separated by commas"));
   }
 
-  private static ErasureService.Scope parseScope(JsonNode body, @Nullable Partition partition) {
+  private static ErasureService.Scope parseScope(Request request, JsonNode body) {
+    Partition partition = PartitionPaths.findPartition(request);
     if (body.has("ids") == body.has("selector")) {
       throw DatabaseException.createBadRequest("Exactly one of `ids` and `selector` is required.");
     }
@@ -208,13 +214,22 @@ public final class ErasureRoutes {
         throw DatabaseException.createBadRequest(
             "`max_matches` and `leaves_only` apply only to a `selector`.");
       }
-      return new ErasureService.IdScope(parseIds(body.required("ids"), MAX_ID_COUNT), partition);
+      return new ErasureService.IdScope(
+          recordIds(request, parseIds(body.required("ids"), MAX_ID_COUNT)), partition);
     }
     return new ErasureService.SelectorScope(
             OrderSelectors.parseSelector(body.required("selector")),
             parseMaxMatchCount(body.path("max_matches")),
             parseFlag(body, "leaves_only", false))
         .withPartition(partition);
+  }
+
+  /** Adds {@code ids} to the request's entry in the access log, and returns them. */
+  private static List<String> recordIds(Request request, List<String> ids) {
+    if (request.isLogged()) {
+      ids.forEach(id -> request.recordAccess(id.getBytes(StandardCharsets.UTF_8)));
+    }
+    return ids;
   }
 
   static boolean parseFlag(JsonNode body, String name, boolean defaultValue) {
