@@ -159,9 +159,10 @@ final class RepositoryBackup {
     BackupFile.Writer writer = new BackupFile.Writer(preambleBytes);
     Progress recordProgress = new Progress("Erasure records written");
     BackupPreamble preamble = BackupPreamble.writeFrames(scanner, writer, true, recordProgress);
-    options.report.setStandingOrders(preamble::hasStandingOrder);
+    RuleSet allRules = createRuleSet(preamble.rules().listRules());
+    options.report.setOrders(preamble::hasStandingOrder, allRules);
     BackupProtocol.Header header = preamble.header();
-    long ruleDigest = createRuleSet(preamble.rules().listRules()).getRuleDigest();
+    long ruleDigest = allRules.getRuleDigest();
     // A full backup may end versions that the database has lost, and has never tested.
     boolean testsRules =
         ruleDigest != 0

@@ -11,12 +11,14 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.repository.KeyTable.Version;
 import io.purgedb.repository.Manifest.KeptVersion;
+import io.purgedb.rule.RuleSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -32,7 +34,7 @@ public final class PurgeReport {
   private final SortedSet<String> damageMessages = new TreeSet<>();
   private final List<Version> damagedVersions = new ArrayList<>();
   private final Set<KeptVersion> keptVersions = new LinkedHashSet<>();
-  private Predicate<Covers> hasStandingOrder = _ -> false;
+  private BiPredicate<Document, Covers> isErasedByOrder = (_, _) -> false;
   private long purgedCount;
 
   public PurgeReport(Set<String> keepIds, boolean dropsUnresolved, boolean discardsForeignPurges) {
@@ -41,9 +43,13 @@ public final class PurgeReport {
     this.discardsForeignPurges = discardsForeignPurges;
   }
 
-  /** Sets the test for the erasure orders whose targets no option can keep. */
-  public synchronized void setStandingOrders(Predicate<Covers> hasStandingOrder) {
-    this.hasStandingOrder = hasStandingOrder;
+  /** Sets the erasure orders, whose standing targets and earlier matches no option can keep. */
+  public synchronized void setOrders(Predicate<Covers> hasStandingOrder, RuleSet rules) {
+    isErasedByOrder =
+        (state, covers) ->
+            hasStandingOrder.test(covers)
+                || state.leaves().stream()
+                    .anyMatch(leaf -> rules.violatesAppliedOrder(state, leaf, covers));
   }
 
   /** Adds the decisions of earlier backups. */
@@ -92,7 +98,7 @@ public final class PurgeReport {
 
   /** Returns whether the leaves of {@code state} that {@code covers} may purge are destroyed. */
   synchronized boolean resolveAmbiguity(Version version, Document state, Covers covers) {
-    if (hasStandingOrder.test(covers)) {
+    if (isErasedByOrder.test(state, covers)) {
       return true;
     }
     String id = new String(state.id(), UTF_8);

@@ -1,6 +1,7 @@
 package io.purgedb.rule;
 
 import io.purgedb.model.Content;
+import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -328,6 +329,20 @@ public final class RuleSet {
     }
     Collections.sort(ruleIds);
     return excludeDeferringRules(ruleIds, document.id());
+  }
+
+  /**
+   * Returns whether {@code leaf} of {@code state} matches an order whose purge of that id is in
+   * {@code covers} and not in {@code state}. A deferral no longer spares such a leaf.
+   */
+  public boolean violatesAppliedOrder(Document state, Leaf leaf, Covers covers) {
+    return findMatches(
+            new IncomingRevision(state, leaf),
+            ruleId -> isExempt(leaf, ruleId),
+            (_, _) -> {},
+            EvaluationListener.NONE)
+        .stream()
+        .anyMatch(id -> covers.orderIds().contains(id) && !state.covers().orderIds().contains(id));
   }
 
   /**

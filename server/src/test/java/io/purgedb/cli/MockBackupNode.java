@@ -24,6 +24,7 @@ import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.Timelines;
 import io.purgedb.model.Verdict;
+import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleSelector;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Serves the backup protocol for one shard, whose documents follow the real edit rules. */
 final class MockBackupNode implements AutoCloseable {
@@ -168,6 +170,17 @@ final class MockBackupNode implements AutoCloseable {
     RuleSelector selector =
         RuleSelector.hashSelector(Selector.parseExact(createContent(text).body()), HASH_KEY);
     ruleRecords.add(RuleCodec.encodeRecord(new Rule(orderId, RulePhase.ENFORCED, selector)));
+  }
+
+  /** Purges {@code id} as the deferred target of a released order that selects {@code text}. */
+  synchronized void purgeDeferredTarget(String id, String text) {
+    RuleId orderId = eraseDocument(id);
+    RuleSelector selector =
+        RuleSelector.hashSelector(Selector.parseExact(createContent(text).body()), HASH_KEY);
+    ruleRecords.add(
+        RuleCodec.encodeRecord(
+            new Rule(orderId, RulePhase.RELEASED, selector)
+                .withDeferredTargets(DeferredTargets.fromKeys(Stream.of(getState(id).key())))));
   }
 
   @Override

@@ -275,6 +275,22 @@ final class RepositoryBackupTest extends RepositoryTestBase {
     assertThat(node.registrations.getLast()).contains("time=5&");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"match", "other"})
+  void noOptionKeepsAnEarlierMatchOfAFormerlyRetainedTarget(String text) throws Exception {
+    node.purgeDocument("held");
+    node.saveDocument("held", text);
+    runBackup();
+    node.loseDocument("held");
+    node.timeline++;
+    node.purgeDeferredTarget("held", "match");
+    Path keepFile = Files.writeString(directory.resolve("keep"), "held\n");
+
+    runBackup(command -> command.keepPath = keepFile);
+
+    assertThat(readVersions(1)).hasSize(text.equals("match") ? 0 : 1);
+  }
+
   @Test
   void purgeOfAUsersWinnerDeletesTheUserInEarlierBackups() throws Exception {
     node.name = DatabaseInfo.USER_DATABASE_NAME;

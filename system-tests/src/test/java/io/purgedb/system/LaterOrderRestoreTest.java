@@ -94,6 +94,34 @@ class LaterOrderRestoreTest extends BackupTestBase {
   }
 
   @Test
+  void selectorOfAnErasedOrderOmitsAnEarlierMatchOfAFormerlyRetainedTarget() throws IOException {
+    String emptyBackup = backup + ".empty";
+    node.runCommand(0, "backup", name, emptyBackup);
+    sendRequest("PUT", "retained", Map.of("age", 95), 201);
+    node.runCommand(0, "backup", name, backup);
+    node.runCommand(0, "restore", emptyBackup, "--replace");
+    sendRequest("PUT", "retained", Map.of("age", 96), 201);
+    sendRequest("PUT", "_legal_holds/case", Map.of("ids", List.of("retained")), 201);
+    Object selector = Map.of("age", Map.of("$gt", 90));
+    Object order =
+        Map.of("selector", selector, "leaves_only", true, "standing", false, "reference", "case");
+    String path = "_erasures/" + sendRequest("POST", "_erasures", order, 202).path("id").asString();
+    waitForReceipt(path, "held");
+    sendRequest("DELETE", "_legal_holds/case", null, 200);
+    waitForReceipt(path, "erased");
+
+    node.runCommand(
+        0,
+        "restore",
+        backup,
+        "--replace",
+        "--keep=" + Files.writeString(directory.resolve("keep"), "retained\n"),
+        "--selector=" + Files.writeString(directory.resolve("age.json"), "{\"age\":{\"$gt\":90}}"));
+
+    sendRequest("GET", "retained", null, 404);
+  }
+
+  @Test
   void releasedOrderStandsAgainAfterARestoreWithoutTheFormerDatabase() throws IOException {
     String backupTime = parseTime(node.runCommand(0, "backup", name, backup));
     String revision = sendRequest("PUT", "chart", Map.of("patient", 1), 201).path("rev").asString();

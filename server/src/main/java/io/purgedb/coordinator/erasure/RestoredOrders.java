@@ -78,7 +78,8 @@ public final class RestoredOrders {
   /** {@code rules} are the states of the order's rule in the shards of the staging database. */
   public static Optional<ErasedSelector> findErasedSelector(
       Document receipt, Collection<Rule> rules) {
-    OrderRecord.Submission submission = OrderRecords.parseRecord(receipt).submission();
+    OrderRecord order = OrderRecords.parseRecord(receipt);
+    OrderRecord.Submission submission = order.submission();
     HashedPartition partition = submission.partition();
     boolean hasSelector =
         !rules.isEmpty()
@@ -91,10 +92,12 @@ public final class RestoredOrders {
                 submission.reference(),
                 submission.selectorDigest(),
                 partition == null ? Rule.ALL_PARTITIONS : partition.hash(),
-                rules.stream()
-                    .flatMap(rule -> rule.deferredTargets().keys().stream())
-                    .distinct()
-                    .toList()))
+                order.phase() instanceof OrderRecord.Erased
+                    ? List.of()
+                    : rules.stream()
+                        .flatMap(rule -> rule.deferredTargets().keys().stream())
+                        .distinct()
+                        .toList()))
         : Optional.empty();
   }
 

@@ -13,6 +13,7 @@ import io.purgedb.replication.quorum.UnresolvedDocument.Cause;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.RuleSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +32,26 @@ public record RestoreInput(Document state, @Nullable Document live, boolean isKe
    * Returns {@code state}, or only covers if one of its leaves violates a rule. An order purges
    * whole documents, and without the covers a device could push them after the release.
    */
-  private static Document purgeViolations(Document state, RuleSet rules) {
-    List<Leaf> violations =
-        state.leaves().stream()
-            .filter(leaf -> !rules.findViolatedRules(state.id(), leaf).isEmpty())
-            .toList();
+  private Document purgeViolations(Predicate<Leaf> isViolation) {
+    List<Leaf> violations = state.leaves().stream().filter(isViolation).toList();
     return violations.isEmpty() ? state : RestoreMerge.suppressLeaves(state, violations::contains);
   }
 
+  /** The rules skip a deferred target, which is tested only if its purge leaves it unresolved. */
+  private RestoreMerge mergeWithoutViolations(Document stored, RuleSet rules) {
+    Predicate<Leaf> isViolation = leaf -> !rules.findViolatedRules(state.id(), leaf).isEmpty();
+    RestoreMerge merge = RestoreMerge.mergeStates(stored, purgeViolations(isViolation), live);
+    return merge.outcome() == RestoreMerge.Outcome.CLEAN
+        ? merge
+        : RestoreMerge.mergeStates(
+            stored,
+            purgeViolations(
+                isViolation.or(leaf -> rules.violatesAppliedOrder(state, leaf, stored.covers()))),
+            live);
+  }
+
   public Result mergeInto(Document stored, RuleSet rules) {
-    RestoreMerge merge = RestoreMerge.mergeStates(stored, purgeViolations(state, rules), live);
+    RestoreMerge merge = mergeWithoutViolations(stored, rules);
     byte[] id = (stored.leaves().isEmpty() ? state : stored).id();
     if (merge.outcome() == RestoreMerge.Outcome.CLEAN || HiddenIds.isHidden(id)) {
       return new Result(merge.state(), null);

@@ -279,6 +279,29 @@ class LegalHoldTest extends RestoreTestBase {
   }
 
   @SeededTest
+  void restoreOmitsAnEarlierMatchOfAFormerlyRetainedTarget(long seed) {
+    startCluster(seed);
+    RestoreFixture.Backup empty = restores.takeBackup();
+    saveDocument("a", null, MATCH);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    restores.restoreBackup(empty);
+    saveDocument("a", null, "{\"patient\":1,\"again\":true}");
+    placeHold("case", "a");
+    String orderId = saveSelectorOrder();
+    releaseHold("case");
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    releaseOrder(orderId);
+    Revision laterRevision = saveDocument("a", null, MATCH);
+    RestoreFixture.Backup later = restores.takeBackup();
+
+    restores.restoreBackup(later);
+    assertThat(readRevisions("a")).containsExactly(laterRevision);
+
+    assertThat(restores.restoreBackup(earlier, "a").keptIds()).isEmpty();
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @SeededTest
   void restoreIntoANewClusterKeepsTheHoldsAndTheRetainedTargets(long seed) {
     startCluster(seed);
     Revision revision = saveDocument("a", null, MATCH);
