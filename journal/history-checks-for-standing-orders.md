@@ -18,4 +18,8 @@ acknowledged child). Before, a possible target excused every later loss of its d
 - `--partitioned` reported 46 `_find` responses as out of order. The checker was wrong: an unsorted response lists last the documents that changed meanwhile.
   It now requires the order of the unchanged documents only.
 - While nodes restart every few seconds, selector orders stay `saved` (up to 472 s). Without restarts, two became `erased` under load after 75 and 90 s.
-  The probable cause is that a restart renews the minute for which a copy retains unused attachments.
+  A restart [renewed the minute](bugs/J23-restarts-renew-the-minute-for-chunks.md) for which a copy retains unused attachments.
+
+**Receipts in 0.6.0.** The checks read only `state`, `standing` and the final `target_count`. `ReceiptChecks` now covers every member in every state, also in lists, and `ReceiptCases` has a wrong value for each.
+The history records the routing table, the user and the public key for that. A selector's `target_digest` must be that of the certain targets and some of the possible ones; with over 14 of those it is not searched.
+Not checked: that `owed` and `unerased_disks` are complete, because the history does not know which node held what, and the members of holds, which the workload lacks. One round with 462 saved orders had no violation.

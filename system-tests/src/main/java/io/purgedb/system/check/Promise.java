@@ -72,6 +72,9 @@ public enum Promise {
    * its possible matches or {@code max_matches}.
    */
   ORDER_COUNTS_ITS_TARGETS,
+  /** Any other member of a receipt that contradicts its request, its state or the history. */
+  RECEIPT_MATCHES_HISTORY,
+
   /**
    * A body in a node's files after its receipt said {@code erased}, or a superseded match after a
    * selector order, unless an old disk restored it. {@code faults} searches them during each fault
@@ -157,6 +160,7 @@ public enum Promise {
       case FORBIDDEN_WRITE_HAS_CAUSE -> checkHistory(history, StandingOrderChecks::checkRefusals);
       case RECEIPT_MATCHES_RELEASE -> checkHistory(history, StandingOrderChecks::checkReleases);
       case ORDER_COUNTS_ITS_TARGETS -> checkHistory(history, TargetCountChecks::checkTargetCounts);
+      case RECEIPT_MATCHES_HISTORY -> checkHistory(history, ReceiptChecks::checkReceipts);
       case TWO_LOST_COPIES_REFUSE_SERVICE -> checkHistory(history, StatusChecks::checkLostCopies);
       case FOREIGN_DIRECTORY_GIVES_NO_VERDICT ->
           checkHistory(history, StatusChecks::checkForeignDirectories);

@@ -83,6 +83,15 @@ public record RecordedExchange(
     ORDER_RELEASE(200, 409),
     /** The search for an order with an unknown outcome, by its reference. */
     ORDER_LIST(200),
+
+    /** {@code GET /_receipt_key}. */
+    RECEIPT_KEY(200),
+
+    /** {@code GET /_session} as the user who submits the orders. */
+    SESSION(200),
+
+    /** {@code GET /{db}/_routing}. */
+    ROUTING_TABLE(200),
     FEED_REGISTER(201, 412),
     FEED_UNREGISTER(200, 404),
     /** The next batch of the purge feed. */
@@ -131,7 +140,7 @@ public record RecordedExchange(
     public boolean needsQuorum() {
       return switch (this) {
         case ACCESS_SETUP, GRANT, REVOKE, USER_READ, FOREIGN_PATH, FOREIGN_ID -> false;
-        case HEALTH, CLUSTER_STATUS, SAFE_TO_STOP -> false;
+        case HEALTH, CLUSTER_STATUS, SAFE_TO_STOP, RECEIPT_KEY, SESSION, ROUTING_TABLE -> false;
         case NODE_STATE, NODE_FENCE, DISK_WIPE, FILE_SEARCH, DISK_ROLLBACK -> false;
         default -> true;
       };

@@ -147,7 +147,7 @@ public final class RecordedOrder {
     return isSavedBefore(other) && !mayBeReleasedBefore(other);
   }
 
-  private boolean isSubmittedAsStanding() {
+  public boolean isSubmittedAsStanding() {
     return submission.request().path("standing").asBoolean(true);
   }
 

@@ -17,11 +17,20 @@ public record ShardMap(JsonNode table) {
     return table.required("partitioned").booleanValue();
   }
 
-  public List<Integer> listHolderIds(String id) {
-    JsonNode shards = table.required("shards");
+  @JsonIgnore
+  public int getShardCount() {
+    return table.required("shards").size();
+  }
+
+  public int computeShardIndex(String id) {
     long hash = computeHash(isPartitioned() ? id.substring(0, id.indexOf(':')) : id);
-    return shards
-        .required((int) ((hash * shards.size()) >>> Integer.SIZE))
+    return (int) ((hash * getShardCount()) >>> Integer.SIZE);
+  }
+
+  public List<Integer> listHolderIds(String id) {
+    return table
+        .required("shards")
+        .required(computeShardIndex(id))
         .valueStream()
         .map(JsonNode::intValue)
         .toList();

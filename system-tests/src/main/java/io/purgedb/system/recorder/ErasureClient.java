@@ -1,5 +1,6 @@
 package io.purgedb.system.recorder;
 
+import io.purgedb.system.harness.Polling;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedExchange.Outcome;
@@ -64,6 +65,21 @@ final class ErasureClient {
     this.clients = clients;
     this.keys = keys;
     this.random = random;
+  }
+
+  /** Records the responses with which the checkers compare every receipt. */
+  void recordReferenceData() {
+    RecordingClient client = clients.getFirst();
+    readUntilDefinite(client, Kind.ROUTING_TABLE, "/_routing");
+    readUntilDefinite(client.withDatabasePath(""), Kind.SESSION, "/_session");
+    readUntilDefinite(client.withDatabasePath(""), Kind.RECEIPT_KEY, "/_receipt_key");
+  }
+
+  private static void readUntilDefinite(RecordingClient client, Kind kind, String suffix) {
+    Polling.waitUntil(
+        "a response to " + suffix,
+        () -> client.sendRequest(kind, List.of(), "GET", suffix, null),
+        exchange -> exchange.status() < 500);
   }
 
   void enableSelectorOrders() {

@@ -313,6 +313,7 @@ public final class Recorder {
     if (routingTable.isPartitioned()) {
       startPartitionClients(clients.size() + FEED_CLIENT_COUNT, random);
     }
+    erasureClient.recordReferenceData();
     startLoop(erasureClient::runOperation, FEED_PERIOD);
     startLoop(purgeFeedClient::readBatch, FEED_PERIOD);
     startLoop(accessClient::runOperation, ACCESS_CHANGE_PERIOD);

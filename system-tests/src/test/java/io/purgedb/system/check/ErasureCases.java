@@ -29,6 +29,7 @@ final class ErasureCases {
                       .addFeedRegistration()
                       .addPurge("*", 201)
                       .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
+                      .setMatchedCount(0)
                       .addErasureOrder()
                       .addReceipt("erased"),
               history -> history.addFeedBatch(/* hasId= */ true, /* hasMore= */ false),

@@ -1,24 +1,32 @@
 package io.purgedb.system.check;
 
+import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.coordinator.proof.ReceiptSigner;
+import io.purgedb.selector.Selector;
 import io.purgedb.system.history.GeneratedAttachment;
 import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedHistory;
 import io.purgedb.system.history.ShardMap;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Builds the history of one document. Each exchange starts after the previous one has ended. */
 final class HistoryBuilder {
   static final String FIRST_ROW_TOKEN = "first-row";
   static final String ID = "key";
   private static final String ORDER_ID = "01a31c5e0f2b7d41c09a5e33b8f0";
+  static final String RECEIPT_TIME = "2027-01-06T10:00:00Z";
+  private static final ReceiptSigner SIGNER = new ReceiptSigner("secret");
   private static final String SUBJECT_PREFIX = "subject";
   static final String ORDER_REASON = "The erasure order " + ORDER_ID + " refuses the write.";
 
@@ -27,6 +35,17 @@ final class HistoryBuilder {
   private int finalRound;
   private boolean isStanding = true;
   private int targetCount = 1;
+  private int matchedCount = 1;
+  private Map<String, Object> orderBody = Map.of();
+  private final Map<String, Object> receiptOverrides = new HashMap<>();
+
+  HistoryBuilder() {
+    Object table = Map.of("salt", "00", "partitioned", false, "shards", List.of(List.of(0)));
+    addExchange(Kind.ROUTING_TABLE, List.of(), "", null, 200, table);
+    addExchange(Kind.SESSION, List.of(), "", null, 200, Map.of("userCtx", Map.of("name", "admin")));
+    addExchange(
+        Kind.RECEIPT_KEY, List.of(), "", null, 200, Map.of("public_key", SIGNER.formatPublicKey()));
+  }
 
   RecordedHistory build() {
     return new RecordedHistory(exchanges);
@@ -383,12 +402,17 @@ final class HistoryBuilder {
         Kind.SELECTOR_ORDER, Map.of("selector", selector, "max_matches", maxMatchCount), status);
   }
 
-  private HistoryBuilder addOrder(Kind kind, Object body, int status) {
-    return addExchange(kind, "", body, status, status == 202 ? Map.of("id", ORDER_ID) : Map.of());
+  private HistoryBuilder addOrder(Kind kind, Map<String, Object> body, int status) {
+    orderBody = body;
+    return addExchange(
+        kind, "/db/_erasures", body, status, status == 202 ? Map.of("id", ORDER_ID) : Map.of());
   }
 
   HistoryBuilder addOrderList(String reference) {
-    Object receipt = Map.of("id", ORDER_ID, "reference", reference);
+    Object receipt =
+        createReceipt("running")
+            .put("reference", reference)
+            .without(List.of("database", "digest_key", "signature"));
     return addExchange(Kind.ORDER_LIST, "", null, 200, Map.of("erasures", List.of(receipt)));
   }
 
@@ -423,8 +447,67 @@ final class HistoryBuilder {
         status == 200 ? createReceipt("erased") : Map.of());
   }
 
-  private Object createReceipt(String state) {
-    return Map.of("state", state, "standing", isStanding, "target_count", targetCount);
+  /** Sets the member "matched_count" of the next receipts of an order by ids. */
+  HistoryBuilder setMatchedCount(int count) {
+    matchedCount = count;
+    return this;
+  }
+
+  /** Replaces a member of the next receipts. {@code value} may be null. */
+  HistoryBuilder setReceiptMember(String name, Object value) {
+    receiptOverrides.put(name, value);
+    return this;
+  }
+
+  private ObjectNode createReceipt(String state) {
+    JsonMapper mapper = JsonMapper.shared();
+    DigestKey key = DigestKey.deriveForOrder(new byte[16], ORDER_ID);
+    boolean hasSelector = orderBody.containsKey("selector");
+    boolean isRunning = state.equals("running");
+    boolean isFailed = state.equals("failed");
+    boolean isReleased = !isStanding && !isRunning && !isFailed;
+    boolean stands = isStanding && !isFailed;
+    int count = hasSelector && (isRunning || isFailed) ? 0 : targetCount;
+    List<String> targetIds = Stream.of(ID, "second").limit(count).toList();
+    String scope = hasSelector ? "targets_and_matches" : "targets";
+    ObjectNode receipt =
+        mapper
+            .createObjectNode()
+            .put("id", ORDER_ID)
+            .put("database", "db")
+            .put("reference", (String) orderBody.getOrDefault("reference", ""))
+            .put("user", "admin")
+            .put("kind", hasSelector ? "selector" : "ids")
+            .put("leaves_only", hasSelector ? Boolean.FALSE : null)
+            .put("state", state)
+            .put("standing", stands)
+            .put("standing_scope", stands ? scope : null)
+            .put("created_at", RECEIPT_TIME)
+            .put("saved_at", isRunning ? null : RECEIPT_TIME)
+            .put("erased_at", state.equals("erased") ? RECEIPT_TIME : null)
+            .put("released_at", isReleased ? RECEIPT_TIME : null)
+            .put("released_by", isReleased ? "admin" : null)
+            .put("target_count", count)
+            .put("matched_count", hasSelector ? count : matchedCount)
+            .put("purged_count", isRunning ? 0 : count)
+            .put("retained_count", 0)
+            .put("unknown_count", 0)
+            .put(
+                "target_digest",
+                isRunning ? null : key.digestTargets(key.multiplyIds(BigInteger.ONE, targetIds)))
+            .put(
+                "selector_digest",
+                hasSelector
+                    ? key.digestSelector(
+                        Selector.parseExact(mapper.writeValueAsBytes(orderBody.get("selector"))))
+                    : null)
+            .put("digest_key", key.formatHex())
+            .put("error", isFailed ? "The selector exceeds `max_matches`." : null);
+    receipt.putArray("shards").add(0);
+    List.of("legal_holds", "owed", "unerased_disks").forEach(receipt::putArray);
+    ObjectNode overrides = mapper.valueToTree(receiptOverrides);
+    // Only a wrong signature fails its check.
+    return SIGNER.signReceipt(receipt.setAll(overrides)).setAll(overrides);
   }
 
   HistoryBuilder addFileAction(Kind kind, String... writeIds) {

@@ -469,6 +469,7 @@ class PromiseTest {
               CASES,
               ErasureCases.CASES,
               StandingOrderCases.CASES,
+              ReceiptCases.CASES,
               StateCases.CASES,
               PartitionCases.CASES)
           .flatMap(List::stream)
