@@ -22,4 +22,4 @@ acknowledged child). Before, a possible target excused every later loss of its d
 
 **Receipts in 0.6.0.** The checks read only `state`, `standing` and the final `target_count`. `ReceiptChecks` now covers every member in every state, also in lists, and `ReceiptCases` has a wrong value for each.
 The history records the routing table, the user and the public key for that. A selector's `target_digest` must be that of the certain targets and some of the possible ones; with over 14 of those it is not searched.
-Not checked: that `owed` and `unerased_disks` are complete, because the history does not know which node held what, and the members of holds, which the workload lacks. One round with 462 saved orders had no violation.
+Not checked: that `owed` and `unerased_disks` are complete, because the history does not know which node held what, and the members of holds, which the workload lacks. Two rounds, with moves and with partitions, had no violation of it.

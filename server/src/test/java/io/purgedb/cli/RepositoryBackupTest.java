@@ -282,7 +282,7 @@ final class RepositoryBackupTest extends RepositoryTestBase {
     node.saveDocument("held", text);
     runBackup();
     node.loseDocument("held");
-    node.timeline++;
+    node.timeline = 78;
     node.purgeDeferredTarget("held", "match");
     Path keepFile = Files.writeString(directory.resolve("keep"), "held\n");
 

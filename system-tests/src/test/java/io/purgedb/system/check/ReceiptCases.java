@@ -12,8 +12,7 @@ final class ReceiptCases {
   private static final String LATE_TIME = "2027-01-06T11:00:00Z";
   private static final String DIGEST = "0".repeat(64);
   private static final Consumer<HistoryBuilder> BY_IDS = HistoryBuilder::addErasureOrder;
-  private static final Consumer<HistoryBuilder> BY_SELECTOR =
-      history -> history.addSelectorOrder("w1");
+  private static final Consumer<HistoryBuilder> BY_SELECTOR = ReceiptCases::addSelectorOrder;
   private static final Consumer<HistoryBuilder> SAVED =
       BY_IDS.andThen(history -> history.addReceipt("saved"));
 
@@ -82,6 +81,10 @@ final class ReceiptCases {
         prefix,
         history -> history.addReceipt(state).addReceipt("erased"),
         history -> history.setReceiptMember(name, wrongValue).addReceipt(state));
+  }
+
+  private static void addSelectorOrder(HistoryBuilder history) {
+    history.addSelectorOrder("w1");
   }
 
   private static Object createObligation(String task, int shardIndex) {
