@@ -36,10 +36,10 @@ async function saveOrder(endpoint, ids, members) {
 }
 
 /** Returns a collection, and a function that starts its replication. With `migrateDocument`, its schema has the next version. */
-async function createRxDbDevice(context, clinic, { name = clinic.name, storage = getRxStorageMemory(), migrateDocument, conflictHandler } = {}) {
+async function createRxDbDevice(context, clinic, { name = clinic.name, storage = getRxStorageMemory(), migrateDocument, conflictHandler, attachments } = {}) {
   const device = await createRxDatabase({ name, storage, multiInstance: false });
   context.after(() => device.close());
-  const schema = { version: migrateDocument ? 1 : 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } } };
+  const schema = { version: migrateDocument ? 1 : 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } }, ...attachments && { attachments } };
   const { records } = await device.addCollections({ records: { schema, conflictHandler, ...migrateDocument && { migrationStrategies: { 1: migrateDocument } } } });
   const sendRequest = (url, init) => fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } });
   const startReplication = (options) => replicateCouchDB({

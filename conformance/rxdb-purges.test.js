@@ -4,6 +4,7 @@
 
 const assert = require('node:assert/strict');
 const { addRxPlugin, defaultConflictHandler } = require('rxdb');
+const { RxDBAttachmentsPlugin } = require('rxdb/plugins/attachments');
 const { RxDBMigrationSchemaPlugin } = require('rxdb/plugins/migration-schema');
 const { getRxStorageLocalstorage } = require('rxdb/plugins/storage-localstorage');
 const { followRxDbPurges } = require('../clients/node/rxdb');
@@ -43,10 +44,11 @@ async function createDevice(context, clinic, settings) {
       return startedAt === confirmedAt;
     },
     /** Syncs until the server has stored an upload, whose response does not arrive. */
-    async loseResponse() {
+    async loseResponse(options) {
       const { promise, resolve } = createDeferred();
       let isOffline = false;
       device.startSync({
+        ...options,
         async fetch(url, init) {
           const response = isOffline || await sendRequest(url, init);
           isOffline ||= url.includes('_bulk_docs');
@@ -742,4 +744,252 @@ defineTest("RxDB keeps a creation whose upload failed, after the purge of anothe
   await device.startSync();
 
   assert.deepEqual([await device.runCheck(), await device.getNote('c1:1'), await listNotes(clinic), [...device.deniedIds]], [false, 'valid', [], ['c1:1']]);
+});
+
+for (const push of [{}, undefined]) {
+  defineTest(`RxDB ${push ? 'with' : 'without'} a push stores no pull that a check has found purged`, async ({ context, database, clinic }) => {
+    const docs = [createLeaf('c1:purged', 'a', { note: 'secret' }), createLeaf('c1:replaced', 'ba', { note: 'valid' }), createLeaf('c1:replaced', 'ca', { note: 'secret' })];
+    await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs });
+    const [device, download, storage] = [await createDevice(context, clinic), createDeferred(), createDeferred()];
+    const otherTab = followRxDbPurges(device.startReplication({ push, autoStart: false }));
+    otherTab.cancel();
+    const sync = device.startSync({ push, live: false });
+    const { handler } = device.replication.pull;
+    device.replication.pull.handler = (...pullArguments) => handler(...pullArguments).finally(() => Promise.all([download.resolve(), storage.promise]));
+    await download.promise;
+    await database.fetchJson('POST', '/_purge', { 'c1:purged': '*', 'c1:replaced': [createRevision(2, 'c')] });
+    await otherTab.checkPurges();
+
+    storage.resolve();
+    await sync;
+
+    assert.deepEqual([await device.getNote('c1:purged'), await device.getNote('c1:replaced')], [undefined, 'valid']);
+    await device.syncOnce({ replicationIdentifier: 'reset' });
+    assert.deepEqual(await listNotes(clinic), ['valid']);
+  });
+}
+
+defineTest('RxDB does not upload a purged document that a replication without the helper has pulled', async ({ context, database, clinic }) => {
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  await device.startReplication({ replicationIdentifier: 'other', live: false, push: undefined }).awaitInitialReplication();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  await device.syncOnce();
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [[], ['c1:1']]);
+});
+
+for (const path of ['_bulk_get', '_revs_diff']) {
+  defineTest(`RxDB stores a creation under a purged id that it pulls during the ${path} of a check`, async ({ context, database, clinic }) => {
+    await clinic.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:1', note: 'secret' }, { _id: 'c1:other' }] });
+    const device = await createDevice(context, clinic);
+    await device.syncOnce();
+    await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+    let isCreated = false;
+    const follower = followRxDbPurges(device.startReplication({ autoStart: false }), {
+      async fetch(url, init) {
+        const response = await device.sendRequest(url, init);
+        if (isCreated || !url.includes(path)) return response;
+        isCreated = true;
+        const text = await response.text();
+        await clinic.fetchJson('PUT', '/c1:1', { note: 'valid' });
+        await device.syncOnce();
+        return new Response(text, response);
+      },
+    });
+    follower.cancel();
+
+    await follower.checkPurges();
+
+    assert.deepEqual([isCreated, await device.getNote('c1:1')], [true, 'valid']);
+  });
+}
+
+/** Returns a synced device whose schema has attachments, and the options with which its replication transfers them. */
+async function createAttachmentDevice(context, clinic) {
+  addRxPlugin(RxDBAttachmentsPlugin);
+  const mapAttachments = (mapAttachment) => async (doc) => (
+    { ...doc, _attachments: Object.fromEntries(await Promise.all(Object.entries(doc._attachments ?? {}).map(async ([name, attachment]) => [name, await mapAttachment(attachment, `${doc.id}/${name}`)]))) });
+  const readBlob = async (path) => (await device.sendRequest(`${clinic.url}/${path}`)).blob();
+  const options = {
+    pull: { modifier: mapAttachments(async ({ digest, content_type: type, length }, path) => ({ digest, type, length, data: await readBlob(path) })) },
+    push: { modifier: mapAttachments(async ({ data, type }) => (data ? { content_type: type, data: btoa(await data.text()) } : { stub: true })) },
+  };
+  const device = await createDevice(context, clinic, { attachments: {} });
+  const findRecord = () => device.records.findOne('c1:1').exec();
+  await device.setNote('c1:1', 'first');
+  await device.syncOnce(options);
+  return {
+    device,
+    options,
+    findRecord,
+    putScan: async (id, text) => (await findRecord()).putAttachment({ id, type: 'text/plain', data: new Blob([text]) }),
+    readServerScans: async () => Promise.all(Object.keys((await clinic.fetchJson('GET', '/c1:1'))._attachments ?? {}).sort().map(async (name) => (await readBlob(`c1:1/${name}`)).text())),
+  };
+}
+
+defineTest('RxDB uploads edits that add, replace or remove only an attachment', async ({ context, clinic }) => {
+  const { device, options, findRecord, putScan, readServerScans } = await createAttachmentDevice(context, clinic);
+  const scans = [];
+
+  for (const editRecord of [() => putScan('a', 'one'), () => putScan('b', 'two'), () => putScan('a', 'six'), async () => (await findRecord()).getAttachment('b').remove()]) {
+    await editRecord();
+    await device.syncOnce(options);
+    scans.push(await readServerScans());
+  }
+
+  assert.deepEqual([scans, [...device.deniedIds]], [[['one'], ['one', 'two'], ['six', 'two'], ['six']], []]);
+});
+
+defineTest('RxDB keeps and reports an attachment that no modifier encodes', async ({ context, clinic }) => {
+  const { device, findRecord, putScan, readServerScans } = await createAttachmentDevice(context, clinic);
+  await putScan('a', 'one');
+
+  await device.syncOnce();
+
+  assert.deepEqual([await readServerScans(), await (await findRecord()).getAttachment('a').getStringData(), [...device.deniedIds]], [[], 'one', ['c1:1']]);
+});
+
+defineTest('RxDB recognizes its upload of an attachment after a lost response', async ({ context, clinic }) => {
+  const { device, options, putScan, readServerScans } = await createAttachmentDevice(context, clinic);
+  await putScan('a', 'four');
+  await device.loseResponse(options);
+  await putScan('b', 'two');
+
+  await device.syncOnce(options);
+
+  assert.deepEqual(await readServerScans(), ['four', 'two']);
+});
+
+defineTest('RxDB replaces a purged revision with the attachments of the remaining winner', async ({ context, database, clinic }) => {
+  const { device, options, findRecord, readServerScans } = await createAttachmentDevice(context, clinic);
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'valid', _attachments: { a: { content_type: 'text/plain', data: btoa('one') } } });
+
+  await device.runCheck();
+
+  assert.equal(await (await findRecord()).getAttachment('a').getStringData(), 'one');
+  await device.setNote('c1:1', 'edited');
+  await device.syncOnce(options);
+  assert.deepEqual([await listNotes(clinic), await readServerScans()], [['edited'], ['one']]);
+});
+
+defineTest('RxDB keeps no erased body in an unsent tombstone that follows a synced one', async ({ context, clinic }) => {
+  const device = await createDevice(context, clinic);
+  const deleteRecord = async () => (await device.records.findOne('c1:1').exec()).incrementalRemove();
+  await device.setNote('c1:1', 'valid');
+  await device.syncOnce();
+  await deleteRecord();
+  await device.syncOnce();
+  await device.setNote('c1:1', 'secret');
+  await deleteRecord();
+  await saveOrder(clinic, undefined, { selector: { note: 'secret' } });
+
+  assert.equal(await device.runCheck(), true);
+
+  assert.doesNotMatch(JSON.stringify(await device.records.storageInstance.findDocumentsById(['c1:1'], true)), /secret/);
+});
+
+defineTest('RxDB repeats the resend of an edit with the same revision', async ({ context, database, clinic }) => {
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  await createBackup();
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:1', 'lost');
+  await device.syncOnce();
+  await restoreBackup();
+  await device.setNote('c1:1', 'edit');
+  const delayedRequest = createDeferred();
+  device.startSync({ fetch: (url, init) => (url.includes('_bulk_docs') ? new Promise(() => delayedRequest.resolve([url, init])) : device.sendRequest(url, init)) });
+  const requestArguments = await delayedRequest.promise;
+  await device.replication.cancel();
+  await device.syncOnce();
+
+  await device.sendRequest(...requestArguments);
+
+  const { note, _conflicts } = await clinic.fetchJson('GET', '/c1:1?conflicts=true');
+  assert.deepEqual([note, _conflicts], ['edit', undefined]);
+});
+
+defineTest('a canceled RxDB replication sends no upload that its successor would take for a conflict', async ({ context, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:1', 'earlier');
+  const [question, answer] = [createDeferred(), createDeferred()];
+  device.startSync({ fetch: (url, init) => device.sendRequest(url, init).finally(() => url.includes('_purge_diff') && Promise.all([question.resolve(), answer.promise])) });
+  await question.promise;
+  const canceledState = device.replication.internalReplicationState;
+  await device.replication.cancel();
+  await device.setNote('c1:1', 'later');
+
+  // The canceled push ends after its successor has read the records, and before it reads the winner.
+  await device.syncOnce({
+    pull: undefined,
+    async fetch(url, init) {
+      if (url.includes('_bulk_get')) await Promise.all([answer.resolve(), canceledState.streamQueue.up]);
+      return device.sendRequest(url, init);
+    },
+  });
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['later'], 'later']);
+});
+
+defineTest('RxDB retains its base when the response to an earlier upload follows the end of its replication', async ({ context, clinic }) => {
+  const device = await createDevice(context, clinic);
+  await device.setNote('c1:1', 'earlier');
+  const [upload, response] = [createDeferred(), createDeferred()];
+  device.startSync({ fetch: (url, init) => device.sendRequest(url, init).finally(() => url.includes('_bulk_docs') && Promise.all([upload.resolve(), response.promise])) });
+  await upload.promise;
+  const canceledState = device.replication.internalReplicationState;
+  await device.replication.cancel();
+  await device.setNote('c1:1', 'later');
+  await device.syncOnce();
+
+  response.resolve();
+  await canceledState.streamQueue.up;
+
+  assert.equal((await new RxDbStore(device.replication).loadEntries(['c1:1']))[0].record.base.rev, (await clinic.fetchJson('GET', '/c1:1'))._rev);
+});
+
+/** The helper of 0.5.0 omitted the write `note` from the push, so RxDB recorded it as stored. */
+async function recordUnsentWrite(device, note) {
+  await device.setNote('c1:1', note);
+  const fetch = async (url, init) => (url.includes('_bulk_docs') ? Response.json([]) : device.sendRequest(url, init));
+  await device.startReplication({ live: false, fetch }).awaitInitialReplication();
+}
+
+/** Passes only while `assertPromise` fails, so the fix of the known issue `bugId` must remove this call. */
+function expectFailure(bugId, assertPromise) {
+  assert.throws(assertPromise, assert.AssertionError, `${bugId} no longer fails`);
+}
+
+defineTest('RxDB uploads the edit that follows a refusal under the helper of 0.5.0 (expected failure)', async ({ context, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic);
+  await device.startReplication({ live: false }).awaitInitialReplication();
+  await recordUnsentWrite(device, 'refused');
+  await device.setNote('c1:1', 'valid');
+
+  await device.syncWithCheck();
+
+  const notes = await listNotes(clinic);
+  expectFailure('D325', () => assert.deepEqual(notes, ['valid']));
+});
+
+defineTest('RxDB keeps a creation under a purged id that the helper of 0.5.0 has omitted (expected failure)', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.startReplication({ live: false }).awaitInitialReplication();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  await device.records.bulkRemove(['c1:1']);
+  await recordUnsentWrite(device, 'valid');
+
+  await device.syncWithCheck();
+
+  const note = await device.getNote('c1:1');
+  expectFailure('D325', () => assert.equal(note, 'valid'));
 });

@@ -3,7 +3,7 @@
 // Decides what the purges of the server mean for the documents of an RxDB collection. Checks and pushes share it.
 
 const { fetchDiff, formatRevision, parseRevision } = require('./purge-diff');
-const { getBody, hasOutdatedState, isSynced, isUnsentCreation } = require('./rxdb-store');
+const { getBody, hasOtherTombstone, hasOutdatedState, isSynced, isUnsentCreation } = require('./rxdb-store');
 
 /**
  * @typedef {import('./purge-diff').DiffRow} DiffRow
@@ -71,8 +71,8 @@ async function createQuestion(store, entry) {
   const hasBody = (state) => state && Object.keys(getBody(state)).length > 1;
   const [localState, baseState] = await Promise.all([[doc, assumedState].find(hasBody) ?? doc, isEdited ? assumedState : doc ?? assumedState].map((state) => state && toServerForm(store, state)));
   const toBody = (state) => state && toServerBody(store, state);
-  const base = record.base && { ...parseRevision(record.base.rev), doc: record.base.isEmpty ? { _deleted: true } : toBody(baseState) };
-  const hasOtherContent = isEdited || !base || (record.base.isEmpty && hasBody(localState));
+  const base = record.base && { ...parseRevision(record.base.rev), doc: hasOtherTombstone(entry) ? { _deleted: true } : toBody(baseState) };
+  const hasOtherContent = isEdited || !base || (hasOtherTombstone(entry) && hasBody(localState));
   const local = hasOtherContent && { ...isEdited && base ? { start: base.start + 1, ids: [UNKNOWN_HASH, ...base.ids] } : { start: 1, ids: [UNKNOWN_HASH] }, doc: toBody(localState) };
   const merged = (record.mergedRevs ?? []).filter((rev) => rev !== record.base?.rev).map(parseRevision);
   return { entry, serverId: record.serverId ?? localState?.[store.primaryPath] ?? id, isEdited, base, local, merged };
@@ -108,7 +108,9 @@ function selectAction({ entry, isEdited, base, local, merged }, row) {
     if (!hasPurges && !localStatus) return wasRefusedByOrder ? 'withhold' : 'keep';
     return !mayBeCreation && (row.leaves.length === 0 ? localStatus === 'purged' : !isEdited) ? 'remove' : 'withhold';
   }
-  const mayBePurged = mayHavePurgedUpload || (record.origin === 'unknown' && localStatus === 'purged');
+  // A replication without the helper may have pulled the document.
+  const hasUnknownOrigin = record.origin === 'unknown' || doc._meta.purgedbCreation === null;
+  const mayBePurged = mayHavePurgedUpload || (hasUnknownOrigin && localStatus === 'purged');
   return mayBePurged || row.standing || wasRefusedByOrder ? 'withhold' : 'keep';
 }
 

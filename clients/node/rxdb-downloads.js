@@ -5,7 +5,7 @@
 const { couchDBDocToRxDocData } = require('rxdb/plugins/replication-couchdb');
 const { isStorableId, parseRevision, postJson } = require('./purge-diff');
 const { decideActions } = require('./rxdb-decisions');
-const { descendsFrom, setBase, supersedesRevision } = require('./rxdb-store');
+const { DELETED_DIGEST, descendsFrom, getBody, setBase, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./purge-diff').Endpoint} Endpoint
@@ -54,16 +54,19 @@ async function parseDownload(store, { _revisions, ...serverDoc }) {
   const modifier = isEmpty ? undefined : store.replication.pull?.modifier;
   const digests = await computeServerDigests(store, serverDoc);
   const state = modifier ? await modifier(structuredClone(serverState)) : serverState;
-  const version = { rev: serverDoc._rev, digest: modifier ? await store.computeDigest(state) : digests.serverDigest, ...digests, ancestors: listAncestors(_revisions?.ids.slice(1)), isEmpty };
+  const version = { rev: serverDoc._rev, ...await store.computeLocalDigests(state), ...digests, ancestors: listAncestors(_revisions?.ids.slice(1)), isEmpty };
   return { id: state[store.primaryPath], serverId: serverDoc._id, state, version };
 }
 
 /** @param {RxDbStore} store @param {any} serverDoc @returns {Promise<Pick<Version, 'serverDigest' | 'attachmentDigest'>>} */
 async function computeServerDigests(store, { _revisions, ...serverDoc }) {
-  const attachments = Object.entries(serverDoc._attachments ?? {}).map(([name, { digest, content_type: contentType }]) => [name, [digest, contentType]]);
+  const attachments = Object.entries(serverDoc._attachments ?? {});
+  const mapAttachments = (mapAttachment) => (attachments.length > 0 ? Object.fromEntries(attachments.map(([name, attachment]) => [name, mapAttachment(attachment)])) : undefined);
+  // Only the server computes the digest of an uploaded attachment.
+  const lengths = mapAttachments(({ data, length }) => (typeof data === 'string' ? data.replace(/[^\w+/-]/g, '').length * 3 >> 2 : length));
   return {
-    serverDigest: await store.computeDigest(couchDBDocToRxDocData(store.primaryPath, serverDoc)),
-    attachmentDigest: attachments.length > 0 ? await store.computeDigest({ attachments: Object.fromEntries(attachments) }) : undefined,
+    serverDigest: serverDoc._deleted ? DELETED_DIGEST : await store.computeHash({ ...getBody(couchDBDocToRxDocData(store.primaryPath, serverDoc)), _attachments: lengths }),
+    attachmentDigest: lengths && await store.computeHash(mapAttachments(({ digest, content_type: contentType }) => [digest, contentType])),
   };
 }
 
@@ -82,7 +85,12 @@ function addDownload(record, { serverId, version }) {
   record.serverId = serverId;
   if (record.base?.rev === version.rev) return;
   const upload = record.uploads?.findLast((candidate) => candidate.serverDigest === version.serverDigest);
-  if (upload) return setBase(record, { ...version, digest: upload.digest, formerDigest: upload.formerDigest, creationId: upload.creationId });
+  if (upload) return setBase(record, { ...version, digest: upload.digest, bodyDigest: upload.bodyDigest, formerDigest: upload.formerDigest, creationId: upload.creationId });
+  appendDownload(record, version);
+}
+
+/** @param {SyncRecord} record @param {Version} version */
+function appendDownload(record, version) {
   record.downloads = [...record.downloads?.filter(({ rev }) => rev !== version.rev) ?? [], version].slice(-MAX_DOWNLOAD_COUNT);
 }
 
@@ -138,9 +146,9 @@ async function receiveChanges(store, endpoint, rows, unstoredDocs, pullGuard) {
     (await resendLostDocuments(store, endpoint, diverged)).forEach((id) => omittedIds.add(id));
     // The response to an upload may precede an earlier pull.
     downloads.filter(({ version }, index) => supersedesRevision(entries[index].record.base, version.rev)).forEach(({ id }) => omittedIds.add(id));
-    pullGuard.addDownloads(downloads.filter(({ id }) => !omittedIds.has(id)));
   }
   const recorded = await recordDownloads(store, downloads.filter(({ id }) => !omittedIds.has(id)));
+  pullGuard.addDownloads(downloads.filter(({ id }) => !omittedIds.has(id)));
   // RxDB skips the pulls of a document with an unsent edit. Another push passes both to the conflict handler.
   await store.touchDocuments(recorded.filter(({ doc, digest, record }) => doc && record.downloads && record.denial?.digest === digest));
   const ignoredIds = new Set(downloads.filter(({ id }) => omittedIds.has(id)).map(({ serverId }) => serverId));
@@ -158,27 +166,7 @@ function trackDownloads(store, options, pullGuard) {
     const body = await response.json();
     return Response.json({ ...body, results: await receiveChanges(store, options, body.results, unstoredDocs, pullGuard) });
   };
-
-  // Without a replication state, an edit would otherwise hide which download RxDB has stored.
-  const receivedDocs = new Map();
-  replication.received$.subscribe((doc) => {
-    unstoredDocs.delete(doc[store.primaryPath]);
-    receivedDocs.set(doc[store.primaryPath], doc);
-    if (receivedDocs.size === 1) queueMicrotask(() => recordReceipts(store, receivedDocs).catch(options.onError));
-  });
+  replication.received$.subscribe((doc) => unstoredDocs.delete(doc[store.primaryPath]));
 }
 
-/** Empties `receivedDocs`. @param {RxDbStore} store @param {Map<string, any>} receivedDocs */
-async function recordReceipts(store, receivedDocs) {
-  const docs = [...receivedDocs];
-  receivedDocs.clear();
-  const digestsById = new Map(await Promise.all(docs.map(async ([id, doc]) => [id, await store.computeDigest(doc)])));
-  await store.updateRecords([...digestsById.keys()], ({ id, record }) => {
-    const digest = digestsById.get(id);
-    if (!record.downloads || record.base?.digest === digest) return;
-    // No digest matches if the pull modifier is not deterministic.
-    setBase(record, Object.assign(record.downloads.findLast((version) => version.digest === digest) ?? record.downloads.at(-1), { digest }));
-  });
-}
-
-module.exports = { MAX_DOWNLOAD_COUNT, addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads, resendLostDocuments, trackDownloads };
+module.exports = { MAX_DOWNLOAD_COUNT, addDownload, appendDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads, resendLostDocuments, trackDownloads };

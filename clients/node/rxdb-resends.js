@@ -4,12 +4,12 @@
 // An ordinary update would get a new revision id, which other devices would take for a conflict.
 // A history makes them discard its revisions, so it is sent only with the content that it had.
 
-const { deepEqual } = require('rxdb');
+const { deepEqual, defaultHashSha256 } = require('rxdb');
 const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/replication-couchdb');
 const { formatRevision, parseRevision } = require('./purge-diff');
 const { toServerForm } = require('./rxdb-decisions');
 const { computeServerDigests, parseDownload } = require('./rxdb-downloads');
-const { isUnsentCreation, supersedesRevision } = require('./rxdb-store');
+const { hasOtherTombstone, isUnsentCreation, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
@@ -38,13 +38,13 @@ async function createResend(store, { entry, winner, pushRow }, update) {
   const hasAttachments = !baseAttachments || (await computeServerDigests(store, { ...plainDoc, _attachments: baseAttachments })).attachmentDigest === base.attachmentDigest;
 
   if (digest !== base.digest) {
-    const _attachments = { ...baseAttachments, ...pushRow.newDocumentState._attachments };
-    return hasAttachments ? withHistory({ ...plainDoc, ...Object.keys(_attachments).length > 0 && { _attachments } }, { start: start + 1, ids: [createHash(), ...hashes] }) : update;
+    const _attachments = mergeAttachments(store, baseAttachments, pushRow);
+    return hasAttachments ? withHistory({ ...plainDoc, ...Object.keys(_attachments).length > 0 && { _attachments } }, { start: start + 1, ids: [await computeEditHash(store, entry), ...hashes] }) : update;
   }
-  if (plainDoc._deleted) return withHistory(base.isEmpty ? { _id: update._id, _deleted: true } : plainDoc, { start, ids: hashes });
+  if (plainDoc._deleted) return withHistory(hasOtherTombstone(entry) ? { _id: update._id, _deleted: true } : plainDoc, { start, ids: hashes });
   if (!hasAttachments) return undefined;
   for (const doc of [plainDoc, ...winner && !winner._deleted ? [await restoreOmittedMembers(store, plainDoc, winner)] : []]) {
-    if ((await computeServerDigests(store, doc)).serverDigest === base.serverDigest) return withHistory({ ...doc, _attachments: baseAttachments }, { start, ids: hashes });
+    if ((await computeServerDigests(store, { ...doc, _attachments: baseAttachments })).serverDigest === base.serverDigest) return withHistory({ ...doc, _attachments: baseAttachments }, { start, ids: hashes });
   }
   return undefined;
 }
@@ -69,8 +69,23 @@ function omitAttachments({ _attachments, ...state }) {
   return state;
 }
 
-function createHash() {
-  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, '0')).join('');
+/**
+ * Returns `serverAttachments` with the changes of `pushRow`. RxDB downloads no attachments, so an edit deletes only those that it has held.
+ *
+ * @param {RxDbStore} store @param {Record<string, object> | undefined} serverAttachments @param {Write['pushRow']} pushRow
+ */
+function mergeAttachments(store, serverAttachments = {}, { newDocumentState, assumedMasterState }) {
+  const localAttachments = newDocumentState._attachments ?? {};
+  const isRemoved = (name) => store.hasAttachments && Object.hasOwn(assumedMasterState?._attachments ?? {}, name) && !Object.hasOwn(localAttachments, name);
+  return Object.fromEntries([
+    ...Object.entries(serverAttachments).filter(([name]) => !isRemoved(name)),
+    ...Object.entries(localAttachments).filter(([name, { data }]) => data !== undefined || !Object.hasOwn(serverAttachments, name)),
+  ]);
 }
 
-module.exports = { createResend, hasLostBase };
+/** A repeated resend has the same revision. The device's random token keeps the hash from identifying the content. @param {RxDbStore} store @param {Write['entry']} entry */
+async function computeEditHash(store, { digest, record }) {
+  return (await defaultHashSha256([await store.collection.database.storageToken, record.base.rev, digest].join())).slice(0, 32);
+}
+
+module.exports = { createResend, hasLostBase, mergeAttachments };

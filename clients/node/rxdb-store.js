@@ -3,7 +3,7 @@
 // Records which server revision each document of an RxDB collection derives from. RxDB itself discards
 // the revisions, and its replication state does not survive `replication.remove()`.
 
-const { addConnectedStorageToCollection, createRevision, deepEqual, getAllCollectionDocuments, getFromMapOrCreate, getHeightOfRevision, normalizeMangoQuery, now, prepareQuery } = require('rxdb');
+const { addConnectedStorageToCollection, createRevision, deepEqual, getAllCollectionDocuments, getFromMapOrCreate, getHeightOfRevision, normalizeMangoQuery, now, prepareQuery, stripAttachmentsDataFromDocument } = require('rxdb');
 const { runWithLock } = require('./purge-checks');
 const { parseRevision } = require('./purge-diff');
 
@@ -11,19 +11,21 @@ const { parseRevision } = require('./purge-diff');
  * @typedef {object} Version A server revision.
  * @property {string} rev
  * @property {string} digest That of its local form.
- * @property {string} serverDigest That of its body on the server.
+ * @property {string} [bodyDigest] If it is a tombstone, that of the members of its local form.
+ * @property {string} serverDigest That of its body and the lengths of its attachments on the server.
  * @property {string} [attachmentDigest] That of its attachments, if it has any.
  * @property {string[]} ancestors Their hashes, newest first.
  * @property {boolean} [isEmpty] Whether it is a tombstone without members.
  * @property {string} [formerDigest] If this device uploaded it, the digest of the replication state before that.
  * @property {number | null} [creationId] If this device uploaded it, the creation from which it derives.
  *
- * @typedef {Pick<Version, 'digest' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string}} Upload
+ * @typedef {Pick<Version, 'digest' | 'bodyDigest' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string}} Upload
  *
  * @typedef {object} SyncRecord
  * @property {string} [serverId]
  * @property {Version} [base] The revision from which the local document derives.
  * @property {Version[]} [downloads] Received revisions, which RxDB may not have stored.
+ * @property {string[]} [obsoleteRevs] The downloads that a check has replaced. RxDB may still try to store them.
  * @property {Upload[]} [uploads] Writes without a response.
  * @property {string[]} [mergedRevs] The former bases of an unsent edit, whose content the conflict handler may have retained.
  * @property {number} [storedCreationId] The last creation of this device that the server has stored.
@@ -36,6 +38,7 @@ const { parseRevision } = require('./purge-diff');
  * @property {string} id
  * @property {any} doc The document of the collection, if any. It may be a tombstone.
  * @property {string | undefined} digest That of `doc`.
+ * @property {string | undefined} bodyDigest That of its members, if it is a tombstone.
  * @property {any} assumedState RxDB's copy of the server's document, if any.
  * @property {string | undefined} assumedDigest
  * @property {SyncRecord} record
@@ -68,6 +71,7 @@ class RxDbStore {
     this.replication = replication;
     this.collection = replication.collection;
     this.primaryPath = this.collection.schema.primaryPath;
+    this.hasAttachments = Boolean(this.collection.schema.jsonSchema.attachments);
     this.documentStorage = this.collection.storageInstance.originalStorageInstance;
     this.pathname = new URL(replication.url, 'http://localhost').pathname;
     this.startTimeMs = now();
@@ -90,6 +94,7 @@ class RxDbStore {
 
   /** Returns those of `ids` whose document exists, also as a tombstone. @param {string[]} ids */
   async selectStoredIds(ids) {
+    if (ids.length === 0) return new Set();
     return new Set((await this.documentStorage.findDocumentsById(ids, true)).filter(({ _meta }) => _meta.lwt !== ERASED_WRITE_TIME_MS).map((doc) => doc[this.primaryPath]));
   }
 
@@ -99,7 +104,7 @@ class RxDbStore {
     return rows.flat().map(({ itemId, checkpointData }) => ({ id: itemId, record: checkpointData }));
   }
 
-  /** No document or state of the collection is erased while `runAction` runs. @template T @param {() => Promise<T>} runAction @returns {Promise<T>} */
+  /** No document, state or record of the collection is erased while `runAction` runs. @template T @param {() => Promise<T>} runAction @returns {Promise<T>} */
   runBetweenErasures(runAction) {
     const { database, name } = this.collection;
     const result = (lastActionsByCollection.get(this.collection) ?? Promise.resolve()).then(() => runWithLock(`erasure/${database.name}/${name}`, 'exclusive', runAction));
@@ -123,25 +128,34 @@ class RxDbStore {
   }
 
   /**
-   * Replaces the document of each entry with its element of `statesById`, or erases it. Returns the ids that changed since the entries were loaded.
+   * Replaces the document, the state and the base of each entry with its download, or erases them. No pull is stored meanwhile.
+   * Returns the ids that changed since the entries were loaded.
    *
-   * @param {Entry[]} entries @param {Map<string, any>} statesById The server's documents in their local form.
+   * @param {Entry[]} entries @param {Map<string, {state: any, version: Version}>} downloadsById The winners, read after `entries` were loaded.
    */
-  async replaceDocuments(entries, statesById) {
+  async replaceDocuments(entries, downloadsById) {
+    const recordStorage = await this.#getRecordStorage();
     const rows = entries.flatMap(({ id, stored: { doc: previous } }) => {
-      const state = statesById.get(id);
+      const state = downloadsById.get(id)?.state;
       const isLive = state && !state._deleted;
       const _meta = { ...previous?._meta, purgedbCreation: null, purgedbPull: null, lwt: isLive ? now() : ERASED_WRITE_TIME_MS };
-      return isLive || previous ? { previous, document: { ...isLive ? state : previous, _deleted: !isLive, _attachments: {}, _meta } } : [];
+      return isLive || previous ? { previous, document: { ...isLive ? state : previous, _deleted: !isLive, _attachments: isLive ? state._attachments : {}, _meta } } : [];
     });
-    const changedIds = await this.runBetweenErasures(() => this.#writeRows(this.documentStorage, rows));
-    const replaced = entries.filter(({ id }) => !changedIds.has(id));
-    return [...changedIds, ...await this.#replaceStates(await this.#getRecordStorage(), replaced, statesById)];
+    return this.runBetweenErasures(async () => {
+      // No write fails for a document that was created since.
+      const createdIds = await this.selectStoredIds(entries.filter(({ stored }) => !stored.doc).map(({ id }) => id));
+      const changedIds = new Set([...createdIds, ...await this.#writeRows(this.documentStorage, rows)]);
+      const replaced = entries.filter(({ id }) => !changedIds.has(id));
+      const changedStateIds = await this.#replaceStates(replaced, downloadsById);
+      await this.#replaceRecords(recordStorage, replaced, downloadsById);
+      return [...changedIds, ...changedStateIds];
+    });
   }
 
   /** Removes RxDB's copies of the server's documents, so it takes those of `entries` for unsent. @param {Entry[]} entries */
   async removeStates(entries) {
-    await this.#writeStates(entries.flatMap(({ id, stored }) => createMetaDeletion(id, stored.meta)));
+    const rows = entries.flatMap(({ id, stored }) => createMetaDeletion(id, stored.meta));
+    if (rows.length > 0) await this.runBetweenErasures(() => this.#writeStates(rows));
   }
 
   /** Gives the documents of `entries` a new local revision, which starts a push. A conflict means that they have one. @param {Entry[]} entries */
@@ -176,11 +190,22 @@ class RxDbStore {
     await (await this.#openStorage(await this.#getRecordStorageName())).close();
   }
 
-  /** Returns a hash of the content of `state`. All tombstones are equal, because RxDB fills them with local fields. @param {any} state */
+  /** Returns a hash of what the collection stores of `state`. All tombstones are equal, because RxDB fills them with local fields. @param {any} state */
   async computeDigest(state) {
     if (state._deleted) return DELETED_DIGEST;
+    const attachments = Object.entries(this.hasAttachments && state._attachments || {}).map(([name, { digest, type }]) => [name, [digest, type]]);
+    return this.computeHash({ ...getBody(state), ...attachments.length > 0 && { _attachments: Object.fromEntries(attachments) } });
+  }
+
+  /** @param {any} state @returns {Promise<Pick<Version, 'digest' | 'bodyDigest'>>} */
+  async computeLocalDigests(state) {
+    return { digest: await this.computeDigest(state), bodyDigest: state._deleted ? await this.computeHash(getBody(state)) : undefined };
+  }
+
+  /** Ignores the order of members. @param {object} json @returns {Promise<string>} */
+  computeHash(json) {
     const sortMembers = (_, value) => (value?.constructor === Object ? Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1))) : value);
-    return this.collection.database.hashFunction(JSON.stringify(getBody(state), sortMembers));
+    return this.collection.database.hashFunction(JSON.stringify(json, sortMembers));
   }
 
   /** Reads in the reverse order of an erasure, so that an erased document never appears without its record. */
@@ -194,32 +219,48 @@ class RxDbStore {
       const doc = stored.doc?._meta.lwt === ERASED_WRITE_TIME_MS ? undefined : stored.doc;
       const assumedState = stored.meta?._deleted ? undefined : stored.meta?.docData;
       const record = copyJson(stored.record?.checkpointData ?? {});
-      const [digest, assumedDigest] = await Promise.all([doc, assumedState].map((state) => state && this.computeDigest(state)));
-      const entry = { id, doc, digest, assumedState, assumedDigest, record, stored };
+      const [digests, assumedDigest] = await Promise.all([doc && this.computeLocalDigests(doc), assumedState && this.computeDigest(assumedState)]);
+      const entry = { id, doc, ...digests, assumedState, assumedDigest, record, stored };
       acceptStoredDownload(entry);
       return entry;
     }));
   }
 
-  async #replaceStates(recordStorage, entries, statesById) {
-    const erasedIds = entries.map(({ id }) => id).filter((id) => !statesById.has(id));
+  /** Returns the ids whose state changed meanwhile. */
+  async #replaceStates(entries, downloadsById) {
+    const erasedIds = entries.map(({ id }) => id).filter((id) => !downloadsById.has(id));
     if (erasedIds.length > 0) await this.removeOtherStates(erasedIds);
-    const changedIds = await this.#writeStates(entries.flatMap(({ id, stored }) => {
-      const docData = statesById.get(id);
-      return docData && !docData._deleted && this.replication.push ? createMetaRow(id, '0', stored.meta, { docData }) : createMetaDeletion(id, stored.meta);
+    return this.#writeStates(entries.flatMap(({ id, stored }) => {
+      const state = downloadsById.get(id)?.state;
+      const hasState = state && !state._deleted && this.replication.push;
+      return hasState ? createMetaRow(id, '0', stored.meta, { docData: stripAttachmentsDataFromDocument(state) }) : createMetaDeletion(id, stored.meta);
     }));
-    // A record must not outlive its document, whatever a push has added, or it would describe the next one with that id.
-    for (let ids = erasedIds; ids.length > 0;) {
-      const records = await recordStorage.findDocumentsById(ids.map((id) => `${id}|1`), false);
-      ids = [...await this.#writeRows(recordStorage, records.map((record) => createMetaRow(record.itemId, '1', record, { _deleted: true })))];
-    }
-    return [...changedIds];
   }
 
-  /** RxDB must not see a deleted state, because its next state would be deleted too. Returns the ids that changed meanwhile. */
+  /**
+   * The downloads of `entries` precede the winners, and are obsolete. A later one stays, because no pull repeats it.
+   * Nothing else outlives an erased document, whatever a push has added, or it would describe the next one with that id.
+   */
+  async #replaceRecords(recordStorage, entries, downloadsById) {
+    const entriesById = new Map(entries.map((entry) => [entry.id, entry]));
+    for (let ids = [...entriesById.keys()]; ids.length > 0;) {
+      const rows = await recordStorage.findDocumentsById(ids.map((id) => `${id}|1`), false);
+      ids = [...await this.#writeRows(recordStorage, rows.map((row) => {
+        const [{ base, downloads = [] }, version] = [entriesById.get(row.itemId).record, downloadsById.get(row.itemId)?.version];
+        const obsoleteRevs = [...base ? [base] : [], ...downloads].map(({ rev }) => rev).filter((rev) => rev !== version?.rev);
+        const laterDownloads = row.checkpointData.downloads?.filter(({ rev }) => rev !== version?.rev && !obsoleteRevs.includes(rev)) ?? [];
+        if (!version && laterDownloads.length === 0) return createMetaRow(row.itemId, '1', row, { _deleted: true });
+        const record = version ? copyJson(row.checkpointData) : { serverId: row.checkpointData.serverId };
+        if (version) setBase(record, version);
+        return createMetaRow(row.itemId, '1', row, { checkpointData: copyJson({ ...record, obsoleteRevs, downloads: laterDownloads.length > 0 ? laterDownloads : undefined }) });
+      }))];
+    }
+  }
+
+  /** Runs between erasures. RxDB must not see a deleted state, because its next state would be deleted too. Returns the ids that changed meanwhile. */
   async #writeStates(rows) {
     if (rows.length === 0) return new Set();
-    return this.runBetweenErasures(() => this.#useMetaStorage((storage) => this.#writeRows(storage, rows).finally(() => cleanUpStorage(storage))));
+    return this.#useMetaStorage((storage) => this.#writeRows(storage, rows).finally(() => cleanUpStorage(storage)));
   }
 
   /** A replication without the helper writes the id of a document into its push checkpoint. */
@@ -301,7 +342,15 @@ class RxDbStore {
     const docs = await listRows(this.documentStorage);
     const readEntries = (selectedDocs) => this.#readEntries(storage, selectedDocs.map((doc) => doc[this.primaryPath]));
     // A crash may have interrupted an erasure, whose record must not describe a later document with that id.
-    await this.#replaceStates(storage, await readEntries(docs.filter(({ _meta }) => _meta.lwt === ERASED_WRITE_TIME_MS)), new Map());
+    const erasedDocs = docs.filter(({ _meta }) => _meta.lwt === ERASED_WRITE_TIME_MS);
+    if (erasedDocs.length > 0) {
+      await this.runBetweenErasures(async () => {
+        const entries = (await readEntries(erasedDocs)).filter(({ doc }) => !doc);
+        await this.#replaceStates(entries, new Map());
+        // Any download may have followed the erasure, so the next check decides.
+        await this.#replaceRecords(storage, entries.map(({ id }) => ({ id, record: {} })), new Map());
+      });
+    }
     await this.#cleanUpStorages(storage);
     if ((await storage.findDocumentsById([`${INITIALIZATION_ID}|1`], false)).length === 0) {
       const entries = (await readEntries(docs)).filter((entry) => entry.doc?._meta.lwt < this.startTimeMs);
@@ -349,6 +398,11 @@ function acceptStoredDownload({ doc, digest, assumedDigest, record }) {
   if (!doc._deleted) record.storedCreationId = doc._meta.purgedbCreation ?? undefined;
 }
 
+/** Returns whether the local tombstone may have other members than its base. @param {Entry} entry */
+function hasOtherTombstone({ bodyDigest, record: { base } }) {
+  return Boolean(base?.isEmpty || (bodyDigest && base?.digest === DELETED_DIGEST && bodyDigest !== base.bodyDigest));
+}
+
 /** Returns whether the document derives from a creation that the server is not known to have stored. @param {Entry} entry */
 function isUnsentCreation({ doc, record }) {
   const creationId = doc?._meta.purgedbCreation;
@@ -373,7 +427,7 @@ function hasOutdatedState(entry) {
   return entry.digest === entry.assumedDigest && [entry.record.base, ...entry.record.uploads ?? []].some((version) => precedesUpload(entry, version));
 }
 
-/** Returns whether the server has held the document. RxDB sets `_meta.o` in a pulled one. @param {Entry} entry */
+/** Returns whether the server has held the document. RxDB sets `_meta.o` in a pulled update. @param {Entry} entry */
 function isSynced({ doc, assumedState, record }) {
   return Boolean(record.base || record.origin === 'synced' || assumedState || doc?._meta.o);
 }
@@ -407,4 +461,4 @@ function copyJson(value) {
   return JSON.parse(JSON.stringify(value));
 }
 
-module.exports = { HELPER_CONTEXT, RxDbStore, acceptStoredDownload, descendsFrom, getBody, hasOutdatedState, isSynced, isUnsentCreation, precedesUpload, setBase, supersedesRevision };
+module.exports = { DELETED_DIGEST, HELPER_CONTEXT, RxDbStore, acceptStoredDownload, descendsFrom, getBody, hasOtherTombstone, hasOutdatedState, isSynced, isUnsentCreation, precedesUpload, setBase, supersedesRevision };

@@ -8,8 +8,8 @@ const { reportDenial, retryChangedDocuments } = require('./purge-checks');
 const { isolateInvalidItems, postJson } = require('./purge-diff');
 const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
 const { addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
-const { createResend, hasLostBase } = require('./rxdb-resends');
-const { acceptStoredDownload, descendsFrom, isUnsentCreation, setBase } = require('./rxdb-store');
+const { createResend, hasLostBase, mergeAttachments } = require('./rxdb-resends');
+const { acceptStoredDownload, descendsFrom, isUnsentCreation, setBase, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-decisions').Decision} Decision
@@ -131,16 +131,16 @@ class RxDbUploader {
 
   /** The result has no `serverDoc` if the device cannot rebuild a lost revision. @param {Write} write @returns {Promise<EncodedWrite>} */
   async #encodeWrite(write) {
-    const { entry, winner, pushRow: { newDocumentState } } = write;
-    // RxDB does not download attachments, so its edit must not delete them.
+    const { entry, winner, pushRow } = write;
+    const { newDocumentState } = pushRow;
     const inheritsAttachments = winner && !winner._deleted && !newDocumentState._deleted && !isUnsentCreation(entry);
-    const _attachments = { ...inheritsAttachments && winner._attachments, ...newDocumentState._attachments };
+    const _attachments = mergeAttachments(this.store, inheritsAttachments ? winner._attachments : undefined, pushRow);
     const update = couchSwapPrimaryToId(this.store.primaryPath, {
       ...newDocumentState, _rev: winner?._deleted ? undefined : winner?._rev, ...Object.keys(_attachments).length > 0 && { _attachments },
     });
     const serverDoc = hasLostBase(write) ? await createResend(this.store, write, update) : update;
     const origin = { formerDigest: entry.assumedDigest, creationId: entry.doc._meta.purgedbCreation };
-    return { ...write, serverDoc, version: serverDoc && { digest: entry.digest, ...await computeServerDigests(this.store, serverDoc), ...origin } };
+    return { ...write, serverDoc, version: serverDoc && { digest: entry.digest, bodyDigest: entry.bodyDigest, ...await computeServerDigests(this.store, serverDoc), ...origin } };
   }
 
   /** Returns the ids whose winner has changed. @param {EncodedWrite[]} writes Either all or none are resends. */
@@ -153,8 +153,12 @@ class RxDbUploader {
 
     const stored = results.filter(([, row]) => row.ok);
     await this.#updateRecords(await Promise.all(stored.map(async ([write, { rev }]) => [write, await this.#describeVersion(write, rev)])), (record, { serverId }, version) => {
+      // The successor of a canceled replication may have sent a later edit.
+      if (supersedesRevision(record.base, version.rev)) return;
+      const uploadIndex = record.uploads?.findIndex(({ digest }) => digest === version.digest) ?? -1;
+      const laterUploads = uploadIndex >= 0 || record.base?.rev === version.rev ? record.uploads?.slice(uploadIndex + 1) : undefined;
       setBase(record, version);
-      Object.assign(record, { serverId, uploads: undefined, mergedRevs: undefined, denial: undefined });
+      Object.assign(record, { serverId, uploads: this.store.replication.isStopped() && laterUploads?.length > 0 ? laterUploads : undefined, mergedRevs: undefined, denial: undefined });
     });
     stored.forEach(([{ entry }]) => this.#unsentIds.delete(entry.id));
     const conflicting = results.filter(([, row]) => row.error === 'conflict');
@@ -175,9 +179,11 @@ class RxDbUploader {
   /** Records `writes` before it sends them, because the response may be lost. @param {EncodedWrite[]} writes */
   async #postWrites(writes) {
     const { store } = this;
+    // A successor may have read the records already, and would take the write for a conflict.
+    if (store.replication.isStopped()) throw new Error('The replication is canceled.');
     await this.#updateRecords(writes.map((write) => [write]), (record, { entry, serverId, row, version }) => {
       // A record without `serverId` may have been erased since it was loaded.
-      if (entry.record.base && record.serverId) setBase(record, entry.record.base);
+      if (entry.record.base && record.serverId && !supersedesRevision(record.base, entry.record.base.rev)) setBase(record, entry.record.base);
       const upload = { ...version, purgeState: row.purge_state };
       Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
     });
@@ -196,7 +202,11 @@ class RxDbUploader {
 
   /** Restores the uploads that preceded `writes`, which the server has not stored. @param {Write[]} writes */
   #forgetUploads(writes) {
-    return this.#updateRecords(writes.map((write) => [write]), (record, { entry }) => { record.uploads = entry.record.uploads; });
+    return this.#updateRecords(writes.map((write) => [write]), (record, { entry: { digest, record: { uploads: formerUploads = [] } } }) => {
+      // Another replication may have added its own since.
+      const otherUploads = record.uploads?.filter((upload) => upload.digest !== digest && !formerUploads.some((former) => former.digest === upload.digest)) ?? [];
+      record.uploads = formerUploads.length + otherUploads.length > 0 ? [...formerUploads, ...otherUploads] : undefined;
+    });
   }
 
   /** RxDB takes `writes` for synced, so it pulls their descendants once another device has resent them. Each check pushes them again. @param {Write[]} writes */

@@ -9,7 +9,7 @@ const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisio
 const { fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
 const { PullGuard } = require('./rxdb-pulls');
 const { guardStates, purgeOtherStates } = require('./rxdb-states');
-const { RxDbStore, descendsFrom, getBody, isSynced, precedesUpload, setBase } = require('./rxdb-store');
+const { RxDbStore, descendsFrom, getBody, isSynced, precedesUpload } = require('./rxdb-store');
 const { RxDbUploader } = require('./rxdb-uploads');
 const { guardWrites } = require('./rxdb-writes');
 
@@ -38,7 +38,8 @@ function followRxDbPurges(replication, overrides) {
   guardWrites(store);
   const start = observeStart(replication, (internalState) => {
     guardStates(store, internalState.input.metaInstance);
-    if (replication.push) [uploader, pullGuard].forEach((interceptor) => interceptor.attachTo(internalState));
+    pullGuard.attachTo(internalState);
+    if (replication.push) uploader.attachTo(internalState);
   });
   const { checkPurges, cancel, requestCheck, finishChecks } = scheduleChecks(options, async () => {
     const isPulled = await waitForPull(replication, start);
@@ -87,16 +88,17 @@ async function waitForPull(replication, start) {
 /** Returns whether no document is undecided. @param {RxDbStore} store @param {Options} options */
 async function purgeDocuments(store, options) {
   const undecidedIds = new Set();
+  const batches = batchArray(await store.listIds(), MAX_BATCH_SIZE);
   try {
-    for (const batch of batchArray(await store.listIds(), MAX_BATCH_SIZE)) {
+    for (const batch of batches) {
       await retryChangedDocuments(batch, (ids) => purgeBatch(store, options, ids, undecidedIds));
       const entries = await store.loadEntries(batch);
       await purgeOtherStates(store, options, entries);
-      if (!store.replication.push) continue;
-      await storeSkippedDownloads(store, options, entries);
       // No pull reveals the documents that the server has lost altogether.
-      await resendLostDocuments(store, options, await selectSendable(store, entries));
+      if (store.replication.push) await resendLostDocuments(store, options, await selectSendable(store, entries));
     }
+    await store.removeErasedRows();
+    for (const batch of batches) await storeSkippedDownloads(store, options, await store.loadEntries(batch));
   } finally {
     await store.removeErasedRows();
   }
@@ -104,16 +106,17 @@ async function purgeDocuments(store, options) {
 }
 
 /**
- * RxDB skips the pull of a document with an unsent edit. If another edit reverts that one, no push fetches the revision either.
+ * RxDB skips the pull of a document with an erased row or an unsent edit. If another edit reverts that one, no push fetches the revision either.
  *
  * @param {RxDbStore} store @param {Options} options @param {Entry[]} entries
  */
 async function storeSkippedDownloads(store, options, entries) {
-  const skipped = entries.filter(({ digest, assumedDigest, record: { base, downloads, uploads } }) => downloads && !uploads && base && digest === base.digest && digest === (assumedDigest ?? digest));
+  const isUnedited = ({ digest, assumedDigest, record: { base, uploads } }) => !uploads && base && digest === base.digest && digest === (assumedDigest ?? digest);
+  const skipped = entries.filter((entry) => entry.record.downloads && (entry.doc ? isUnedited(entry) : store.replication.pull));
   const downloadsById = new Map((await downloadWinners(store, options, skipped.map(({ record }) => record.serverId))).map((download) => [download.id, download]));
-  const outdated = skipped.filter(({ id, digest, record }) => {
+  const outdated = skipped.filter(({ id, doc, digest, record }) => {
     const version = downloadsById.get(id)?.version;
-    return version && version.digest !== digest && descendsFrom(version, record.base.rev);
+    return version && (!doc || (version.digest !== digest && descendsFrom(version, record.base.rev)));
   });
   if (outdated.length > 0) await storeDownloads(store, outdated, outdated.map(({ id }) => downloadsById.get(id)));
 }
@@ -153,13 +156,11 @@ async function removeDocuments(store, options, decisions) {
 
 /** Erases those `entries` that have no download. Returns the ids that changed meanwhile. @param {RxDbStore} store @param {Entry[]} entries @param {import('./rxdb-downloads').Download[]} downloads */
 async function storeDownloads(store, entries, downloads) {
-  const changedIds = await store.replaceDocuments(entries, new Map(downloads.map(({ id, state }) => [id, state])));
-  const versionsById = new Map(downloads.filter(({ id }) => !changedIds.includes(id)).map(({ id, version }) => [id, version]));
-  await store.updateRecords([...versionsById.keys()], ({ id, record }) => {
-    const download = record.downloads?.find(({ rev }) => rev === versionsById.get(id).rev);
-    if (download) setBase(record, download);
-  });
-  return changedIds;
+  return store.replaceDocuments(entries, new Map(await Promise.all(downloads.map(async ({ id, state: serverState, version }) => {
+    // Only a pull modifier supplies the data of an attachment.
+    const state = { ...serverState, _attachments: Object.fromEntries(Object.entries(store.hasAttachments && serverState._attachments || {}).filter(([, { data }]) => data)) };
+    return [id, { state, version: { ...version, digest: await store.computeDigest(state) } }];
+  }))));
 }
 
 /** @param {RxDbStore} store @param {Options} options @param {string[]} serverIds */

@@ -9,8 +9,28 @@ const { getRxStorageDexie } = require('rxdb/plugins/storage-dexie');
 const { followPouchDbPurges } = require('../../clients/node/pouchdb');
 const { followRxDbPurges } = require('../../clients/node/rxdb');
 
+/** Returns a `fetch` that awaits `onResponse` before it returns the response to a URL that contains `path`. */
+function observeResponses(sendRequest, path, onResponse) {
+  return async (url, init) => {
+    const response = await sendRequest(url, init);
+    if (!url.includes(path)) return response;
+    const text = await response.text();
+    await onResponse();
+    return new Response(text, response);
+  };
+}
+
+/** Returns a modifier of RxDB that maps each attachment. The content of an attachment is its name. */
+function createAttachmentModifier(mapAttachment) {
+  return (doc) => ({ ...doc, _attachments: Object.fromEntries(Object.entries(doc._attachments ?? {}).map(([name, attachment]) => [name, mapAttachment(name, attachment)])) });
+}
+
+function createRxDbAttachment(name) {
+  return { data: new Blob([name]), type: 'text/plain', length: name.length, digest: btoa(name) };
+}
+
 /** `helperOptions` has the `url` and the `fetch` of the sync too. */
-async function createPouchDbDevice(name, helperOptions, { variant }) {
+async function createPouchDbDevice(name, helperOptions, { variant, afterDownload }) {
   const database = new PouchDB(name, { adapter: 'indexeddb', auto_compaction: variant % 2 === 0 });
   const follower = followPouchDbPurges(database, helperOptions);
   follower.cancel();
@@ -32,8 +52,12 @@ async function createPouchDbDevice(name, helperOptions, { variant }) {
       const design = await database.get('_design/notes');
       await database.put({ ...design, views: { last: { map: `function (doc) { emit(doc.notes.at(-1), '${design._rev}'); }` } } });
     },
+    async addScan(parent, name) {
+      await database.put({ ...parent, _attachments: { ...parent._attachments, [name]: { content_type: 'text/plain', data: btoa(name) } } });
+      await queryView();
+    },
     async sync() {
-      const server = new PouchDB(helperOptions.url, { skip_setup: true, fetch: helperOptions.fetch });
+      const server = new PouchDB(helperOptions.url, { skip_setup: true, fetch: observeResponses(helperOptions.fetch, '_bulk_get', () => afterDownload(follower.checkPurges)) });
       const push = database.replicate.to(server, { checkpoint, filter: ({ _id }) => !_id.startsWith('_design/') });
       await push.on('denied', helperOptions.onDenied);
       await database.replicate.from(server, { checkpoint });
@@ -56,7 +80,7 @@ async function createPouchDbDevice(name, helperOptions, { variant }) {
   };
 }
 
-async function createRxDbDevice(name, helperOptions, { variant, onConflict }) {
+async function createRxDbDevice(name, helperOptions, { variant, hasAttachments, onConflict, afterDownload }) {
   const database = await createRxDatabase({ name, storage: getRxStorageDexie(), multiInstance: false });
   const properties = { id: { type: 'string', maxLength: 100 }, patient: { type: 'string' }, notes: { type: 'array' }, isInvalid: { type: 'boolean' } };
   const prefersDevice = variant % 4 >= 2;
@@ -67,15 +91,25 @@ async function createRxDbDevice(name, helperOptions, { variant, onConflict }) {
       return prefersDevice ? conflict.newDocumentState : conflict.realMasterState;
     },
   };
-  const { records } = await database.addCollections({ records: { schema: { version: 0, primaryKey: 'id', type: 'object', properties }, conflictHandler } });
+  const { records } = await database.addCollections({ records: { schema: { version: 0, primaryKey: 'id', type: 'object', properties, ...hasAttachments && { attachments: {} } }, conflictHandler } });
   let replication;
   let follower;
 
-  function createReplication(autoStart) {
+  function createFollower(autoStart) {
     const { url, fetch } = helperOptions;
-    replication = replicateCouchDB({ replicationIdentifier: name, collection: records, url: `${url}/`, fetch, live: variant % 2 === 0, autoStart, pull: {}, push: {}, retryTime: 10 });
-    follower = followRxDbPurges(replication, helperOptions);
-    follower.cancel();
+    const pull = hasAttachments ? { modifier: createAttachmentModifier(createRxDbAttachment) } : {};
+    const push = hasAttachments ? { modifier: createAttachmentModifier((scanName, { data }) => (data ? { content_type: 'text/plain', data: btoa(scanName) } : { stub: true })) } : {};
+    const state = replicateCouchDB({ replicationIdentifier: name, collection: records, url: `${url}/`, fetch, live: variant % 2 === 0, autoStart, pull, push, retryTime: 10 });
+    const { checkPurges, cancel } = followRxDbPurges(state, helperOptions);
+    cancel();
+    return { replication: state, checkPurges };
+  }
+
+  function createReplication(autoStart) {
+    follower = createFollower(autoStart);
+    ({ replication } = follower);
+    // The helper has recorded the response at this point. The check of another tab does not wait for the pull.
+    replication.fetch = observeResponses(replication.fetch, 'feed=normal', () => afterDownload(() => createFollower(false).checkPurges()));
   }
 
   createReplication(false);
@@ -83,11 +117,14 @@ async function createRxDbDevice(name, helperOptions, { variant, onConflict }) {
     listLeaves: (id) => records.storageInstance.findDocumentsById([id], true),
     async writeDocument(id, parent, { _deleted, ...fields }) {
       const previous = (await this.listLeaves(id))[0];
-      const { error } = await records.storageInstance.bulkWrite([{ previous, document: { id, ...fields, _deleted: Boolean(_deleted), _attachments: {}, _meta: previous?._meta } }], 'test');
+      const { error } = await records.storageInstance.bulkWrite([{ previous, document: { id, ...fields, _deleted: Boolean(_deleted), _attachments: parent && !_deleted ? previous._attachments : {}, _meta: previous?._meta } }], 'test');
       if (error.length > 0) throw new Error(`the write of ${id} returned status ${error[0].status}`);
     },
     async writeStaleDocument(id, previous, fields) {
       return (await records.storageInstance.bulkWrite([{ previous, document: { ...previous, ...fields } }], 'test')).error.length === 0;
+    },
+    async addScan(previous, scanName) {
+      await records.storageInstance.bulkWrite([{ previous, document: { ...previous, _attachments: { ...previous._attachments, [scanName]: createRxDbAttachment(scanName) } } }], 'test');
     },
     changeView: async () => {},
     async sync() {

@@ -36,8 +36,14 @@ class History {
   losesUpload = false;
   remainingRequestCount = Infinity;
 
-  constructor(databaseUrl, storeName, seed, hasCompoundSteps) {
-    Object.assign(this, { databaseUrl, storeName, seed, hasCompoundSteps, name: `${storeName}-${seed}-x`, randomState: Math.imul(seed, 2654435761) });
+  /** Runs once, after the device has received documents and before it stores them. It gets a function that runs a check. */
+  afterDownload;
+
+  /** Runs before each request of the device. */
+  beforeRequest;
+
+  constructor(databaseUrl, storeName, seed, stepKinds) {
+    Object.assign(this, { databaseUrl, storeName, seed, ...stepKinds, name: `${storeName}-${seed}-x`, randomState: Math.imul(seed, 2654435761) });
     this.url = `${databaseUrl}/_partition/${this.name}`;
     this.ids = Array.from({ length: DOCUMENT_COUNT }, (_, index) => `${this.name}:${index}`);
     for (const id of this.ids) this.storedNotes.set(id, new Set());
@@ -52,7 +58,12 @@ class History {
       beforePurge: (doc) => this.checkRemoval(doc._id ?? doc.id, doc),
       onDenied: ({ id }) => this.deniedIds.add(id),
       onError: (error) => this.violations.push(error.stack),
-    }, { variant: this.seed, onConflict: (...conflict) => this.recordConflict(...conflict) });
+    }, {
+      variant: this.seed,
+      hasAttachments: this.hasOverlaps,
+      onConflict: (...conflict) => this.recordConflict(...conflict),
+      afterDownload: (checkPurges) => this.afterDownload?.(checkPurges),
+    });
     await runActions(this).catch((error) => this.violations.push(`${JSON.stringify(error)} ${error.stack}`));
     await this.device.close();
   }
@@ -67,6 +78,7 @@ class History {
       ...Array(5).fill('editOnDevice'), ...Array(3).fill('editOnServer'), ...Array(3).fill('syncDevice'), ...Array(2).fill('checkDevice'), ...Array(2).fill('purgeLeaf'),
       'addConflict', 'addConflict', 'loseResponse', 'interruptCheck', 'resetCheckpoint', 'purgeId', 'orderErasure',
       ...this.hasCompoundSteps ? ['createAgain', 'createAgain', 'editStaleDocument', 'editStaleDocument', 'revertLostEdit', 'loseUpload', 'changeView', 'purgeId', 'checkDevice'] : [],
+      ...this.hasOverlaps ? ['purgeDuringPull', 'createDuringCheck', 'addScan'].flatMap((action) => [action, action]) : [],
     ];
     for (let stepIndex = 0; stepIndex < stepCount; stepIndex++) {
       const [action, id] = [this.pickElement(actions), this.pickElement(this.ids)];
@@ -136,10 +148,8 @@ class History {
 
   /** The second edit repeats the content from before the first, so no note shows whether it was uploaded. */
   async revertLostEdit(id) {
-    await this.syncDevice();
-    const [[parent, ...deviceConflicts], [serverLeaf, ...serverConflicts]] = [await this.device.listLeaves(id), await this.listServerLeaves(id)];
-    const isSynced = parent && !parent._deleted && !serverLeaf?._deleted && String(parent.notes) === String(serverLeaf?.notes);
-    if (!isSynced || deviceConflicts.length + serverConflicts.length > 0) return;
+    const parent = await this.syncSingleLeaf(id);
+    if (!parent) return;
     const fields = { ...this.createFields(parent), patient: parent.patient };
     await this.device.writeDocument(id, parent, fields);
     await this.loseResponse();
@@ -147,6 +157,62 @@ class History {
     await this.device.writeDocument(id, (await this.device.listLeaves(id))[0], { notes, patient, ...isInvalid !== undefined && { isInvalid } });
     await this.syncDevice();
     if ((await this.listServerLeaves(id)).some((leaf) => leaf.notes?.includes(fields.notes.at(-1)))) this.violations.push(`the reversal of ${fields.notes.at(-1)} is lost`);
+  }
+
+  /** Another check removes the purged document before the device stores its pull. */
+  async purgeDuringPull(id) {
+    await this.purgeId(id);
+    await this.device.checkPurges();
+    await this.editOnServer(id);
+    this.afterDownload = async (checkPurges) => {
+      this.afterDownload = undefined;
+      await this.listServerLeaves(id);
+      await this.purgeId(id);
+      await checkPurges();
+    };
+    await this.syncDevice();
+    this.afterDownload = undefined;
+    await this.resetCheckpoint();
+    await this.syncDevice();
+  }
+
+  /** The server gets a new document under a purged id, and the device pulls it, before one of the requests of a check. */
+  async createDuringCheck(id) {
+    await this.syncDevice();
+    await this.purgeId(id);
+    const path = this.pickElement(['_purge_diff', '_bulk_get', '_revs_diff', '_revs_diff', 'confirmation']);
+    const createDocument = async () => {
+      this.beforeRequest = undefined;
+      await this.editOnServer(id);
+      await this.syncDevice();
+    };
+    this.beforeRequest = (url) => url.includes(path) && createDocument();
+    await this.device.checkPurges();
+    if (this.beforeRequest) await createDocument();
+    await this.syncDevice();
+    await this.checkDevice();
+    const hasLiveLeaf = (leaves) => leaves.some(({ _deleted }) => !_deleted);
+    const [deviceLeaves, serverLeaves] = [await this.device.listLeaves(id), await this.listServerLeaves(id)];
+    if (hasLiveLeaf(serverLeaves) && deviceLeaves.length === 0) this.violations.push(`the device lacks ${serverLeaves[0].notes} after step ${this.steps.length}`);
+  }
+
+  /** The edit changes only an attachment, so no note shows whether it was uploaded. */
+  async addScan(id) {
+    const parent = await this.syncSingleLeaf(id);
+    if (!parent) return;
+    const name = `scan-${this.steps.length}`;
+    await this.device.addScan(parent, name);
+    await this.pickElement([() => {}, () => this.loseResponse(), () => this.loseUpload()])();
+    await this.syncDevice();
+    if (!this.deniedIds.has(id) && !(await this.listServerLeaves(id)).some(({ _attachments }) => _attachments?.[name])) this.violations.push(`${name} is lost`);
+  }
+
+  /** Returns the device's leaf of `id` after a sync, if it is live, the only one, and that of the server. */
+  async syncSingleLeaf(id) {
+    await this.syncDevice();
+    const [[leaf, ...deviceConflicts], [serverLeaf, ...serverConflicts]] = [await this.device.listLeaves(id), await this.listServerLeaves(id)];
+    const isSynced = leaf && !leaf._deleted && !serverLeaf?._deleted && String(leaf.notes) === String(serverLeaf?.notes);
+    return isSynced && deviceConflicts.length + serverConflicts.length === 0 ? leaf : undefined;
   }
 
   changeView() {
@@ -289,6 +355,7 @@ class History {
   }
 
   async sendDeviceRequest(url, init) {
+    await this.beforeRequest?.(url);
     if (--this.remainingRequestCount < 0) throw new TypeError('the device is offline');
     if (!url.includes('_bulk_docs')) return fetch(url, init);
     const { docs, new_edits: isNewEdit = true } = JSON.parse(init.body);
@@ -315,9 +382,9 @@ class History {
 }
 
 /** Runs a history for each store and seed, with a backup and a restore of their database. Returns the violations. */
-async function runHistories({ databasePath, firstSeed, seedCount, hasCompoundSteps }) {
+async function runHistories({ databasePath, firstSeed, seedCount, ...stepKinds }) {
   const histories = Object.keys(deviceFactories).flatMap((storeName) => (
-    Array.from({ length: seedCount }, (_, index) => new History(location.origin + databasePath, storeName, firstSeed + index, hasCompoundSteps))));
+    Array.from({ length: seedCount }, (_, index) => new History(location.origin + databasePath, storeName, firstSeed + index, stepKinds))));
 
   /** A live RxDB replication takes two of the browser's six connections. */
   async function runPhase(runActions) {

@@ -1,0 +1,22 @@
+# D325: a write that the RxDB helper of 0.5.0 recorded as stored is lost after the upgrade
+
+**Found by** a reading of the code by a model, and reproduced with the helper of 0.5.0. It is open.
+
+**Symptom.** That helper let RxDB record two kinds of unsent write as stored. The outcomes are those of 0.5.0, and devices that start with a later helper have neither state.
+
+| The write | After the upgrade |
+|---|---|
+| An edit that the server refused, which 0.5.0 reported to `onDenied` | The next edit is a conflict, and the default conflict handler discards it |
+| A creation under a purged id that the device had held, if no check of 0.5.0 followed | The first check removes it, after `beforePurge` |
+
+**Cause.** The device has no record of the outcome, and each state equals one that needs the opposite action.
+
+- A refused edit equals a stored one whose successor RxDB skipped, as it does with a pull that overlaps the push. In both, the server's winner differs and precedes the pull checkpoint, and the server has no bodies of its ancestors.
+- The creation has the third local revision or a later one, and equals its replication state. So does a synced document with two edits, which a check must remove.
+
+**Rejected fixes.** Neither was built.
+
+- To take a winner from before the checkpoint for the base would overwrite another client's edit without a conflict.
+- To keep and report every purged document with two local edits would retain ordinary purged records on each upgraded device.
+
+**Test.** Two expected failures in `conformance/rxdb-purges.test.js`.
