@@ -914,29 +914,39 @@ defineTest('RxDB repeats the resend of an edit with the same revision', async ({
   assert.deepEqual([note, _conflicts], ['edit', undefined]);
 });
 
-defineTest('a canceled RxDB replication sends no upload that its successor would take for a conflict', async ({ context, clinic }) => {
-  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
-  const device = await createDevice(context, clinic);
-  await device.syncOnce();
-  await device.setNote('c1:1', 'earlier');
-  const [question, answer] = [createDeferred(), createDeferred()];
-  device.startSync({ fetch: (url, init) => device.sendRequest(url, init).finally(() => url.includes('_purge_diff') && Promise.all([question.resolve(), answer.promise])) });
-  await question.promise;
-  const canceledState = device.replication.internalReplicationState;
-  await device.replication.cancel();
-  await device.setNote('c1:1', 'later');
+for (const isCanceled of [true, false]) {
+  defineTest(`RxDB does not take the late upload of a ${isCanceled ? 'canceled' : 'second'} replication for a conflict`, async ({ context, clinic }) => {
+    await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+    const device = await createDevice(context, clinic);
+    await device.syncOnce();
+    await device.setNote('c1:1', 'earlier');
+    const [question, answer, upload] = [createDeferred(), createDeferred(), createDeferred()];
+    device.startSync({
+      async fetch(url, init) {
+        const response = await device.sendRequest(url, init);
+        if (url.includes('_purge_diff')) await Promise.all([question.resolve(), answer.promise]);
+        if (url.includes('_bulk_docs')) await new Promise(() => upload.resolve());
+        return response;
+      },
+    });
+    await question.promise;
+    const formerState = device.replication.internalReplicationState;
+    if (isCanceled) await device.replication.cancel();
+    await device.setNote('c1:1', 'later');
 
-  // The canceled push ends after its successor has read the records, and before it reads the winner.
-  await device.syncOnce({
-    pull: undefined,
-    async fetch(url, init) {
-      if (url.includes('_bulk_get')) await Promise.all([answer.resolve(), canceledState.streamQueue.up]);
-      return device.sendRequest(url, init);
-    },
+    // The first push continues after the second has read the records, and before it reads the winner.
+    await device.syncOnce({
+      replicationIdentifier: isCanceled ? 'clinic' : 'second',
+      pull: undefined,
+      async fetch(url, init) {
+        if (url.includes('_bulk_get')) await Promise.all([answer.resolve(), Promise.race([upload.promise, formerState.streamQueue.up])]);
+        return device.sendRequest(url, init);
+      },
+    });
+
+    assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['later'], 'later']);
   });
-
-  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['later'], 'later']);
-});
+}
 
 defineTest('RxDB retains its base when the response to an earlier upload follows the end of its replication', async ({ context, clinic }) => {
   const device = await createDevice(context, clinic);

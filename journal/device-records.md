@@ -67,12 +67,12 @@ A fourth test found three, and its leads and a reading of the code two more:
 |---|---|---|
 | A check could change the record between the arrival of a pull and its write | D320, Q322 | One lock orders the write of a pull and a replacement. A check discards only the downloads that precede its read of the winner, and stores the others |
 | The digest covered less than the collection stores | D321, R323 | It covers attachments, and the record has the members of a tombstone |
-| A canceled push wrote back an outdated record | D324 | The ancestry decides |
+| A push relied on a record that another replication had changed | D324 | It reads the record again after the winner, and the ancestry decides the base |
 
 A third set of histories overlaps checks with pulls, and edits attachments. Without the fixes, 7 of its 8 RxDB histories fail, with the symptoms of D320, D321 and Q322. With them, 48 of each store passed.
 PouchDB passed without a change: a revision and its history are one write, and its hash covers the attachments.
 
-A nondeterministic push modifier keeps a device from rebuilding a lost revision, which it reports. Two replications of one collection that push to the same partition can overwrite an edit with its predecessor, as they do without the helper.
+A nondeterministic push modifier keeps a device from rebuilding a lost revision, which it reports.
 
 In about 1 of 150 RxDB histories outside CI's seeds, such as seed 153, the model reported an unsent deletion as lost that met a tombstone on the server. The model was wrong: the document is deleted, and RxDB's own push handler sends no such deletion either.
 The model now accepts that only after a complete sync that began with no live leaf on the server.

@@ -95,10 +95,15 @@ class RxDbUploader {
     const { store } = this;
     // RxDB repeats its rows after a failure. A document that has changed since gets another push, and an erased one none.
     const digests = await Promise.all(ids.map((id) => store.computeDigest(this.#getLocalState(rowsById.get(id)))));
-    const entries = (await store.loadEntries(ids)).filter(({ digest }, index) => digest === digests[index]);
+    const loadEntries = async () => (await store.loadEntries(ids)).filter(({ digest }, index) => digest === digests[index]);
+    const entries = await loadEntries();
     const getServerId = ({ id }) => rowsById.get(id).newDocumentState[store.primaryPath];
     const refusalsById = new Map();
     const winners = new Map((await fetchWinners(store.replication, entries.map(getServerId), UPLOAD_INIT, refusalsById)).map((winner) => [winner._id, winner]));
+    // Another replication may have recorded and sent an upload meanwhile, which would count as a conflict.
+    const describeOrigin = ({ record: { base, uploads } }) => JSON.stringify([base?.rev, uploads]);
+    const originsById = new Map(entries.map((entry) => [entry.id, describeOrigin(entry)]));
+    if ((await loadEntries()).some((entry) => describeOrigin(entry) !== originsById.get(entry.id))) return this.#prepareWrites(ids, rowsById);
     for (const entry of entries) {
       entry.record.serverId = getServerId(entry);
       if (winners.has(entry.record.serverId)) addDownload(entry.record, await parseDownload(store, winners.get(entry.record.serverId)));
