@@ -965,6 +965,32 @@ defineTest('RxDB retains its base when the response to an earlier upload follows
   assert.equal((await new RxDbStore(device.replication).loadEntries(['c1:1']))[0].record.base.rev, (await clinic.fetchJson('GET', '/c1:1'))._rev);
 });
 
+for (const note of ['valid', 'valid edit']) {
+  defineTest(`RxDB keeps no purged state of the ${note} document whose pull ended its replication`, async ({ context, database, clinic }) => {
+    await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+    const device = await createDevice(context, clinic);
+    await device.syncOnce();
+    await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+    await clinic.fetchJson('PUT', '/c1:1', { note: 'valid' });
+    const storage = device.records.storageInstance.originalStorageInstance;
+    const { bulkWrite } = storage;
+    storage.bulkWrite = (...writeArguments) => {
+      // A closed instance in memory would still store the state.
+      device.replication.metaInstance.bulkWrite = async () => ({ error: [] });
+      return device.replication.cancel().then(() => Object.assign(storage, { bulkWrite }).bulkWrite(...writeArguments));
+    };
+    device.startSync();
+    await waitUntil(async () => await device.getNote('c1:1') === 'valid');
+    if (note !== 'valid') await device.setNote('c1:1', note);
+
+    assert.equal(await device.runCheck(), true);
+
+    assert.doesNotMatch(JSON.stringify(await new RxDbStore(device.replication).loadEntries(['c1:1'])), /secret/);
+    await device.syncOnce();
+    assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [[note], note]);
+  });
+}
+
 /** The helper of 0.5.0 omitted the write `note` from the push, so RxDB recorded it as stored. */
 async function recordUnsentWrite(device, note) {
   await device.setNote('c1:1', note);

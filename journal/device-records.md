@@ -69,7 +69,7 @@ A fourth test found three, and its leads and a reading of the code two more:
 | The digest covered less than the collection stores | D321, R323 | It covers attachments, and the record has the members of a tombstone |
 | A push relied on a record that another replication had changed | D324 | It reads the record again after the winner, and the ancestry decides the base |
 
-A third set of histories overlaps checks with pulls, and edits attachments. Without the fixes, 7 of its 8 RxDB histories fail, with the symptoms of D320, D321 and Q322. With them, 48 of each store passed.
+A third set of histories overlaps checks with pulls, and edits attachments. It found R326. Without the fixes, 7 of its 8 RxDB histories fail, with the symptoms of D320, D321 and Q322. With them, 48 of each store passed.
 PouchDB passed without a change: a revision and its history are one write, and its hash covers the attachments.
 
 A nondeterministic push modifier keeps a device from rebuilding a lost revision, which it reports.

@@ -422,6 +422,13 @@ function precedesUpload({ assumedDigest }, version) {
   return assumedDigest !== undefined && assumedDigest === version?.formerDigest && assumedDigest !== version.digest;
 }
 
+/** Returns whether the replication state of `entry` differs from the base of its document, as when a replication ends between both writes. @param {Entry} entry */
+function precedesBase(entry) {
+  const { doc, digest, assumedDigest, record: { base } } = entry;
+  const holdsBase = Boolean(base) && [digest, doc?._meta.purgedbPull?.digest].includes(base.digest);
+  return precedesUpload(entry, base) || (holdsBase && assumedDigest !== undefined && assumedDigest !== base.digest);
+}
+
 /** Returns whether an edit has reverted the document to a replication state that precedes an upload. RxDB would take it for synced. @param {Entry} entry */
 function hasOutdatedState(entry) {
   return entry.digest === entry.assumedDigest && [entry.record.base, ...entry.record.uploads ?? []].some((version) => precedesUpload(entry, version));
@@ -461,4 +468,4 @@ function copyJson(value) {
   return JSON.parse(JSON.stringify(value));
 }
 
-module.exports = { DELETED_DIGEST, HELPER_CONTEXT, RxDbStore, acceptStoredDownload, descendsFrom, getBody, hasOtherTombstone, hasOutdatedState, isSynced, isUnsentCreation, precedesUpload, setBase, supersedesRevision };
+module.exports = { DELETED_DIGEST, HELPER_CONTEXT, RxDbStore, acceptStoredDownload, descendsFrom, getBody, hasOtherTombstone, hasOutdatedState, isSynced, isUnsentCreation, precedesBase, setBase, supersedesRevision };

@@ -9,7 +9,7 @@ const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisio
 const { fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
 const { PullGuard } = require('./rxdb-pulls');
 const { guardStates, purgeOtherStates } = require('./rxdb-states');
-const { RxDbStore, descendsFrom, getBody, isSynced, precedesUpload } = require('./rxdb-store');
+const { RxDbStore, descendsFrom, getBody, isSynced, precedesBase } = require('./rxdb-store');
 const { RxDbUploader } = require('./rxdb-uploads');
 const { guardWrites } = require('./rxdb-writes');
 
@@ -138,7 +138,7 @@ async function purgeBatch(store, options, ids, undecidedIds) {
   const withheld = new Map(decisions.filter(({ action }) => action === 'withhold').map((decision) => [decision.entry.id, decision]));
   withheld.forEach((_, id) => undecidedIds.add(id));
   // No question has covered the content of a state that precedes the base.
-  const hasInvalidState = ({ entry, action, hasPurgedState }) => hasPurgedState || (action !== 'remove' && precedesUpload(entry, entry.record.base));
+  const hasInvalidState = ({ entry, action, hasPurgedState }) => hasPurgedState || (action !== 'remove' && precedesBase(entry));
   await store.removeStates(decisions.filter(hasInvalidState).map(({ entry }) => entry));
   await store.updateRecords([...withheld.keys()], ({ id, record }) => recordDenial(record, withheld.get(id)));
   decisions.filter(({ isDenied }) => isDenied).forEach(({ entry }) => reportDenial(options, { id: entry.id, reason: WITHHELD_REASON }));
