@@ -13,6 +13,9 @@
 **Third fix.** The node still stopped without an idle descriptor, and if a directory listing, the first durable write of a segment or a new voter group needed one. Every call that opens a file or lists a directory
 now waits for a descriptor, as it would for a slow disk (`DescriptorWait`). A store or index first closes idle files. After 30 s the call fails as before, because a restart ends a leak and waiting does not.
 
+**Fourth fix,** after another independent test by a model. The first durable write of a segment took a descriptor and then read the ext4 options through the JDK, which did not wait.
+It now reads them first, so one free descriptor suffices, and `DescriptorWait` also recognizes the JDK's error. The test's last step leaves exactly one.
+
 **Rejected on paper.** A reserve of descriptors: a new connection can take the one that was just released, and a lowered limit can exclude them all.
 
 **Cost.** Two system calls before a store or index opens a file or writes durably. At the limit, a search that must reopen a file waits instead of getting 503 at once.

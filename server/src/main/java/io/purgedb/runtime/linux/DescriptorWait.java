@@ -2,6 +2,7 @@ package io.purgedb.runtime.linux;
 
 import io.purgedb.runtime.io.DescriptorLimitException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -28,12 +29,18 @@ final class DescriptorWait {
     while (true) {
       try {
         return operation.runOperation();
-      } catch (DescriptorLimitException exhaustion) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
-          throw exhaustion;
+      } catch (FileSystemException failure) {
+        if (!isDescriptorLimit(failure) || System.nanoTime() - deadlineNanos >= 0) {
+          throw failure;
         }
         LockSupport.parkNanos(RETRY_DELAY_NANOS);
       }
     }
+  }
+
+  private static boolean isDescriptorLimit(FileSystemException failure) {
+    // The JDK reports the limit only in the text of the reason.
+    return failure instanceof DescriptorLimitException
+        || Libc.describesDescriptorLimit(String.valueOf(failure.getReason()));
   }
 }

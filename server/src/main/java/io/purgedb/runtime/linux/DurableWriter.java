@@ -18,10 +18,11 @@ final class DurableWriter implements Closeable {
   private final Path path;
   private final DiskScheduler scheduler;
   private final int descriptor;
+  private final @Nullable CommitQueue queue;
 
-  private @Nullable CommitQueue queue;
-
-  private DurableWriter(int descriptor, Path path, DiskScheduler scheduler) {
+  private DurableWriter(
+      int descriptor, Path path, DiskScheduler scheduler, @Nullable CommitQueue queue) {
+    this.queue = queue;
     this.descriptor = descriptor;
     this.path = path;
     this.scheduler = scheduler;
@@ -30,24 +31,17 @@ final class DurableWriter implements Closeable {
   /** Opens the file of {@code openDescriptor} again, which may no longer be at {@code path}. */
   static DurableWriter open(int openDescriptor, Path path, DiskScheduler scheduler)
       throws IOException {
-    DurableWriter writer =
-        new DurableWriter(
-            Libc.open(getDescriptorPath(openDescriptor), Libc.O_RDWR), path, scheduler);
-    try {
-      writer.enableGroupCommit();
-      return writer;
-    } catch (IOException failure) {
-      writer.close();
-      throw failure;
-    }
+    Path file = getDescriptorPath(openDescriptor);
+    // The lookup closes its descriptors first, so that one free descriptor suffices.
+    CommitQueue queue = findCommitQueue(file);
+    return new DurableWriter(Libc.open(file, Libc.O_RDWR), path, scheduler, queue);
   }
 
-  /** Enables {@link #trySubmitWrite} on ext4 without data journaling. Blocks. */
-  private void enableGroupCommit() throws IOException {
-    Path file = getDescriptorPath(descriptor);
-    if (OverwriteSupport.isExt4WithoutDataJournal(file)) {
-      queue = CommitQueue.getForDevice((Long) Files.getAttribute(file, "unix:dev"));
-    }
+  /** Returns the queue for {@link #trySubmitWrite} on ext4 without data journaling. Blocks. */
+  private static @Nullable CommitQueue findCommitQueue(Path file) throws IOException {
+    return OverwriteSupport.isExt4WithoutDataJournal(file)
+        ? CommitQueue.getForDevice((Long) Files.getAttribute(file, "unix:dev"))
+        : null;
   }
 
   /** Writes and syncs {@code source} by itself. Blocks. */

@@ -8,7 +8,6 @@ import io.purgedb.runtime.scheduler.DiskScheduler;
 import io.purgedb.runtime.scheduler.DiskStatistics;
 import java.io.IOException;
 import java.nio.file.FileStore;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -86,12 +85,6 @@ public final class LinuxFileSystem implements FileSystem {
   private static List<Path> listWithoutWaiting(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.sorted().toList();
-    } catch (FileSystemException failure) {
-      // The JDK reports the limit only in the text of the reason.
-      String reason = String.valueOf(failure.getReason());
-      throw Libc.describesDescriptorLimit(reason)
-          ? new DescriptorLimitException(directory, reason)
-          : failure;
     }
   }
 

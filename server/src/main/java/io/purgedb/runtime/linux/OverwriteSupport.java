@@ -103,6 +103,8 @@ final class OverwriteSupport {
     }
     Path optionsFile =
         Path.of("/proc/fs/ext4", String.valueOf(deviceLink.toRealPath().getFileName()), "options");
-    return Files.isReadable(optionsFile) ? Files.readAllLines(optionsFile) : List.of();
+    return Files.isReadable(optionsFile)
+        ? DescriptorWait.runWithDescriptor(() -> Files.readAllLines(optionsFile))
+        : List.of();
   }
 }

@@ -42,6 +42,10 @@ final class DescriptorWaitTest {
     for (Callable<Object> operation : operations) {
       runAtDescriptorLimit(directory, operation);
     }
+    files.add(fileSystem.open(directory.resolve("other")));
+    // The first durable write keeps one descriptor, and must need no second one.
+    Libc.close(exhaustDescriptors(directory).getLast(), directory);
+    operations.get(1).call();
   }
 
   private static void runAtDescriptorLimit(Path directory, Callable<Object> operation)
