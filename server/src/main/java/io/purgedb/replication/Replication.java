@@ -50,6 +50,7 @@ import io.purgedb.replication.sync.MoveDriver;
 import io.purgedb.replication.sync.NoticePoller;
 import io.purgedb.replication.sync.NoticeSource;
 import io.purgedb.replication.sync.PrepareReplica;
+import io.purgedb.replication.sync.RecoveryRelay;
 import io.purgedb.replication.sync.RedundancyMonitor;
 import io.purgedb.replication.sync.SyncDelayMonitor;
 import io.purgedb.replication.sync.SyncProbe;
@@ -69,6 +70,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -133,9 +135,9 @@ public final class Replication implements ChangeCursors {
     StampNegotiation stampNegotiation = new StampNegotiation(rpc, stamps);
     writer = new CopyWriter(store, context, stampNegotiation);
     stampNegotiation.registerMethods(copies, writer);
-    chunkClient =
-        new ChunkClient(
-            context, () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6));
+    BooleanSupplier hasLevel6 =
+        () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
+    chunkClient = new ChunkClient(context, hasLevel6);
     editGate = new EditGate(loop);
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
@@ -153,6 +155,8 @@ public final class Replication implements ChangeCursors {
     NoticePoller notices = new NoticePoller(context, writer, target);
     NoticeSource.registerMethods(rpc, copies);
     barrier = new BarrierService(context, copies, target, antiEntropy, notices);
+    loop.scheduleRepeatedly(
+        periodNanos, new RecoveryRelay(context, copies, barrier, hasLevel6)::startRelays);
     changeConfirmation = new ChangeConfirmation(context, copies, notices);
     syncProbe = new SyncProbe(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
@@ -348,7 +352,7 @@ public final class Replication implements ChangeCursors {
                     copy.links.stream()
                             .filter(
                                 link ->
-                                    link.isPeerServing()
+                                    link.isPeerIntact()
                                         && context.rpc().isReachable(link.getNodeId()))
                             .count()
                         >= 2);

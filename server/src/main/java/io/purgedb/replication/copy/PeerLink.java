@@ -114,6 +114,12 @@ public final class PeerLink {
   /** Whether periodic work omits the link until its node is reachable again. */
   private boolean isUnreachable;
 
+  /** Whether the peer's latest answer showed an intact copy, even if it could not be applied. */
+  private boolean isPeerIntact = true;
+
+  /** The number of rounds that failed since the last applied page, while the node was reachable. */
+  private int failureCount;
+
   /** Whether the latest page left out purge records. */
   private boolean hasPendingPurges;
 
@@ -160,6 +166,14 @@ public final class PeerLink {
 
   public int getResetCount() {
     return resetCount;
+  }
+
+  public int getFailureCount() {
+    return failureCount;
+  }
+
+  public void resetFailureCount() {
+    failureCount = 0;
   }
 
   long getPendingCount() {
@@ -215,6 +229,18 @@ public final class PeerLink {
     return peerService != PeerService.UNAVAILABLE;
   }
 
+  public boolean isPeerIntact() {
+    return isPeerIntact;
+  }
+
+  /** Records the peer's answer to a pull, before it is applied. */
+  public void recordAnswer(SyncProtocol.PullResult result) {
+    // A page of the registry does not say whether the peer serves.
+    isPeerIntact =
+        result instanceof SyncProtocol.Page page
+            && (isReseeding() ? !page.isRecovering() : page.isServing());
+  }
+
   /** Returns whether the peer serves and is not catching up. */
   public boolean isPeerCurrent() {
     return peerService == PeerService.SERVING;
@@ -266,6 +292,7 @@ public final class PeerLink {
   /** Records an applied {@code page}, and whether it showed that the copy lacks many changes. */
   public void recordPage(SyncProtocol.Page page, boolean lacksManyChanges) {
     copy.markBusy();
+    resetFailureCount();
     pendingCount = page.pendingCount();
     hasPendingPurges = pendingCount > 0 && page.changes().length == 0 && !page.purges().isEmpty();
     if (isReseeding()) {
@@ -298,12 +325,15 @@ public final class PeerLink {
 
   public void markUnreachable() {
     isUnreachable = true;
+    isPeerIntact = false;
     state = State.UNCONFIRMED;
     recordFailure();
+    resetFailureCount();
   }
 
   public void recordFailure() {
     copy.markBusy();
+    failureCount++;
     peerService = PeerService.UNAVAILABLE;
     state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
     hasPendingPurges = false;

@@ -425,6 +425,18 @@ public final class ShardCopy {
     }
   }
 
+  /**
+   * Waits for a new round with {@code relay}, which holds every change of {@code source}, instead
+   * of one with {@code source}. Requires a recovery.
+   */
+  public void replaceRequiredLink(PeerLink source, PeerLink relay) {
+    source.isSyncRequired = false;
+    relay.isSyncRequired = true;
+    relay.voidRound();
+    enterState(createFirstPullState());
+    save();
+  }
+
   /** Returns where a reader of the changes must resume, given a sequence of this copy index. */
   public long clampSequence(long sequence) {
     return lineage.contains((long) Sequences.getIncarnation(sequence)) ? sequence : 0;

@@ -190,6 +190,14 @@ public final class SyncProtocol {
       new Method<>(197, INCARNATION_REQUEST, Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
 
+  /**
+   * Returns whether the callee has completed and synced a new round with the serving peer at the
+   * request's {@code copyIndex}. Requires feature level 6.
+   */
+  public static final Method<IncarnationRequest, Boolean> PULL_FROM_PEER =
+      new Method<>(226, INCARNATION_REQUEST, Codec.BOOLEAN)
+          .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
+
   /** Returns the latest incarnation that the peer knows of the asking copy. */
   public static final Method<IncarnationRequest, IncarnationResponse> GET_INCARNATION =
       new Method<IncarnationRequest, IncarnationResponse>(

@@ -203,7 +203,9 @@ public final class SyncTarget {
             if (!isCatchUp) {
               session.handleFailure();
             }
-            links.forEach(this::failLink);
+            for (PeerLink link : links) {
+              applyResult(link, link.getResetCount(), SyncProtocol.UNAVAILABLE);
+            }
             finishPart();
           });
     }
@@ -219,6 +221,7 @@ public final class SyncTarget {
     }
 
     private void applyResult(PeerLink link, int resetCount, PullResult result) {
+      link.recordAnswer(result);
       switch (result) {
         case SyncProtocol.Unavailable _ -> failLink(link);
         case SyncProtocol.ReseedRequired(Incarnation incarnation) -> {

@@ -109,6 +109,58 @@ class TransientReadErrorTest {
   }
 
   @SeededTest
+  void copyRecoversAlthoughOnePeerCannotReadAPurgeRecord(long seed) {
+    saveRevision(seed);
+    if (seed % 2 == 0) {
+      scenario.third.cutPower();
+    } else {
+      scenario.third.crashProcess();
+      scenario.third.eraseDisk();
+    }
+    saveUnreadablePurge();
+
+    scenario.startNode(scenario.third);
+
+    scenario.scheduler.runUntil(
+        () -> Scenario.getState(scenario.third) == CopyStatus.State.SERVING);
+    scenario.assertConvergesTo(revision);
+    assertThat(haltedNodes).isEmpty();
+  }
+
+  @SeededTest
+  void recoveryWaitsForAWriteThatOnlyThePeerWithABadSectorHolds(long seed) {
+    saveRevision(seed);
+    scenario.network.isolate(scenario.second.id);
+    revision = scenario.saveUpdate(scenario.first, revision);
+    scenario.third.crashProcess();
+    scenario.third.eraseDisk();
+    scenario.runForSeconds(3);
+    injectReadErrors(scenario.first);
+    scenario.network.heal();
+
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(30);
+
+    assertThat(Scenario.getState(scenario.third)).isEqualTo(CopyStatus.State.RECOVERING);
+    scenario.first.disk.clearReadErrors();
+    scenario.assertConvergesTo(revision);
+    assertThat(haltedNodes).isEmpty();
+  }
+
+  @SeededTest
+  void badSectorThatFailsAMergeIsRepairedOnceBothPeersAnswer(long seed) {
+    saveRevision(seed);
+    scenario.first.getProcess().setHaltHandler(_ -> haltedNodes.add(scenario.first));
+    scenario.network.isolate(scenario.first.id);
+    scenario.runForSeconds(10);
+    injectReadErrors(scenario.first);
+    KnownRevision update = scenario.saveUpdate(scenario.second, revision);
+
+    scenario.assertConvergesTo(update);
+    assertThat(haltedNodes).isEmpty();
+  }
+
+  @SeededTest
   void soleCopyThatStartsWithABadSectorKeepsItUntilAcceptLoss(long seed) {
     Scheduler scheduler = new Scheduler(seed);
     ClusterConfig base = ClusterConfig.createSingleShard(scheduler.createRandom());
@@ -142,6 +194,21 @@ class TransientReadErrorTest {
     revision = scenario.saveUpdate(scenario.first, null);
     scenario.awaitEqualCopies();
     scenario.runForSeconds(3);
+  }
+
+  /** Saves a purge on the first two copies, and makes its record unreadable on the first. */
+  private void saveUnreadablePurge() {
+    String id = "other4711zq";
+    scenario.saveEdit(
+        scenario.first,
+        Scenario.createPurge(scenario.saveEdit(scenario.first, scenario.createUpdate(id, null))));
+    // Later commits must not write to the same block.
+    for (int index = 0; index < 60; index++) {
+      revision = scenario.saveUpdate(scenario.first, revision);
+    }
+    scenario.runForSeconds(10);
+    scenario.first.getProcess().setHaltHandler(_ -> haltedNodes.add(scenario.first));
+    injectReadErrors(scenario.first, id);
   }
 
   /** An even {@code seed} also loses the markers. */
