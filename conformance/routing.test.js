@@ -6,6 +6,7 @@ const assert = require('node:assert/strict');
 const { once } = require('node:events');
 const http = require('node:http');
 const { test } = require('node:test');
+const { setTimeout: sleep } = require('node:timers/promises');
 const v8 = require('node:v8');
 const vm = require('node:vm');
 const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
@@ -168,35 +169,44 @@ for (const query of ['feed=longpoll&since=now', 'feed=continuous']) {
   });
 }
 
-for (const [name, fetch] of [['the global fetch', undefined], ['the fetch of PouchDB', PouchDB.fetch]]) {
-  test(`routing: a body of ${name} fails after a long pause of its node, and survives a short one`, OPTIONS, async (context) => {
-    const cluster = await startMockCluster(context);
-    const urls = [`http://127.0.0.1:${cluster.servers[0].address().port}`];
-    let remainingFailureCount = 0;
-    const fetchFromCopy = createShardAwareFetch({
-      urls,
-      failoverTimeoutMs: 10,
-      async fetch(url, init) {
-        if (!url.endsWith('/_up')) return (fetch ?? globalThis.fetch)(url, init);
-        if (remainingFailureCount-- > 0) throw new Error('probe timeout');
-        if (remainingFailureCount < -20 && cluster.openResponse?.writableEnded === false) cluster.openResponse.end(']');
-        return new Response();
-      },
-    });
-    cluster.handlers[0] = (response) => {
-      cluster.nextResponse = response;
-      response.write('[');
-    };
-    const readFeed = async (failureCount) => {
-      const response = await fetchFromCopy(`${urls[0]}/db/_changes?feed=continuous`);
-      [cluster.openResponse, remainingFailureCount] = [cluster.nextResponse, failureCount];
-      return response.text().finally(() => { cluster.openResponse = undefined; });
-    };
-
-    assert.equal(await readFeed(5), '[]');
-    await assert.rejects(readFeed(Infinity), { name: 'AbortError' });
+/** Opens a continuous feed whose probes all fail, and returns its body and the server's response. */
+async function openFeedWithFailingProbes(context) {
+  const cluster = await startMockCluster(context);
+  const urls = [`http://127.0.0.1:${cluster.servers[0].address().port}`];
+  const fetchFromCopy = createShardAwareFetch({
+    urls,
+    failoverTimeoutMs: 10,
+    fetch: (url, init) => (url.endsWith('/_up') ? Promise.reject(new Error('probe timeout')) : fetch(url, init)),
   });
+  let serverResponse;
+  cluster.handlers[0] = (response) => {
+    serverResponse = response;
+    response.write('[');
+  };
+  const response = await fetchFromCopy(`${urls[0]}/db/_changes?feed=continuous`);
+  return { body: response.text(), serverResponse };
 }
+
+test('routing: a body that flows outlasts failed probes, as in a full connection pool', OPTIONS, async (context) => {
+  const { body, serverResponse } = await openFeedWithFailingProbes(context);
+  const outcome = body.catch((error) => error.name);
+
+  for (let chunkCount = 0; chunkCount < 100; chunkCount++) {
+    serverResponse.write(' ');
+    await sleep(5);
+  }
+  serverResponse.end(']');
+
+  assert.equal(await outcome, `[${' '.repeat(100)}]`);
+});
+
+test('expected failure: a continuous feed fails after a long pause of its node', OPTIONS, async (context) => {
+  const { body, serverResponse } = await openFeedWithFailingProbes(context);
+
+  assert.equal(await Promise.race([body.catch(() => 'failed'), sleep(500, 'waiting')]), 'waiting');
+  serverResponse.end(']');
+  await body;
+});
 
 test('routing: a read that waits for a paused node returns to the nodes that refused it', OPTIONS, async (context) => {
   const cluster = await startMockCluster(context);

@@ -4,7 +4,6 @@
 
 const { createHash, randomInt } = require('node:crypto');
 const querystring = require('node:querystring');
-const { isReadable } = require('node:stream');
 
 /**
  * @typedef {(url: string, init?: RequestInit) => Promise<Response>} Fetch
@@ -15,12 +14,6 @@ const { isReadable } = require('node:stream');
 
 const MAX_DATABASE_COUNT = 10000;
 const MAX_ATTEMPT_COUNT = 4;
-
-/** A response body fails after this many consecutive failed probes of its node. */
-const MAX_FAILED_PROBE_COUNT = 10;
-
-/** A smaller body is sent together with its response head. */
-const MIN_WATCHED_BODY_BYTES = 16384;
 
 /** The errors that occur before a connection exists, so the server has received nothing. */
 const CONNECT_ERROR_CODES = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN', 'UND_ERR_CONNECT_TIMEOUT']);
@@ -90,22 +83,6 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
       probesByOrigin.set(origin, probe);
     }
     return probe.result;
-  }
-
-  /**
-   * Aborts `attempt` if its node stops answering before the body has ended. Only the caller knows where to resume.
-   * @param {WeakRef<any>} body A caller may drop a response without reading it.
-   * @param {string} origin @param {AbortController} attempt
-   */
-  function watchBody(body, origin, attempt) {
-    let failedProbeCount = 0;
-    const timer = setTimeout(async () => {
-      if (!isReadable(body.deref()) || attempt.signal.aborted) return;
-      failedProbeCount = (await getProbeResult(origin)) ? 0 : failedProbeCount + 1;
-      if (failedProbeCount < MAX_FAILED_PROBE_COUNT) return void timer.refresh();
-      nodeIdsByOrigin.delete(origin);
-      attempt.abort(new DOMException(`${origin} failed ${failedProbeCount} probes during the response body`, 'AbortError'));
-    }, failoverTimeoutMs).unref();
   }
 
   /**
@@ -195,17 +172,13 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
           const signal = AbortSignal.any(signals);
           let response = await fetch(origin + url.pathname + url.search, { ...init, signal });
           // A longpoll waits after its response head, so the attempt lasts until the end of its body.
-          const awaitsLongpollBody = isLongpoll && response.status === 200;
-          if (awaitsLongpollBody) response = await bufferResponse(response);
+          if (isLongpoll && response.status === 200) response = await bufferResponse(response);
           SIGNALS_BY_BODY.set(response.body ?? response, [signal, ...signals]);
           refusal?.arrayBuffer().catch(() => {});
           refusal = response.status === 503 ? response : undefined;
           if (refusal === undefined) {
             pendingAttempts.delete(attempt);
             pendingAttempts.forEach((_, other) => other.abort());
-            if (response.body && !awaitsLongpollBody && Number(response.headers.get('content-length') ?? Infinity) >= MIN_WATCHED_BODY_BYTES) {
-              watchBody(new WeakRef(response.body), origin, attempt);
-            }
             return resolve(response);
           }
         } catch (error) {

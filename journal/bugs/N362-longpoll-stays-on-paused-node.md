@@ -10,8 +10,11 @@
 
 **Rejected.** Aborting any body after a failed probe would end downloads and continuous feeds at each short pause of a node. Resending a longpoll with `since=now` would skip changes.
 
-**Other bodies.** A continuous feed, a download or a longpoll with `since=now` fails after ten consecutive failed probes, so a short pause ends nothing and a long one looks like a lost connection.
+**Open.** A continuous feed, a download or a longpoll with `since=now` stays with its node, until the caller's `signal` ends it.
+
+**Failed attempt.** Such a body was aborted after ten consecutive failed probes. An independent test, run by a model, showed that this ended healthy feeds and downloads: in a full connection pool, the probe waits behind
+the bodies that it watches. That is worse than the bug, so it was undone. Counting arriving chunks would need a wrapper for each kind of stream, and would still end idle feeds in such a pool.
 
 **Cost.** The caller of a longpoll sees no heartbeats, and its body is buffered. A client with a waiting feed probes that node once per second.
 
-**Test.** "a GET longpoll of the global fetch leaves a node that pauses after the response head" and its variants, and "a body of the global fetch fails after a long pause of its node, and survives a short one", in `conformance/routing.test.js`.
+**Test.** "a GET longpoll of the global fetch leaves a node that pauses after the response head" and its variants, "a body that flows outlasts failed probes", and the expected failure "a continuous feed fails after a long pause of its node", in `conformance/routing.test.js`.
