@@ -28,7 +28,13 @@ Of the 426 that CouchDB enforces, about 60 are refused as new. Each has a second
 **Open.** 21 admit an invalid document if they are stored, and neither reference enforces them: the source ends with an unused helper that throws conditionally, as in `function validate(doc) {…} function check(value) {…}`.
 With the two names exchanged, that is a validation which works and has dead code before it. Running both would stop such a database's writes at the upgrade, so only the author can decide.
 
+A stored validation that other code uses, as in `function validate(doc) {…} validate({});` or after an unused `validateAll`, answers 500 although 0.5.0 ran it. It has the form of a helper whose
+caller is the validation, and running such a helper admits every write ([Q11](Q11-helper-runs-in-place-of-function.md)).
+
+**Parameters of arrow functions.** A further independent test, run by a model, found that `const keys = (map) => …` counted as a use of `map`: the parser's `Scope.inFunction` is false in a top-level arrow function.
+Every scope below the global one now counts as local.
+
 **Cost.** A validation with an unused function that throws needs its name at the end when its design document is written again. So does `function create(limit) {…}(1)`, which CouchDB refuses.
 A stored map function that an unused function with a parameter calls counts as its helper.
 
-**Tests.** `FunctionSemanticsTest`, with one expected failure, and the generated sources of `conformance/views.test.js`.
+**Tests.** `FunctionSemanticsTest`, with two expected failures, and the generated sources of `conformance/views.test.js`.

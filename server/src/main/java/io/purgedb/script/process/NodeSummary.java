@@ -187,11 +187,12 @@ final class NodeSummary {
     }
 
     private boolean isLocal(IdentNode name) {
-      if (name.isThis() || !lc.getBlocks().hasNext()) {
+      if (name.isThis() || functionDepth == 0 || !lc.getBlocks().hasNext()) {
         return false;
       }
+      // Scope.inFunction is false in a top-level arrow function.
       for (Scope scope = lc.getCurrentBlock().getScope();
-          scope.inFunction();
+          !scope.isGlobalScope();
           scope = scope.getParent()) {
         if (scope.hasSymbol(name.getName())) {
           return true;

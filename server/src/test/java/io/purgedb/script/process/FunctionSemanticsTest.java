@@ -116,6 +116,10 @@ class FunctionSemanticsTest {
         "var api = {a(key) { this.b(key); }}; api.b = (key) => emit(key); function map(doc) { api.a(doc.code); }",
         "function map(doc) { emit(read(doc)); }; var read = (doc) => doc.code;",
         "function test() { map({}); } function map(doc) { emit(doc.code); }",
+        "const keys = (map) => Object.keys(map); function map(doc) { emit(doc.code); }",
+        "const keys = map => Object.keys(map); function map(doc) { emit(doc.code); }",
+        "const keys = ({map}, ...emit) => map.keys(emit); function map(doc) { emit(doc.code); }",
+        "const keys = (map = {}) => () => Object.keys(map); function map(doc) { emit(doc.code); }",
         "function addKey(key) { emit(key); } function map(doc) { emit(doc.code); }",
         "(function () { return (doc) => emit(getCode(doc)); })(); HELPER",
         "(function () { return (doc) => emit(doc.code); })(); HELPER",
@@ -264,6 +268,19 @@ class FunctionSemanticsTest {
             "function validate(doc) BODY function check(value) { if (!value) throw 1; }");
 
     KnownBugs.expectFailure("X220", () -> assertThat(statuses.getLast()).isNotEqualTo(RETURNED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "function validate(doc) BODY validate({});",
+        "function validateAll(docs) { docs.forEach(validate); } function validate(doc) BODY"
+      })
+  void expectedFailureStoredValidationRunsAlthoughOtherCodeUsesIt(String source) {
+    List<ScriptResult.Status> statuses = listValidationStatuses(source);
+
+    assertThat(statuses.getLast()).isNotEqualTo(RETURNED);
+    KnownBugs.expectFailure("X220", () -> assertThat(statuses.get(1)).isEqualTo(RETURNED));
   }
 
   private static void assertAmbiguous(ScriptResult result) {
