@@ -184,6 +184,24 @@ defineTest('a release needs a confirmation while a device has not confirmed the 
   assert.equal((await clinic.fetchJson('POST', `/_erasures/${secondId}/release`, {})).standing, false);
 });
 
+defineTest('expected failure G3: an unmodified RxDB uploads another document after a refused write', async ({ context, clinic }) => {
+  await saveOrder(clinic, ['c1:erased']);
+  const { records, startReplication } = await createRxDbDevice(context, clinic);
+  await records.insert({ id: 'c1:erased', note: 'secret' });
+  const replication = startReplication({ retryTime: 50 });
+  let refusalCount = 0;
+  replication.error$.subscribe((error) => { refusalCount += error.parameters.body?.error === 'forbidden' ? 1 : 0; });
+  await waitUntil(() => refusalCount >= 1);
+
+  await records.insert({ id: 'c1:other', note: 'valid' });
+  const expectedRefusalCount = refusalCount + 5;
+  await waitUntil(() => refusalCount >= expectedRefusalCount);
+
+  const { status } = await clinic.sendRequest('GET', '/c1:other');
+  await replication.cancel();
+  assert.equal(status, 404, 'G3 is fixed, so this test must assert status 200');
+});
+
 defineTest('a release is refused while an unmodified RxDB repeats a refused write', async ({ context, clinic }) => {
   const { id } = await (await saveOrder(clinic, ['c1:erased']))();
   const { records, startReplication } = await createRxDbDevice(context, clinic);

@@ -325,6 +325,20 @@ defineTest('the example consumer applies a batch of over 8 MiB of ids', async ({
   assert.match(await runConsumer(), /^0 documents/m);
 });
 
+defineTest('expected failure O4: a pull survives the replacement of an attachment before it is read', async ({ database, device, remote }) => {
+  const { rev } = await remote.putAttachment('visit', 'scan', Buffer.from('scan'), 'image/png');
+  let replacement;
+  const source = new PouchDB(database.urlWithCredentials, {
+    async fetch(url, init) {
+      if (url.includes('/visit/scan')) await (replacement ??= remote.putAttachment('visit', 'scan', rev, Buffer.from('other'), 'image/png'));
+      return PouchDB.fetch(url, init);
+    },
+  });
+
+  await assert.rejects(device.replicate.from(source), { message: 'batch processing terminated with error' });
+  assert.equal((await device.replicate.from(source)).ok, true);
+});
+
 defineTest('expected failure: a pull skips a document that is purged before its attachment is read', async ({ database, device, remote }) => {
   await remote.putAttachment('visit', 'scan', Buffer.from('scan'), 'image/png');
   const source = new PouchDB(database.urlWithCredentials, {

@@ -170,6 +170,19 @@ defineTest('RxDB does not write a purged document back after a lost response or 
   assert.deepEqual([(await clinic.fetchJson('GET', '/_changes')).results, await device.records.storageInstance.findDocumentsById(['c1:downloaded', 'c1:uploaded'], true)], [[], []]);
 });
 
+defineTest('expected failure D156: RxDB removes a purged upload without a response', async ({ context, database, clinic }) => {
+  const device = await createDevice(context, clinic);
+  await device.setNote('c1:1', 'secret');
+  await device.loseResponse();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  await device.startSync();
+  await device.runCheck();
+
+  const note = await device.getNote('c1:1');
+  assert.throws(() => assert.equal(note, undefined), assert.AssertionError, 'D156 is fixed, so this test must assert the note directly');
+});
+
 defineTest('RxDB removes a purged upload without a response that a check has seen on the server', async ({ context, database, clinic }) => {
   const device = await createDevice(context, clinic);
   await device.setNote('c1:1', 'secret');

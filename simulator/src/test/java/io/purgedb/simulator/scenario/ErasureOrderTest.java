@@ -150,8 +150,10 @@ class ErasureOrderTest {
             revision,
             new Content(true, BODY.getBytes(UTF_8), new byte[0])));
     boolean isLeavesOnly = seed % 2 == 0;
+    // The request of a leaves_only order stores a pattern as text, and hashes an equality.
+    boolean hasPattern = seed % 4 == 0;
     String selector =
-        isLeavesOnly
+        hasPattern
             ? "{\"notes\":{\"$regex\":\"%s|%s\"}}".formatted(BODY_MARKER, SELECTOR_MARKER)
             : "{\"notes\":{\"$in\":[\"%s\",\"%s\"]}}".formatted(BODY_MARKER, SELECTOR_MARKER);
     ErasureService.Scope scope =
@@ -164,7 +166,7 @@ class ErasureOrderTest {
 
     submitOrder(scope);
     assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER))
-        .hasSizeBetween(isLeavesOnly ? 2 : 0, isLeavesOnly ? 3 : 0);
+        .hasSizeBetween(hasPattern ? 2 : 0, hasPattern ? 3 : 0);
     fixture.scheduler.runFor(Duration.ofMillis(fixture.scheduler.createRandom().nextInt(30)));
     fixture.getNode(0).crashProcess();
     assertThat(waitForState(State.SAVED).purgedCount()).isEqualTo(ids.size());

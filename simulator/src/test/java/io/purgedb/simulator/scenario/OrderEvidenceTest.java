@@ -612,6 +612,7 @@ class OrderEvidenceTest {
     coordinator.metadata.setConnected(true);
     fixture.waitUntilErased(orderId);
 
+    assertThat(cluster.getDatabase().indexes()).isEmpty();
     assertNoFileContains("_design/search");
     assertNoFileContains("qzterm");
   }
