@@ -10,4 +10,4 @@
 
 **Test.** `conformance/rxdb-purges.test.js`. The test "does not write a purged document back after a lost response or a reset checkpoint" required the removal. It now requires the report, and no upload after another reset, an edit and a deletion. The model has lost its exemption.
 
-**Cost.** A device that loses a response before an erasure keeps the record, and stays unconfirmed until the application deletes it.
+**Cost.** A device that loses a response before an erasure keeps the record, and stays unconfirmed until the application deletes it. The test "expected failure D156" shows that.

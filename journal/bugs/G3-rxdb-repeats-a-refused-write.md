@@ -24,3 +24,5 @@ A recent refusal alone would refuse the ordinary sequence of a 403, a release an
 **No fix exists** for an unregistered offline device, or after a plain `_purge`: the request equals a valid creation. A client that has been refused only once, or repeats less often than every 7 s, may be missed.
 
 **Test.** `devices.test.js`: "a release needs a confirmation …", "a release is refused while an unmodified RxDB repeats a refused write".
+
+**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the repetition, which is therefore open.

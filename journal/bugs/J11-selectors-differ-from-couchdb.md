@@ -7,3 +7,5 @@
 - CouchDB has no single answer to copy. In a second comparison, each of `{"$or":[]}`, `{"$and":[]}`, `{"$nor":[]}` and their negations matched no document in `_find`, but all 7 in `_changes`. A selector and its negation thus match the same documents.
 - Standing orders, legal holds and validations store selectors. Reading a nested `{}` as an equality would narrow a hold without its release, and a change for queries alone would make `_find` disagree with the order that it previews.
 - A JavaScript client cannot keep `1.0` apart from `1`, so with CouchDB's `$all` an edit of another member would change whether a document matches.
+
+**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for a nested `{}` and `$all`, which is therefore open.

@@ -23,4 +23,6 @@ A second model checked both arguments, by reading, and found no small fix:
 
 **So no fix exists** while a backup alone must restore the refusals, which the guarantees promise. An external key would be another product decision, and the guarantees state the limit.
 
-**Test.** `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId` shows the limit for an id. Values, histories and old covers have no such test.
+**Test.** `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId` has the expected failure for an id. Values, histories and old covers have no such test.
+
+**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the hash key, which is therefore open.

@@ -45,3 +45,5 @@ The orders of one second therefore share one edit, which gave 0.61 and 0.04 s. I
 
 `RestoreContentTest.orderByIdAndPurgeApplyToAnEpochThatOnlyAnEarlierBackupKnows` and
 `TimelinesTest.purgesAfterTheUpgradeOfTwoClustersDoNotCollide`. `purgesBeforeTheUpgradeOfTwoClustersDoNotCollide` has the expected failure for the open case.
+
+**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the purges of earlier releases, which is therefore open.

@@ -18,3 +18,5 @@ No fix exists for either. The first registry entry equals that of an unrelated d
 A hash of the root in every stemmed leaf would cover only a device that still has that root. The restore lists the document, and omits it unless the operator keeps it.
 
 **Test.** `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithItsBackup`. `purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup` is expected to fail.
+
+**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the case of a device that has the root, which is therefore open.

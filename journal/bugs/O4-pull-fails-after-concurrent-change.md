@@ -19,3 +19,5 @@ The history checker of `faults` counted every such download as a read of an olde
 That edit needs a known lineage of stubs to the requested revision, and no saved purge may have removed it. `PromiseTest` has a violating history for each condition.
 
 **Still open.** The expected failure in `conformance/replication.test.js` purges a document before a pull reads its attachment.
+
+**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for a replaced or removed attachment, which is therefore open.
