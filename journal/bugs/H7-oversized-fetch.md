@@ -20,6 +20,9 @@ The limits permitted 1,000 leaves with 100,000 revisions each, or 1.6 GB, which 
 
 **Fix.** A document of over 256 MiB with its histories refuses replicated revisions with 413. Ordinary updates and purges still succeed, and a merge of three such copies fits one message.
 
+The error first advised a purge of some leaves. An independent test by a model showed that this raises the size, because a cover is larger than the ancestor that it replaces.
+Covers travel in the same message and must count, so the error now advises a purge of the whole document.
+
 **Limits** (reasoned). No client is known to come near this size. A larger document of an earlier release, or one that exceeds the heap, must be purged.
 
 **Test.** `EditRulesTest.refusesAReplicatedRevisionOnceTheHistoriesApproachTheMessageLimit`. No document of that size was transferred.

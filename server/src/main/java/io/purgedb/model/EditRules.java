@@ -129,7 +129,7 @@ public final class EditRules {
             new DatabaseException(
                 413,
                 "document_too_large",
-                "The document's conflicts and their histories exceed %d bytes; purge some of them."
+                "The document's histories and purged revisions exceed %d bytes; purge the whole document."
                     .formatted(MAX_STATE_BYTES)))
         : verdict;
   }
