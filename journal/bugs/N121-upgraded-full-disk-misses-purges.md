@@ -27,6 +27,8 @@ names a zeroed range and the new checksum; or, if two peers have saved the leaf,
 A third option was rejected on paper: the rewrite could use the two segments that purges leave for compaction. That admits a leaf of up to about two segments, but a failed pass would then block every purge instead of one.
 The second design fails where it is needed: the three copies hold the same data, so their disks tend to be full together, and each drop leaves a saved leaf on fewer disks.
 
+**Failed attempt.** A build that admitted a purge without any space for a later copy of its record still refused the rewrite in the test below. It was dropped.
+
 **Upgrade step.** Before the upgrade of a node that is below `storage.disk_reserve`, free space until it accepts writes, and keep twice the largest document free for each worker.
 
 **Tests.** `FullDiskStoreTest.deletesTheSnapshotWhenAPurgeLacksSpaceForTheLargestRecord`, `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`, whose last assertion is expected to fail, and `FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterPurges`.

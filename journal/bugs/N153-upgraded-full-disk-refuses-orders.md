@@ -19,4 +19,6 @@ A round that cannot copy the record no longer withholds that record's space from
 **Still open.** If the log has less than about one segment of obsolete bytes, nothing can be stripped, and orders stop until space is freed. No fix exists for a disk without free or obsolete space:
 an order must be durable before it may remove anything, its rule and receipt stay for good, and its targets may be smaller than those. Only the threshold of one segment could be lowered, by compacting in place, which is not crash-safe with this format.
 
+**Failed attempt.** A build that let small order records use the ready space of purges still stalled in the test below, whose orders exceed the ready space. It would also have blocked purges sooner, and was dropped.
+
 **Tests.** `FullDiskStoreTest.purgesFreeTheSegmentsBehindARecordThatHasNoSpace`, which stalled before, and `crashesBehindARecordThatHasNoSpaceLoseNothing`; `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, whose last assertion is expected to fail, and `smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord`.

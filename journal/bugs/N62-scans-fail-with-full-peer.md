@@ -13,6 +13,9 @@
 **Rejected.** Answering without a confirmation: if the stopped peer proposed a change, the remaining copy cannot tell whether it was saved, and an unsaved deletion would hide a match from an order.
 Recording each quorum on the proposer would not help in that case either.
 
+**Failed attempt.** A build that counted the full peer's answer as a confirmation made the expected failure pass. It was dropped, because it accepts any unsaved change in the same way.
+No other case of `UnsavedChangeTest` noticed that; the same shortcut for [point reads](N81-reads-need-repair-space.md) returned an unsaved revision on every seed.
+
 **Cost** (reasoned, not measured). One more sequence for each peer in the copy's attribute, and one more periodic write of it after the last change.
 
 **Tests.** `UnsavedChangeTest.acknowledgedChangeNeedsNoSecondConfirmationAfterARestart`; `feedListsASavedChangeThatNoPeerAcknowledgedOrCanStore` is expected to fail.

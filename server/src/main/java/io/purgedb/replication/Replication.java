@@ -70,7 +70,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,16 +127,19 @@ public final class Replication implements ChangeCursors {
     this.startNanos = loop.getNanos();
     this.store = store;
     this.metadataService = metadataService;
-    context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config, this::isShardDropped));
+    context =
+        new QuorumContext(
+            loop,
+            rpc,
+            new RetryPolicy(loop, config, this::isShardDropped),
+            () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6));
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
     reader = new DocumentReader(context, copies);
     ContentStamps stamps = new ContentStamps(loop, store);
     StampNegotiation stampNegotiation = new StampNegotiation(rpc, stamps);
     writer = new CopyWriter(store, context, stampNegotiation);
     stampNegotiation.registerMethods(copies, writer);
-    BooleanSupplier hasLevel6 =
-        () -> metadataService.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
-    chunkClient = new ChunkClient(context, hasLevel6);
+    chunkClient = new ChunkClient(context, context::hasLevel6);
     editGate = new EditGate(loop);
     this.purgeQueue = new PurgeQueue(loop, this::startAdmission);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
@@ -155,8 +157,7 @@ public final class Replication implements ChangeCursors {
     NoticePoller notices = new NoticePoller(context, writer, target);
     NoticeSource.registerMethods(rpc, copies);
     barrier = new BarrierService(context, copies, target, antiEntropy, notices);
-    loop.scheduleRepeatedly(
-        periodNanos, new RecoveryRelay(context, copies, barrier, hasLevel6)::startRelays);
+    loop.scheduleRepeatedly(periodNanos, new RecoveryRelay(context, copies, barrier)::startRelays);
     changeConfirmation = new ChangeConfirmation(context, copies, notices);
     syncProbe = new SyncProbe(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());

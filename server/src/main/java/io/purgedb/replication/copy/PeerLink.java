@@ -84,6 +84,15 @@ public final class PeerLink {
   /** As {@link #acknowledgedUpdateSequence}, including the cursor of a recovering peer. */
   private long pulledUpdateSequence;
 
+  /** The acknowledged update sequence at the start of the latest round. */
+  private long roundStartSequence;
+
+  /**
+   * An acknowledged update sequence that a complete round has followed. An acknowledgement alone
+   * proves only a merge, in which the peer may have stemmed a leaf or kept its own content.
+   */
+  private long savedUpdateSequence;
+
   /** The synced value of {@link #purgeCursor}, which becomes the checkpoint on the peer. */
   long durablePurgeCursor;
 
@@ -271,6 +280,7 @@ public final class PeerLink {
         && page.isFullySynced()
         && page.cursor() == position.durableUpdateCursor()
         && position.checkpoint() == purgeCursor
+        && savedUpdateSequence >= getAcknowledgedUpdateSequence()
         && copy.isServing()
         && !copy.refetches.isOutstanding(this)
         && !copy.role.hasMove()) {
@@ -395,7 +405,25 @@ public final class PeerLink {
     acknowledgedIncarnation = position.sourceIncarnation();
     if (getAcknowledgedUpdateSequence() != previousSequence) {
       copy.markDirty();
+      resumeRounds();
     }
+  }
+
+  public void startRound() {
+    rounds.startRound(copy.rules.getRuleSet().getRuleDigest());
+    roundStartSequence = getAcknowledgedUpdateSequence();
+  }
+
+  /** Records that the latest round was complete, and that the peer served. */
+  public void recordSavedChanges() {
+    savedUpdateSequence = roundStartSequence;
+  }
+
+  /**
+   * Returns a sequence such that the peer has synced the very state of each key unchanged since.
+   */
+  public long getSavedUpdateSequence() {
+    return savedUpdateSequence;
   }
 
   /** Returns a sequence such that the peer has synced each local key that has not changed since. */

@@ -125,6 +125,27 @@ public final class QuorumProtocol {
                 : new StoreResponse(vote, isStale, false, buffer.readLong(), buffer.readLong());
           });
 
+  /** Names one state of a document. */
+  record StateRequest(ShardId shard, DocumentKey key, long digest) {}
+
+  /**
+   * Returns whether the copy has that state, and knows that a peer has synced it too. Requires
+   * feature level 6.
+   */
+  static final Method<StateRequest, Boolean> CHECK_SAVED =
+      new Method<StateRequest, Boolean>(
+              227,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeShard(buffer, request.shard());
+                    writeKey(buffer, request.key());
+                    buffer.writeLong(request.digest());
+                  },
+                  buffer ->
+                      new StateRequest(readShard(buffer), readKey(buffer), buffer.readLong())),
+              Codec.BOOLEAN)
+          .withRouting(WorkerRouting.toOwner(StateRequest::shard));
+
   static final Method<ReadRequest, ReadResponse> READ =
       new Method<ReadRequest, ReadResponse>(
               0,

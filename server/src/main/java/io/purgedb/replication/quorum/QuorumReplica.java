@@ -52,6 +52,20 @@ public final class QuorumReplica {
     rpc.register(QuorumProtocol.READ, this::serveReadRequest);
     proposals.registerMethods(rpc);
     rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
+    rpc.register(QuorumProtocol.CHECK_SAVED, this::checkSaved);
+  }
+
+  private CompletableFuture<Boolean> checkSaved(QuorumProtocol.StateRequest request) {
+    ShardCopy copy = getServingCopy(request.shard());
+    checkNotPending(copy, request.key());
+    int ordinal = copy.store.findOrdinal(request.key());
+    return CompletableFuture.completedFuture(
+        ordinal >= 0
+            && copy.store.getDigest(ordinal) == request.digest()
+            && copy.links.stream()
+                .anyMatch(
+                    link ->
+                        copy.store.getUpdateSequence(ordinal) <= link.getSavedUpdateSequence()));
   }
 
   private CompletableFuture<ReadResponse> serveReadRequest(ReadRequest request) {

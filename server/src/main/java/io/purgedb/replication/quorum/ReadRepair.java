@@ -93,7 +93,7 @@ final class ReadRepair implements PeerHealth.Watcher {
     } else {
       ReadRequest request =
           new ReadRequest(replicaSet.getShard(), key, Detail.REPAIR, false, ReadRequest.ANY_DIGEST);
-      callCopies(QuorumProtocol.READ, request, this::receiveState);
+      callCopies(QuorumProtocol.READ, request, this::receiveState, _ -> {});
     }
     context.getQuorumHealth().watch(this, context.loop().getNanos());
   }
@@ -152,8 +152,28 @@ final class ReadRepair implements PeerHealth.Watcher {
             } else {
               hasRefusal = true;
             }
+          },
+          error -> {
+            if (Refusals.isDiskFull(error) && givenRequest == null && context.hasLevel6()) {
+              holders.forEach(holder -> completeIfSaved(holder.copyIndex(), merged));
+            }
           });
     }
+  }
+
+  /** A state needs no repair if the third copy synced it before it became unreachable. */
+  private void completeIfSaved(int holderIndex, Document merged) {
+    pendingCounts[holderIndex]++;
+    callCopy(
+        holderIndex,
+        QuorumProtocol.CHECK_SAVED,
+        new QuorumProtocol.StateRequest(replicaSet.getShard(), key, merged.computeDigest()),
+        isSaved -> {
+          if (isSaved) {
+            result.complete(merged);
+          }
+        },
+        _ -> {});
   }
 
   private void addHolder(Vote vote, Document merged) {
@@ -177,25 +197,37 @@ final class ReadRepair implements PeerHealth.Watcher {
     return targets;
   }
 
-  private <Q, R> void callCopies(Method<Q, R> method, Q request, Consumer<R> onResponse) {
+  private <Q, R> void callCopies(
+      Method<Q, R> method, Q request, Consumer<R> onResponse, Consumer<DatabaseException> onError) {
     List<Integer> targets = listTargets();
     targets.forEach(copyIndex -> pendingCounts[copyIndex]++);
-    for (int copyIndex : targets) {
-      context.handleOutcome(
-          context
-              .rpc()
-              .call(replicaSet.getNodeId(copyIndex), method, request, QuorumProtocol.TIMEOUT_NANOS),
-          response -> {
-            if (!isFinished()) {
-              onResponse.accept(response);
-            }
-            finishCall(copyIndex);
-          },
-          error -> {
-            lastError = error;
-            finishCall(copyIndex);
-          });
-    }
+    targets.forEach(copyIndex -> callCopy(copyIndex, method, request, onResponse, onError));
+  }
+
+  /** Requires that {@code pendingCounts} includes this call. */
+  private <Q, R> void callCopy(
+      int copyIndex,
+      Method<Q, R> method,
+      Q request,
+      Consumer<R> onResponse,
+      Consumer<DatabaseException> onError) {
+    context.handleOutcome(
+        context
+            .rpc()
+            .call(replicaSet.getNodeId(copyIndex), method, request, QuorumProtocol.TIMEOUT_NANOS),
+        response -> {
+          if (!isFinished()) {
+            onResponse.accept(response);
+          }
+          finishCall(copyIndex);
+        },
+        error -> {
+          lastError = error;
+          if (!isFinished()) {
+            onError.accept(error);
+          }
+          finishCall(copyIndex);
+        });
   }
 
   private void recordUnresponsiveCopy() {

@@ -39,18 +39,12 @@ public final class RecoveryRelay {
   private final QuorumContext context;
   private final LocalCopies copies;
   private final BarrierService barrier;
-  private final BooleanSupplier hasLevel6;
   private final Set<ShardCopy> relayingCopies = new HashSet<>();
 
-  public RecoveryRelay(
-      QuorumContext context,
-      LocalCopies copies,
-      BarrierService barrier,
-      BooleanSupplier hasLevel6) {
+  public RecoveryRelay(QuorumContext context, LocalCopies copies, BarrierService barrier) {
     this.context = context;
     this.copies = copies;
     this.barrier = barrier;
-    this.hasLevel6 = hasLevel6;
     context.rpc().register(SyncProtocol.PULL_FROM_PEER, this::pullFromPeer);
   }
 
@@ -60,7 +54,7 @@ public final class RecoveryRelay {
       for (PeerLink source : copy.links) {
         if (source.getFailureCount() >= MIN_FAILURE_COUNT
             && canRelay(source)
-            && hasLevel6.getAsBoolean()
+            && context.hasLevel6()
             && relayingCopies.add(copy)) {
           source.resetFailureCount();
           startRelay(source);

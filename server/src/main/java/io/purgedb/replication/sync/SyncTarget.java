@@ -165,7 +165,7 @@ public final class SyncTarget {
       workClass = context.loop().getWorkClass();
       List<Position> positions = new ArrayList<>(links.size());
       for (PeerLink link : links) {
-        link.rounds.startRound(link.copy.rules.getRuleSet().getRuleDigest());
+        link.startRound();
         resetCounts[positions.size()] = link.getResetCount();
         positions.add(link.getPosition());
       }
@@ -487,6 +487,7 @@ public final class SyncTarget {
       link.copy.releaseLink(link);
       link.copy.reseed.recordRound(link, page, logicalTime);
       if (page.isServing()) {
+        link.recordSavedChanges();
         link.rounds.recordCompletion(
             logicalTime, logicalClock, link.copy.rules.getRuleSet().getRuleDigest());
       }

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Edit;
 import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedCopy;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
@@ -22,6 +26,9 @@ import org.junit.jupiter.api.Test;
 class DiskReserveTest {
   private static final int RESERVE_BYTES = 1 << 20;
   private static final String BODY = "{\"notes\":\"qzasthma\"}";
+
+  /** Exceeds what a repair may take from the reserve. */
+  private static final String LARGE_BODY = "{\"text\":\"" + "x".repeat(RESERVE_BYTES / 3) + "\"}";
 
   private ErasureFixture fixture;
   private List<String> ids;
@@ -132,6 +139,38 @@ class DiskReserveTest {
 
     assertThat(failure == null || DatabaseException.hasStatus(failure, 503)).isTrue();
     KnownBugs.expectFailure("N81", () -> assertThat(failure).isNull());
+  }
+
+  @SeededTest
+  void readOfAnAcknowledgedStateNeedsNoRepairSpace(long seed) {
+    startCluster(seed, 2);
+    fixture.saveDocument("missed", LARGE_BODY);
+    fixture.runForSeconds(5);
+    fixture.getNode(1).crashProcess();
+    fixture.runForSeconds(5);
+
+    assertThat(countLeaves("missed")).isOne();
+  }
+
+  @SeededTest
+  void readReturnsNoUnsavedStateThatItCannotRepair(long seed) {
+    startCluster(seed, 2);
+    fixture.network.blockOneWay(0, 1);
+    Edit edit =
+        new Edit.Update(
+            "missed".getBytes(UTF_8),
+            null,
+            new Content(false, LARGE_BODY.getBytes(UTF_8), new byte[0]));
+    SimulatedNode proposer = fixture.getNode(1);
+    SimulatedCopy holder = Scenario.getCopy(fixture.getNode(0));
+    long sequence = holder.store().getUpdateSequence();
+    var _ = proposer.call(() -> proposer.getDocuments().edit(fixture.getDatabase(), edit));
+    fixture.scheduler.runUntil(() -> holder.store().getUpdateSequence() > sequence);
+    proposer.cutPower();
+    fixture.runForSeconds(5);
+
+    assertThatThrownBy(() -> countLeaves("missed"))
+        .matches(failure -> DatabaseException.hasStatus(failure, 503));
   }
 
   /** The decision of the order has about 128 KiB, and each disk has {@code freeBytes}. */
