@@ -1,6 +1,6 @@
 # The bugs that release 0.5.0 documented
 
-The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 35 are fixed, 38 are open, 22 have no possible fix,
+The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 34 are fixed, 39 are open, 22 have no possible fix,
 19 need only speed, 7 are no defect, 6 were not reproduced, and 7 are unverified.
 A model that did not write the arguments for "no fix possible" reviewed them by reading, and [rejected some](#rejected-arguments); those rows count as open.
 
@@ -61,7 +61,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [N153](bugs/N153-upgraded-full-disk-refuses-orders.md) | Orders stop on such a disk | **open** | `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`† |
 | [F1, N77](bugs/F1-compaction-exhausts-ready-space.md) | Purges stall on a full disk | **fixed**, but they may wait for a compaction | `FullDiskStoreTest.reclaimsReadySpaceBehindManySmallLiveRecords`, `writesThatPrecedeAFailedAllocationLeaveSpaceToRewriteTheLargestRecord` |
 | [N62](bugs/N62-scans-fail-with-full-peer.md) | Scans get 503 with one peer down and one full | **open** | `UnsavedChangeTest.feedListsASavedChangeThatNoPeerAcknowledgedOrCanStore`† |
-| [N81](bugs/N81-reads-need-repair-space.md) | Reads get 503 once their repairs do not fit | **open** | `DiskReserveTest.readSucceedsIfItsRepairExceedsTheReserve`† |
+| [N81](bugs/N81-reads-need-repair-space.md) | Reads get 503 once their repairs do not fit | **open** for the latest writes, or after a restart; otherwise fixed | `DiskReserveTest.readSucceedsIfItsRepairExceedsTheReserve`†, `readOfAnAcknowledgedStateNeedsNoRepairSpace` |
 | [J23, N126](bugs/J23-restarts-renew-the-minute-for-chunks.md) | Selector orders stay `saved` for minutes | **speed** under load; fixed for restarts | `OrderGracePeriodTest.restartOfACopyDoesNotRestartTheGracePeriod` |
 | [N412](bugs/N412-emptied-move-target-counts-as-lost.md) | An emptied target of a move counts as lost | **fixed** | `MoveTest.emptiedTargetIsNoLossAfterARebootOfTheSource` |
 | [N411, N230, N350, N351](bugs/N350-refused-copies-count-as-lost.md) | Intact copies count as lost | **open** for N230 and N350 after a reboot, without an expected failure; the others are fixed | `RollbackWitnessTest.witnessThatReturnsAfterARestartDoesNotAccuseARecoveredCopy`, `NewDatabaseRecoveryTest` |
@@ -89,7 +89,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J25, U9](bugs/U9-exhausted-resources-block-remedies.md) | View sources exhaust the metadata | **open** | `MetadataLimitsTest.expectedFailureEqualViewsOfManyDatabasesFit`† |
 | [J26](bugs/J26-undecided-order-blocks-matches.md) | An undecided order blocks its matches | **open** | `OrderProtocolTest.expectedFailureUndecidedOrderAnswersAMatchWhileAnotherShardIsUnavailable`† |
 | [U12](bugs/U12-three-reported-leads.md) | An order fails a long, unrelated upload | **open** if the upload stalls; otherwise fixed | `UploadRuleTest.expectedFailureStalledUploadOutlastsTheAuditOfAnUnrelatedOrder`†, `slowUploadOutlastsTheAuditOfAnUnrelatedOrder` |
-| [N343, N362](bugs/N362-longpoll-stays-on-paused-node.md) | The Node.js client stays on a paused node | **fixed** | `routing.test.js`: "a read that waits for a paused node", "fails after a long pause of its node" |
+| [N343, N362](bugs/N362-longpoll-stays-on-paused-node.md) | The Node.js client stays on a paused node | **open** for feeds and downloads (N362); N343 is fixed | `routing.test.js`: "a read that waits for a paused node", "expected failure: a continuous feed fails"† |
 | [J27](where-the-time-goes.md) | Read p99 misses 50 ms on sixty nodes | **speed** | |
 | [K12](bugs/J12-manual-contradicts-the-system.md) | Read p99 misses 50 ms at the start of a split | **speed** for single seconds; three runs met it from the split on | |
 | [J28](cold-data.md) | `cold` misses its limits on 5M documents | **speed** | `KnownLoadIssueTest.expectedFailureScenarioMeetsItsLatencyLimits`† |

@@ -10,7 +10,8 @@ It ran only the tests that it edited, and one mutation. [J37 to J40](bugs/J37-J4
 | `ErasureOrderTest.selectorOrderSurvivesTheLossOfItsCoordinator` | Its `leaves_only` orders got a pattern instead of `$in`, so no other node resumed an order with hashed equalities | Restored: the seeds use both. It passes |
 | `OrderEvidenceTest.orderRemovesAnIndexThatItsNodeDidNotKnow` | A search of the files replaced the last check of the metadata, which the simulator keeps in memory | Restored beside that search. It passes |
 | `rxdb-purges.test.js`, a purge after a lost response (`75de2d28`) | The device had to remove the purged record. It now keeps and reports it, which is the cost of [D156](bugs/D156-rxdb-removes-unanswered-creation.md) | The former assertion is an expected failure |
-| `FunctionSemanticsTest` (`a9bd836d`) | 11 sources that had to run were required to be refused | `0aa35527` restored 9. **Two remain weakened:** a map function and a helper that call each other run only if they are already stored, and a test requires the refusal of a new one |
+| `FunctionSemanticsTest` (`a9bd836d`) | 11 sources that had to run were required to be refused | `0aa35527` restored 9. The other two are an expected failure: a map function and a helper that call each other run only if they are already stored |
+| `routing.test.js` (`2f482926`) | A body no longer has to fail after a long pause of its node, because the fix of [N362](bugs/N362-longpoll-stays-on-paused-node.md) was undone | That commit made it an expected failure |
 | `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId` (0.5.0) | It asserted the leak of [K22](bugs/K22-hash-key-confirms-guesses.md) | An expected failure again |
 
 ## Tests that are as strict
@@ -34,6 +35,7 @@ It ran only the tests that it edited, and one mutation. [J37 to J40](bugs/J37-J4
 | `LaterOrderRestoreTest` | Two cases use a registry export of format 5 | Only that format still needs a repeated order. A new case covers the current one |
 | `UnreadableSectorTest` | An expected failure became a store that opens, and waits | The former assertion holds. A sole copy still serves nothing until the block is readable or the loss is accepted |
 | `UploadRuleTest`, `MoveTest`, `ReshardedOrderTest`, `RestoreBandwidthTest`, `StreamedFindTest`, `LegacyOrderTest` | Expected failures became assertions, or were renamed | Each asserts at least what it expected |
+| The device model (`f2a7bce2` and its successors) | A third run has overlapping checks and attachments | The two former runs keep their steps and checks |
 | `PurgeRulesTest`, and `needsQuorum` of the history checker | They exclude a scope, and three kinds of request | All four are new |
 
 ## Guarantees

@@ -35,6 +35,6 @@ caller is the validation, and running such a helper admits every write ([Q11](Q1
 Every scope below the global one now counts as local.
 
 **Cost.** A validation with an unused function that throws needs its name at the end when its design document is written again. So does `function create(limit) {…}(1)`, which CouchDB refuses.
-A stored map function that an unused function with a parameter calls counts as its helper.
+A stored map function that an unused function with a parameter calls counts as its helper. A new one that calls a helper which calls it is refused as ambiguous.
 
-**Tests.** `FunctionSemanticsTest`, with two expected failures, and the generated sources of `conformance/views.test.js`.
+**Tests.** `FunctionSemanticsTest`, with three expected failures, and the generated sources of `conformance/views.test.js`.

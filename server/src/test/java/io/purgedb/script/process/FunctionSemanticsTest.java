@@ -141,8 +141,6 @@ class FunctionSemanticsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "function visit(doc) { doc.parts?.forEach(map); } function map(doc) { emit(doc.code); visit(doc); }",
-        "var api = {}; api.visit = (doc) => doc.parts?.forEach(map); function map(doc) { emit(doc.code); api.visit(doc); }",
         "add = (key) => emit(key); function map(doc) { emit(doc.code); }",
         "function map(doc) { emit(doc.code); }; var add = (key) => emit(key);",
         "function (key) { emit(key); }; function (doc) { emit(doc.code); }"
@@ -281,6 +279,20 @@ class FunctionSemanticsTest {
 
     assertThat(statuses.getLast()).isNotEqualTo(RETURNED);
     KnownBugs.expectFailure("X220", () -> assertThat(statuses.get(1)).isEqualTo(RETURNED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "function visit(doc) { doc.parts?.forEach(map); } function map(doc) { emit(doc.code); visit(doc); }",
+        "var api = {}; api.visit = (doc) => doc.parts?.forEach(map); function map(doc) { emit(doc.code); api.visit(doc); }"
+      })
+  void expectedFailureNewMapThatItsHelperCallsIsAccepted(String source) {
+    ScriptResult compilation = callScript(Script.Kind.MAP, source, "");
+
+    assertThat(callMap(source).requireOutput()).asString(UTF_8).isEqualTo("7\nnull\n");
+    KnownBugs.expectFailure("X220", () -> assertThat(compilation.status()).isEqualTo(RETURNED));
+    assertAmbiguous(compilation);
   }
 
   private static void assertAmbiguous(ScriptResult result) {
