@@ -12,8 +12,7 @@
 
 **What remains** costs only time. While attachments keep changing, each restart or new coordinator starts another minute. A receipt also needs one moment at which all copies have finished their audit.
 
-In one round of `faults --seed=21 --rewrites --moves --overlaps`, at a load average of about 100 on 32 cores, 78 orders were not `erased` two minutes after the load. Those inspected owed `erase_bodies` on one node, which erased later orders meanwhile.
-The probable cause is the pause after a slow log rewrite, which is nine times its duration; that is not confirmed. A move during the minute for chunks blocked no audit in the simulator, and a round without moves passed.
+Orders that stay `saved` after a move have [another cause](C350-moved-copy-blocks-the-audit.md).
 
 **A restored receipt that seemed stuck.** An independent test, run by a model, saw restored selector orders owe `erase_bodies` of one shard on all three nodes for over 60 s, which was its timeout.
 With a longer timeout, its random history showed that twice, and the orders became `erased` after 59 and 60 s. That is the same minute; which chunks the restore had left unused was not examined.

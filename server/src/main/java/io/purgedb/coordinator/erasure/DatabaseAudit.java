@@ -90,7 +90,8 @@ final class DatabaseAudit {
   /** The obligations of the orders that wait for {@link #plainRequests}. */
   private final Map<String, List<Obligation>> waitsByOrderId = new HashMap<>();
 
-  private final SortedMap<String, AuditedOrder> ordersById = new TreeMap<>();
+  /** An order has several audits, oldest first, if its job and the peer cluster both ask. */
+  private final SortedMap<String, List<AuditedOrder>> auditsByOrderId = new TreeMap<>();
 
   /** The key is {@link OrderGroup#includesSuperseded}. */
   private final Map<Boolean, List<AuditedOrder>> newOrdersByKind = new TreeMap<>();
@@ -171,14 +172,18 @@ final class DatabaseAudit {
 
   /** Returns an empty list if the order is absent or has not been audited. */
   List<Obligation> listObligations(String orderId) {
-    AuditedOrder order = ordersById.get(orderId);
-    return order == null
+    List<AuditedOrder> audits = auditsByOrderId.get(orderId);
+    return audits == null
         ? waitsByOrderId.getOrDefault(orderId, List.of())
-        : Obligation.restrictToShards(order.groupObligations, order.shards);
+        : Obligation.restrictToShards(audits.getFirst().groupObligations, audits.getFirst().shards);
+  }
+
+  private Stream<AuditedOrder> streamOrders() {
+    return auditsByOrderId.values().stream().flatMap(List::stream);
   }
 
   private CompletableFuture<List<UnerasedDisk>> addOrder(AuditedOrder order) {
-    ordersById.put(order.submission.id(), order);
+    auditsByOrderId.computeIfAbsent(order.submission.id(), _ -> new ArrayList<>(1)).add(order);
     newOrdersByKind
         .computeIfAbsent(
             order.submission.kind() != Receipt.Kind.IDS && order.goal == Goal.ERASURE,
@@ -188,7 +193,16 @@ final class DatabaseAudit {
       isRunning = true;
       loop.execute(WorkClass.QUERY, this::runRound);
     }
-    return order.result.whenComplete((_, _) -> ordersById.remove(order.submission.id(), order));
+    return order.result.whenComplete((_, _) -> removeOrder(order));
+  }
+
+  private void removeOrder(AuditedOrder order) {
+    auditsByOrderId.computeIfPresent(
+        order.submission.id(),
+        (_, audits) -> {
+          audits.remove(order);
+          return audits.isEmpty() ? null : audits;
+        });
   }
 
   private void runRound() {
@@ -198,14 +212,14 @@ final class DatabaseAudit {
       return;
     }
     BitSet shards = new BitSet();
-    ordersById.values().forEach(order -> shards.or(order.shards));
+    streamOrders().forEach(order -> shards.or(order.shards));
     ClusterAudit.Round round =
         new ClusterAudit.Round(
             records.database(),
             sessionId,
             groups.stream().map(GroupState::group).toList(),
             shards.stream().boxed().toList(),
-            ordersById.values().stream().anyMatch(order -> order.needsMetadataAudit));
+            streamOrders().anyMatch(order -> order.needsMetadataAudit));
     long delayNanos = (loop.getNanos() - groups.getFirst().oldestNanos) / DELAY_DIVISOR;
     completedFuture(round)
         .thenCompose(_ -> audit.collectObligations(round, records.queries()))
@@ -213,7 +227,8 @@ final class DatabaseAudit {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null && DatabaseException.hasStatus(failure, 404)) {
-                List.copyOf(ordersById.values())
+                streamOrders()
+                    .toList()
                     .forEach(order -> order.result.completeExceptionally(failure));
               }
               loop.schedule(
@@ -267,7 +282,7 @@ final class DatabaseAudit {
       ClusterAudit.Round round, ClusterAudit.Findings findings) {
     standby.pollStandby(
         findings.database(),
-        ordersById.values().stream()
+        streamOrders()
             .filter(order -> order.goal == Goal.ERASURE)
             .map(order -> order.saved)
             .collect(Collectors.toCollection(LinkedHashSet::new)));
@@ -331,9 +346,10 @@ final class DatabaseAudit {
   private CompletableFuture<?> storeProgress() {
     List<AuditedOrder> orders =
         Stream.concat(
-                ordersById.tailMap(lastWrittenId).values().stream(),
-                ordersById.headMap(lastWrittenId).values().stream())
+                auditsByOrderId.tailMap(lastWrittenId).values().stream(),
+                auditsByOrderId.headMap(lastWrittenId).values().stream())
             .limit(MAX_PROGRESS_WRITES_PER_ROUND)
+            .map(List::getFirst)
             .toList();
     List<CompletableFuture<?>> writes = new ArrayList<>();
     for (AuditedOrder order : orders) {

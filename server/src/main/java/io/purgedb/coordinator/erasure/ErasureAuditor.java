@@ -156,6 +156,7 @@ final class ErasureAuditor {
 
   /**
    * Starts the next step of each shard that has none running, so a stalled shard delays no other.
+   * The next request repeats a step that has failed or thrown.
    */
   private void advanceGroup(long databaseId, OrderGroup group, List<Progress> entries) {
     for (Stage stage : Stage.values()) {
@@ -165,20 +166,29 @@ final class ErasureAuditor {
         continue;
       }
       batch.forEach(entry -> entry.isAdvancing = true);
-      CompletableFuture<Void> step =
-          switch (stage) {
-            case UNCONFIRMED -> applyPurges(batch);
-            case PURGES_APPLIED ->
-                planErasure(group, batch).thenCompose(_ -> eraseIndexes(databaseId, batch));
-            default -> eraseSuperseded(batch);
-          };
-      step.whenComplete(
-          (_, _) -> {
-            batch.forEach(entry -> entry.isAdvancing = false);
-            advanceGroup(
-                databaseId, group, batch.stream().filter(entry -> entry.stage != stage).toList());
-          });
+      completedFuture(stage)
+          .thenCompose(_ -> startStep(databaseId, group, stage, batch))
+          .whenComplete(
+              (_, _) -> {
+                batch.forEach(entry -> entry.isAdvancing = false);
+                advanceGroup(
+                    databaseId,
+                    group,
+                    batch.stream()
+                        .filter(entry -> entry.stage != stage && isValid(entry))
+                        .toList());
+              });
     }
+  }
+
+  private CompletableFuture<Void> startStep(
+      long databaseId, OrderGroup group, Stage stage, List<Progress> batch) {
+    return switch (stage) {
+      case UNCONFIRMED -> applyPurges(batch);
+      case PURGES_APPLIED ->
+          planErasure(group, batch).thenCompose(_ -> eraseIndexes(databaseId, batch));
+      default -> eraseSuperseded(batch);
+    };
   }
 
   private static Stage getFinalStage(OrderGroup group) {

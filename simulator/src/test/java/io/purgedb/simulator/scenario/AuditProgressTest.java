@@ -1,0 +1,147 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.StandbyFixture.NAME;
+import static io.purgedb.simulator.scenario.StandbyFixture.selectBody;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Obligation;
+import io.purgedb.coordinator.erasure.OrderBacklog;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.Selector;
+import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import io.purgedb.simulator.scenario.StandbyFixture.Services;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** A saved order becomes erased although a move or a promotion interrupts its audit. */
+class AuditProgressTest {
+  private static final int SPARE_NODE_ID = 3;
+  private static final int AUDIT_ORDERS = 10;
+
+  @SeededTest
+  void copyThatMovesDuringAnIndexRewriteBlocksNoOtherShard(long seed) {
+    ErasureFixture fixture = new ErasureFixture(seed, 8);
+    fixture.saveDocuments("first", 8, "{\"patient\":\"first-marker\"}");
+    fixture.saveDocuments("second", 8, "{\"patient\":\"second-marker\"}");
+    // The pause after a slow rewrite lets the next one outlast the moves.
+    fixture.getNode(0).getProcess().setMaxOffloadDelay(Duration.ofSeconds(3));
+    String slowOrderId = submitOrder(fixture, "first-marker");
+    waitForReceipt(fixture, slowOrderId, AuditProgressTest::awaitsIndexOfFirstNode);
+    waitForReceipt(fixture, slowOrderId, receipt -> !awaitsIndexOfFirstNode(receipt));
+    fixture.getNode(0).getProcess().setMaxOffloadDelay(Duration.ofMillis(2));
+    String orderId = submitOrder(fixture, "second-marker");
+    waitForReceipt(fixture, orderId, AuditProgressTest::awaitsIndexOfFirstNode);
+
+    NodeInfo spare = new NodeInfo(SPARE_NODE_ID, "", "spare", 1, false);
+    fixture
+        .cluster
+        .metadata
+        .submit(new MetadataCommand.ChangeNodes(List.of(spare), List.of(), false))
+        .join();
+    fixture.scheduler.runUntil(() -> fixture.getNode(0).getCopies().size() < 8);
+    assertThat(readReceipt(fixture, orderId)).matches(AuditProgressTest::awaitsIndexOfFirstNode);
+
+    waitForReceipt(fixture, orderId, AuditProgressTest::isErased);
+    assertThat(fixture.findNodesWithMarker("second-marker")).isEmpty();
+  }
+
+  @SeededTest
+  void auditForTheNewPrimaryDoesNotDisplaceThatOfTheJob(long seed) {
+    StandbyFixture fixture = new StandbyFixture(seed).addStandby();
+    Region east = fixture.east;
+    fixture.droppedTexts.add(StandbyFixture.formatMethodText(AUDIT_ORDERS));
+    String orderId =
+        runOnFirstNode(
+                east,
+                services ->
+                    services
+                        .erasures()
+                        .submitOrder(services.getDatabase(), selectBody("body"), "test", "admin"))
+            .id();
+    // The rounds of an audit of this age are 2 s apart.
+    fixture.scheduler.runFor(Duration.ofSeconds(40));
+    long databaseId = east.getDatabase().id();
+
+    CompletableFuture<?> promotion =
+        fixture.callWithRetries(
+            () -> fixture.west,
+            services -> services.standbys().promoteStandby(NAME).thenApply(_ -> true));
+    MetadataService metadata = east.cluster.nodes.getFirst().metadata;
+    Supplier<DatabaseInfo> database =
+        () -> metadata.getCurrent().findDatabase(databaseId).orElseThrow();
+    fixture.waitUntil(() -> !database.get().name().equals(NAME));
+    // The new primary asks for this audit before the job has noticed the demotion.
+    runOnFirstNode(
+        east,
+        services ->
+            completedFuture(
+                List.of(
+                    services.erasures().getLinkedOrders().awaitErasure(database.get(), orderId))));
+    fixture.waitUntil(promotion::isDone);
+    fixture.scheduler.runFor(Duration.ofSeconds(5));
+    east.runCommand(standbys -> standbys.promoteStandby(NAME));
+    fixture.healLink();
+
+    east.waitForState(orderId, Receipt.State.ERASED);
+    fixture.scheduler.runFor(Duration.ofSeconds(10));
+    for (int index = 0; index < 20; index++) {
+      Region region = index % 2 == 0 ? fixture.east : fixture.west;
+      List<OrderBacklog> backlogs =
+          region.runRequest(services -> services.erasures().summarizeBacklog());
+      assertThat(backlogs).extracting(OrderBacklog::orderCount).containsOnly(0);
+    }
+  }
+
+  private static <T> T runOnFirstNode(
+      Region region, Function<Services, CompletableFuture<T>> request) {
+    return region.runRequest(
+        services ->
+            services.node().id == 0
+                ? request.apply(services)
+                : CompletableFuture.failedFuture(
+                    DatabaseException.createUnavailable("The node id is not 0.")));
+  }
+
+  private static boolean isErased(Receipt receipt) {
+    return receipt.state() == Receipt.State.ERASED;
+  }
+
+  private static boolean awaitsIndexOfFirstNode(Receipt receipt) {
+    return receipt.owed().stream()
+        .anyMatch(owed -> owed.node() == 0 && owed.task() == Obligation.Task.ERASE_INDEX);
+  }
+
+  private static String submitOrder(ErasureFixture fixture, String patient) {
+    ErasureService.Scope scope =
+        new ErasureService.SelectorScope(
+            Selector.parseExact(("{\"patient\":\"" + patient + "\"}").getBytes(UTF_8)));
+    return fixture
+        .callErasures(
+            1, service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"))
+        .id();
+  }
+
+  private static Receipt readReceipt(ErasureFixture fixture, String orderId) {
+    return fixture.callErasures(1, service -> service.readReceipt(fixture.getDatabase(), orderId));
+  }
+
+  private static void waitForReceipt(
+      ErasureFixture fixture, String orderId, Predicate<Receipt> condition) {
+    for (int seconds = 0; !condition.test(readReceipt(fixture, orderId)); seconds++) {
+      assertThat(seconds).as("wait for %s", readReceipt(fixture, orderId).owed()).isLessThan(600);
+      fixture.runForSeconds(1);
+    }
+  }
+}
