@@ -16,7 +16,11 @@ The first version of that exemption ignored which revision the other purge cover
 **The 410.** Such a record had an id on no copy, so a consumer read all three, and got 410 if one had rebooted: 8 of 8 seeds. The proposal now gives the record a hidden id,
 which the feed skips. Two copies agreed that there was no leaf, so every saved revision has an earlier record.
 
-**In 0.6.0.** While the database has a consumer, the submission [purges the ids without a revision](P37-stalled-order-retains-purged-ids.md) before it stores the order, so they are delivered although another node resumes it.
+**In 0.6.0.** While the database has a consumer, the submission [purges the ids without a revision](P37-stalled-order-retains-purged-ids.md) before its 202, so they are delivered although another node resumes the order.
 Storing them in the request was tried first, and kept them beyond `erasure_deadline`. The check now requires every id of an order by ids, unless another order may have purged it: delivering that id would store it again.
+
+**What remains.** If the accepting node fails or is unreachable during the submission, another node resumes the order without those ids. No removed revision is missed.
+Purging them before the order is stored [was worse](D341-interrupted-submission-purges-without-order.md), and that file names what is left to try.
+The expected failure is `FeedIdRetentionTest.expectedFailureInterruptedSubmissionDeliversIdsWithoutARevision`.
 
 **Tests.** `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision`, `orderDeliversIdsThatWereAlreadyPurged` and `feedContinuesPastARepeatedOrderAndAReboot`.

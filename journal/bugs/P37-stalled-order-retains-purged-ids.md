@@ -9,23 +9,22 @@
 | Text in the request | Fix |
 |---|---|
 | The id of a stored document | The request has only its key. Each copy takes the id for its purge record from the document |
-| An id without a revision, which no copy can supply to the purge feed | If the database has a consumer, the submission purges the id before it stores the request. Only that purge record holds it, as long as a checkpoint needs it |
+| An id without a revision, which no copy can supply to the purge feed | If the database has a consumer, the submission purges the id from memory, after it has stored the request and before the 202. Only that purge record holds it, as long as a checkpoint needs it |
 | An equality in a `leaves_only` selector | From feature level 6 it is hashed, as in a legal hold (`PartlyHashedSelectors`) |
 
-The early purge names no order, because nobody could release an order that is then never stored. It names the epoch that the submission read, so it does nothing after another purge, and writes no id after another order's `erased`.
-If the submission then ends in 5xx, the id is purged as by `_purge`, without a receipt, and so is a document that was created meanwhile.
+The first version purged those ids before it stored the order, which [could purge a document without a receipt](D341-interrupted-submission-purges-without-order.md).
 
 **Withdrawn.** Twice the guarantee got an exception instead: for the list of every unfinished order, and during the development of 0.6.0 for the [ids of the feed](N402-order-omits-a-purged-id-from-the-feed.md).
 
 **What remains.** The exception of 0.5.0 for the selector of an unfinished `leaves_only` order still applies to:
 
 - A range or pattern that names an id. No fix exists: every copy must evaluate it until the order is applied, and whoever can evaluate a range finds its bound by bisection.
-- An equality that shares an `$or`, `$not` or `$elemMatch` with one, or a selector whose hashes exceed 12 MiB. Not tried: hashing single operands.
+- An equality that shares an `$or`, `$not` or `$elemMatch` with one, or a selector whose hashes would [add over 12 MiB](C340-large-leaves-only-order-stops-nodes.md) across all shards. Not tried: hashing single operands.
 - A database with a standby. Its peer may run 0.5.0, where a promotion would resume the order, match nothing and sign `erased`. The link does not know the peer's release, so this can end with the support of 0.5.0.
 
 Receipts [wait for such orders](N37-later-order-holds-id.md).
 
-**Cost** (reasoned). With a consumer, each id without a revision is purged twice, once before the 202, and may be delivered twice. A `leaves_only` scan hashes the members that its equalities read.
+**Cost** (reasoned). With a consumer, each id without a revision is purged before the 202, and read once more by the job. A `leaves_only` scan hashes the members that its equalities read.
 
 **Tests.** `FeedIdRetentionTest.stalledOrderRetainsNoIdThatItsConsumerHasCommitted`, the `stalled` tests of `OrderEvidenceTest`, and the `partlyHashed` tests of `RuleSetTest`.
 The remainder is `OrderEvidenceTest.expectedFailureStalledLeavesOnlyOrderRetainsNoPurgedIdInARange`.

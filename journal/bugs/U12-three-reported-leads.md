@@ -10,6 +10,9 @@ This concerns the chunks that a copy stored without a test, which it does only w
 - The copies refuse the upload's next chunk, and the coordinator then [defers the rest](../deferred-chunks.md). It now also reads the earlier chunks back into that encrypted file, so the audit may erase them. No receipt waits for a slow client.
 - A chunk that is stored again during the audit has passed the new rule, and is no longer erased.
 
+An independent test, run by a model, showed that the first version missed `leaves_only` orders, whose selector is erased before the audit. Copies now refuse untested chunks after that too,
+so such a database keeps deferring its uploads, like one with any other selector order (`UploadRuleTest.slowUploadOutlastsTheAuditOfALeavesOnlyOrder`).
+
 It costs one read of those chunks, and their space on the coordinator. An upload that needs over 30 s for a chunk of 256 KiB is not told in time, and still gets 503.
 Not tried: a timer that asks the copies for new rules while the client sends nothing.
 The tests are `UploadRuleTest.slowUploadOutlastsTheAuditOfAnUnrelatedOrder` and `auditSparesAChunkThatPassedItsRuleMeanwhile`, and for the remainder `expectedFailureStalledUploadOutlastsTheAuditOfAnUnrelatedOrder`.

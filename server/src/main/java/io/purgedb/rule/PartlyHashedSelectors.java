@@ -17,13 +17,17 @@ public final class PartlyHashedSelectors {
   /** No document has this member, because its name starts with an underscore. */
   static final String HASHED_MEMBER = "_purgedb_hashed_revision";
 
+  /** A hash may be many times as long as its value, and one node sends the rule to every shard. */
+  private static final long MAX_TOTAL_GROWTH_BYTES = 12 << 20;
+
   private PartlyHashedSelectors() {}
 
   /**
    * Hashes the conditions that a {@link SplitSelector} hashes. Returns {@code selector} itself if
-   * it has none, or if the result would exceed a limit that {@code selector} meets.
+   * it has none, if the result would exceed a limit that {@code selector} meets, or if it would add
+   * more than {@link #MAX_TOTAL_GROWTH_BYTES} to {@code shardCount} rules.
    */
-  public static Selector hashEqualities(Selector selector, byte[] hashKey) {
+  public static Selector hashEqualities(Selector selector, byte[] hashKey, int shardCount) {
     try {
       SplitSelector split = SplitSelector.splitSelector(selector, hashKey);
       String hashedJson = split.hashedJson();
@@ -31,13 +35,17 @@ public final class PartlyHashedSelectors {
         return selector;
       }
       // With `$exists`, it matches nothing for a release that does not add the member.
-      return Selector.parseExact(
+      byte[] json =
           "{\"$and\":[{\"%1$s\":{\"$exists\":true}},{\"%1$s\":%2$s}%3$s]}"
               .formatted(
                   HASHED_MEMBER,
                   hashedJson,
                   split.plainJson() == null ? "" : "," + split.plainJson())
-              .getBytes(UTF_8));
+              .getBytes(UTF_8);
+      long growthBytes = (long) json.length - selector.getJson().length;
+      return growthBytes * shardCount > MAX_TOTAL_GROWTH_BYTES
+          ? selector
+          : Selector.parseExact(json);
     } catch (DatabaseException exceededLimit) {
       return selector;
     }

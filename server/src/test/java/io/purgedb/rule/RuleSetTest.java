@@ -34,6 +34,8 @@ import io.purgedb.selector.ArrayPaths;
 import io.purgedb.selector.Selector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,8 +217,23 @@ class RuleSetTest {
 
   private static RuleSelector hashEqualities(String json) {
     return new RuleSelector.Plain(
-        PartlyHashedSelectors.hashEqualities(Selector.parseExact(encodeJson(json)), HASH_KEY)
+        PartlyHashedSelectors.hashEqualities(Selector.parseExact(encodeJson(json)), HASH_KEY, 1)
             .getJson());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1,true", "1,1024,false", "64,1024,true"})
+  void partlyHashedSelectorBoundsItsGrowthOverAllShards(
+      int minValueLength, int shardCount, boolean isHashed) {
+    String values =
+        IntStream.range(0, 1000)
+            .mapToObj(("'%0" + minValueLength + "d'")::formatted)
+            .collect(Collectors.joining(","));
+    Selector selector = Selector.parseExact(encodeJson("{'patient':{'$in':[" + values + "]}}"));
+
+    Selector stored = PartlyHashedSelectors.hashEqualities(selector, HASH_KEY, shardCount);
+
+    assertThat(new String(stored.getJson(), UTF_8).contains("patient")).isNotEqualTo(isHashed);
   }
 
   @Test

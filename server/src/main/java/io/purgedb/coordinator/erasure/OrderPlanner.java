@@ -41,14 +41,14 @@ record OrderPlanner(
    *
    * @param feedIdsByKey the ids that no copy can supply to the purge feed, without those that an
    *     earlier order erases
-   * @param feedTargets those ids with their root epochs, if the feed has a consumer. No file may
-   *     keep them for a stalled order, so they are purged before {@code request} is stored
+   * @param feedTargets the targets of those ids, if the feed has a consumer. No file may keep the
+   *     ids for a stalled order, so the submission purges them before its response
    */
   record Plan(
       OrderRequest request, Map<DocumentKey, String> feedIdsByKey, List<Target> feedTargets) {}
 
   /** A target and the state of its id. */
-  record Candidate(Target target, IdState state, boolean hasEarlierOrder, int rootEpoch) {
+  record Candidate(Target target, IdState state, boolean hasEarlierOrder) {
     boolean isMatch() {
       return state.state() == IdState.State.LIVE || state.state() == IdState.State.DELETED;
     }
@@ -86,8 +86,7 @@ record OrderPlanner(
             new Candidate(
                 Target.createForDocument(document),
                 IdState.describeDocument(ids.get(index), document, records.database().getHolds()),
-                !document.covers().orderIds().isEmpty(),
-                document.covers().getRootEpoch()));
+                !document.covers().orderIds().isEmpty()));
   }
 
   /** Fails with status 400 if the order is known to fail. */
@@ -164,11 +163,7 @@ record OrderPlanner(
         request,
         feedCandidates.stream()
             .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())),
-        hasConsumer
-            ? feedCandidates.stream()
-                .map(each -> new Target(each.target.key(), null, each.rootEpoch))
-                .toList()
-            : List.of());
+        hasConsumer ? feedCandidates.stream().map(Candidate::target).toList() : List.of());
   }
 
   private Target createStoredTarget(Candidate candidate) {
@@ -373,7 +368,8 @@ record OrderPlanner(
     return formatRuleSelector(
         database,
         hashesEqualities
-            ? PartlyHashedSelectors.hashEqualities(scope.selector(), database.hashKey())
+            ? PartlyHashedSelectors.hashEqualities(
+                scope.selector(), database.hashKey(), database.getShardCount())
             : scope.selector(),
         scope.isLeavesOnly());
   }

@@ -39,6 +39,9 @@ final class OrderScheduler implements JobSource {
   /** The orders that are being submitted or purged. A resumed order counts as a selector order. */
   private final Map<Receipt.Kind, Set<String>> runningIdsByKind = new TreeMap<>();
 
+  /** The reserved orders whose job has not started. */
+  private final Set<String> submittedIds = new TreeSet<>();
+
   private final Set<String> savedIds = new TreeSet<>();
   private final Map<JobId, CompletableFuture<Void>> updatesByRetentionId = new HashMap<>();
   private final Map<Long, DatabaseAudit> auditsByDatabase = new TreeMap<>();
@@ -65,11 +68,13 @@ final class OrderScheduler implements JobSource {
               .formatted(MAX_RUNNING_COUNT, MAX_SAVED_COUNT));
     }
     getRunningIds(kind).add(orderId);
+    submittedIds.add(orderId);
     jobs.announceDatabase(database.id());
   }
 
   void cancelReservation(String orderId) {
     runningIdsByKind.values().forEach(orderIds -> orderIds.remove(orderId));
+    submittedIds.remove(orderId);
     savedIds.remove(orderId);
   }
 
@@ -80,6 +85,7 @@ final class OrderScheduler implements JobSource {
 
   /** Runs a reserved order that is stored. Only the accepting node has its {@code plan}. */
   void startOrder(OrderRecords records, String orderId, OrderPlanner.@Nullable Plan plan) {
+    submittedIds.remove(orderId);
     OrderJob job = new OrderJob(this, records, orderId, plan);
     jobs.runJob(new JobId(JOB_KIND, records.database().id(), orderId), job, job)
         .whenCompleteAsync((_, _) -> cancelReservation(orderId), resources.loop());
@@ -160,6 +166,11 @@ final class OrderScheduler implements JobSource {
     reserveOrder(database, name, Receipt.Kind.SELECTOR);
     startOrder(recordsFactory.apply(database), name, null);
     return true;
+  }
+
+  @Override
+  public boolean isJobReserved(String name) {
+    return submittedIds.contains(name);
   }
 
   @Override

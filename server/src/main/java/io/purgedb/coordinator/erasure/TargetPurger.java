@@ -142,8 +142,8 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
   }
 
   /**
-   * Logs the {@link OrderPlanner.Plan#feedTargets} of {@code plan} for the purge feed. The purges
-   * name no order, so they refuse no new document if the order is never stored.
+   * Logs the {@link OrderPlanner.Plan#feedTargets} of {@code plan} for the purge feed. The order
+   * must be stored, because a purge also removes a document that was created after the plan.
    */
   CompletableFuture<?> purgeFeedTargets(OrderPlanner.Plan plan) {
     return purgeTargets(plan.feedTargets(), plan.feedIdsByKey());

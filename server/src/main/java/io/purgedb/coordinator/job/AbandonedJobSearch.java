@@ -48,7 +48,7 @@ final class AbandonedJobSearch {
       AdminJson.createMethod(185, Long.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
-  /** Returns those of the listed jobs that the node runs. */
+  /** Returns those of the listed jobs that the node runs or has reserved. */
   private static final Method<JobList, JobList> FIND_RUNNING_JOBS =
       AdminJson.createMethod(186, JobList.class, JobList.class)
           .withRouting(WorkerRouting.toAnyWorker());
@@ -87,7 +87,16 @@ final class AbandonedJobSearch {
               markActive(databaseId);
               return completedFuture(true);
             });
-    worker.rpc().register(FIND_RUNNING_JOBS, jobs -> completedFuture(filterJobs(jobs, isRunning)));
+    worker
+        .rpc()
+        .register(
+            FIND_RUNNING_JOBS,
+            jobs -> completedFuture(filterJobs(jobs, isRunning.or(this::isJobReserved))));
+  }
+
+  private boolean isJobReserved(JobId id) {
+    JobSource source = sourcesByKind.get(id.kind());
+    return source != null && source.isJobReserved(id.name());
   }
 
   void addSource(String kind, JobSource source) {

@@ -19,6 +19,11 @@ public interface JobSource {
    */
   boolean resumeJob(DatabaseInfo database, String name);
 
+  /** Returns whether this node is about to run the job, so that no node should resume it. */
+  default boolean isJobReserved(String name) {
+    return false;
+  }
+
   /** Returns the id of the node to ask before all others whether it runs the job, or -1. */
   default int getLikelyOwnerId(String name) {
     return -1;

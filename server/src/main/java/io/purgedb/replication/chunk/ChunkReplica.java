@@ -17,6 +17,7 @@ import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.rule.RuleAdmission;
+import io.purgedb.rule.RuleSet;
 import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -68,18 +69,20 @@ public final class ChunkReplica {
 
   /**
    * The audit of an order erases the unused chunks that preceded its rule on this copy, but no
-   * later ones.
+   * later ones. It follows the erasure of a selector, so the refusal that makes a coordinator read
+   * its earlier chunks back must outlast the selector.
    */
   private CompletableFuture<Response> storeIfPermitted(
       ShardCopy copy, Request request, long testedDigest) {
     RuleAdmission admission = copy.rules.getAdmission();
     Document owner = request.address().owner();
+    RuleSet rules = admission.rules();
     BooleanSupplier isPermitted =
         () ->
             request.isExempt()
                 || (admission.findStandingOrder(owner) == null
-                    && (!admission.rules().hasSelector()
-                        || admission.rules().getIdDigest() == testedDigest));
+                    && (!(rules.hasSelector() || rules.hasErasedSelector())
+                        || rules.getIdDigest() == testedDigest));
     if (!isPermitted.getAsBoolean()) {
       return completedFuture(new Response(Outcome.NOT_PERMITTED, testedDigest));
     }

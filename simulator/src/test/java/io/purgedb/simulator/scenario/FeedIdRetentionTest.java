@@ -2,18 +2,35 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.node.Worker;
+import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** An order delivers the ids without a revision to the purge feed, and stores none of them. */
 class FeedIdRetentionTest {
   private static final int PROPOSE_METHOD_ID = 1;
   private static final String CONSUMER = "cache";
+
+  /** The submission purges them in two consecutive groups. */
+  private static final List<String> ABSENT_IDS =
+      IntStream.range(0, 300).mapToObj("qzabsent%04d"::formatted).toList();
 
   private ErasureFixture fixture;
 
@@ -82,6 +99,91 @@ class FeedIdRetentionTest {
     assertThat(readState(orderId)).isEqualTo(Receipt.State.RUNNING);
     assertThat(deliveredIds).contains("qzpatient");
     assertThat(fixture.findNodesWithMarker("qzpatient")).isEmpty();
+  }
+
+  @SeededTest
+  void interruptedSubmissionPurgesOnlyForAListedOrder(long seed) {
+    fixture = new ErasureFixture(seed, 3);
+    fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), CONSUMER));
+    startSubmissionAndHoldPurge(ABSENT_IDS.getLast());
+
+    fixture.getNode(3).crashProcess();
+    fixture.network.holdMessagesUnless((_, _, _) -> true);
+    fixture.runForSeconds(30);
+
+    assertThat(fixture.readDocument(ABSENT_IDS.getFirst()).covers().isEmpty()).isFalse();
+    List<Receipt> receipts =
+        fixture.callErasures(
+            1, service -> service.listReceipts(fixture.getDatabase(), null, ReceiptFilter.NONE, 9));
+    assertThat(receipts).map(Receipt::state).containsExactly(Receipt.State.SAVED);
+  }
+
+  @Test
+  void expectedFailureInterruptedSubmissionDeliversIdsWithoutARevision() {
+    fixture = new ErasureFixture(1, 3);
+    var cursor =
+        fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), CONSUMER));
+    startSubmissionAndHoldPurge(ABSENT_IDS.getLast());
+
+    fixture.getNode(3).crashProcess();
+    fixture.runForSeconds(30);
+
+    var batch =
+        fixture.callFeed(1, feed -> feed.readBatch(fixture.getDatabase(), CONSUMER, cursor, 9000));
+    assertThat(batch.ids()).contains(ABSENT_IDS.getFirst());
+    KnownBugs.expectFailure("N402", () -> assertThat(batch.ids()).contains(ABSENT_IDS.getLast()));
+  }
+
+  @SeededTest
+  void noNodeResumesAnOrderDuringItsSubmission(long seed) {
+    fixture = new ErasureFixture(seed, 3);
+    var cursor =
+        fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), CONSUMER));
+    SimulatedNode node = fixture.getNode(0);
+    ErasureService service =
+        new ErasureService(
+            node.getWorkers().stream().map(Worker::getErasureWorker).toList(),
+            delayEditResults(node),
+            node.getQueries());
+    ErasureService.Scope scope = new ErasureService.IdScope(List.of("qzpatient"));
+
+    fixture.callNode(0, () -> service.submitOrder(fixture.getDatabase(), scope, "", ""));
+
+    var batch =
+        fixture.callFeed(1, feed -> feed.readBatch(fixture.getDatabase(), CONSUMER, cursor, 100));
+    assertThat(batch.ids()).contains("qzpatient");
+  }
+
+  /** The delay exceeds the period of the search for abandoned jobs. */
+  private static DocumentService delayEditResults(SimulatedNode node) {
+    EventLoop loop = node.getWorkers().getFirst().getParts().loop();
+    return (DocumentService)
+        Proxy.newProxyInstance(
+            DocumentService.class.getClassLoader(),
+            new Class<?>[] {DocumentService.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(node.getDocuments(), arguments);
+              return method.getName().equals("edit")
+                  ? ((CompletableFuture<?>) result)
+                      .thenComposeAsync(
+                          value -> loop.delay(TimeUnit.SECONDS.toNanos(15)).thenApply(_ -> value),
+                          loop)
+                  : result;
+            });
+  }
+
+  /** Submits {@link #ABSENT_IDS} through node 3, which has no copy. */
+  private void startSubmissionAndHoldPurge(String id) {
+    fixture.network.holdMessagesUnless(
+        (_, _, message) ->
+            Scenario.getMethodId(message) != EditProtocol.EDIT.id()
+                || !new String(message, ISO_8859_1).contains(id));
+    ErasureService.Scope scope = new ErasureService.IdScope(ABSENT_IDS);
+    fixture.callErasures(
+        3,
+        service ->
+            completedFuture(List.of(service.submitOrder(fixture.getDatabase(), scope, "", ""))));
+    fixture.scheduler.runUntil(fixture.network::hasHeldMessages);
   }
 
   private void blockPurgesOfNewDocument(String id) {

@@ -106,7 +106,7 @@ class UploadRuleTest {
   void slowUploadOutlastsTheAuditOfAnUnrelatedOrder(long seed) {
     startCluster(seed);
 
-    fixture.scheduler.await(uploadDuringOrder("{\"other\":1}"));
+    fixture.scheduler.await(uploadDuringOrder("{\"other\":1}", false));
 
     assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
     assertThat(fixture.findNodesWithMarker(MARKER)).hasSizeGreaterThan(1);
@@ -116,7 +116,17 @@ class UploadRuleTest {
   void slowUploadThatMatchesAnOrderLeavesNoChunk(long seed) {
     startCluster(seed);
 
-    assertRefusedWithoutChunk(uploadDuringOrder("{\"qzbody\":1}"));
+    assertRefusedWithoutChunk(uploadDuringOrder("{\"qzbody\":1}", false));
+  }
+
+  @SeededTest
+  void slowUploadOutlastsTheAuditOfALeavesOnlyOrder(long seed) {
+    startCluster(seed);
+
+    fixture.scheduler.await(uploadDuringOrder("{\"other\":1}", true));
+
+    assertThat(fixture.readDocument("visit").leaves()).hasSize(1);
+    assertThat(fixture.findNodesWithMarker(MARKER)).hasSizeGreaterThan(1);
   }
 
   @Test
@@ -140,7 +150,7 @@ class UploadRuleTest {
   }
 
   /** Starts the write of an upload that began before an order, and ended after its erasure. */
-  private CompletableFuture<?> uploadDuringOrder(String selector) {
+  private CompletableFuture<?> uploadDuringOrder(String selector, boolean isLeavesOnly) {
     SimulatedNode coordinator = orders.excludedNode;
     AttachmentService attachments = coordinator.getAttachments();
     DeferredChunks deferred = new DeferredChunks(null);
@@ -157,7 +167,8 @@ class UploadRuleTest {
       fixture.callNode(coordinator.id, () -> upload.appendChunk(chunk));
       fixture.runForSeconds(10);
       if (index == 2) {
-        orderId = orders.saveOrder(selector);
+        orderId = orders.saveOrder(selector, isLeavesOnly);
+        fixture.runForSeconds(isLeavesOnly ? 5 : 0);
       }
     }
     orders.waitUntilErased(orderId);
