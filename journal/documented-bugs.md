@@ -1,6 +1,6 @@
 # The bugs that release 0.5.0 documented
 
-The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 34 are fixed, 39 are open, 22 have no possible fix,
+The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 33 are fixed, 40 are open, 22 have no possible fix,
 19 need only speed, 7 are no defect, 6 were not reproduced, and 7 are unverified.
 A model that did not write the arguments for "no fix possible" reviewed them by reading, and [rejected some](#rejected-arguments); those rows count as open.
 
@@ -103,7 +103,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J32](partition-feeds.md) | A node's death under many feeds delays deliveries | **speed**, with 100,000 feeds not measured; met with 17,400 | |
 | [J33](standby.md) | Standby lag exceeds 5 s | **speed** | |
 | [J34](write-tail.md) | Search p99 misses 50 ms at 70% load | **speed** | |
-| [N402](bugs/N402-order-omits-a-purged-id-from-the-feed.md) | A resumed order omits ids from the purge feed | **fixed** | `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision` |
+| [N402](bugs/N402-order-omits-a-purged-id-from-the-feed.md) | A resumed order omits ids from the purge feed | **open** if its node fails during the submission; otherwise fixed | `FeedIdRetentionTest.expectedFailureInterruptedSubmissionDeliversIdsWithoutARevision`†, `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision` |
 | [K10](bugs/K10-erasure-on-slow-disks.md) | The expected failure for one slow disk became a pass | **open**, with the expected failure restored | `ErasureBackpressureTest.oneSlowDiskRefusesNoPurgeAndErasesLater`† |
 | [K7](bugs/K7-backup-before-an-erased-selector.md) | A test asserted that the match returns | **no fix possible**, with the expected failure restored | `SuppressionTest.expectedFailureErasedLeavesOnlyOrderRefusesABranchOfADocumentThatWasNoTarget`† |
 | [K22](bugs/K22-hash-key-confirms-guesses.md) | A test asserted the leak | **open** ([argument rejected](#rejected-arguments)), with the expected failure restored | `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId`† |
