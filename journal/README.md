@@ -151,6 +151,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Compatibility and the release archive of 0.5.0](compatibility-0.5.0.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [Do the bugs of 0.3.0 and 0.4.0 stay fixed?](earlier-bugs-0.6.0.md)
+- [The bugs that release 0.5.0 documented](documented-bugs.md)
+- [Review of the tests and guarantees that 0.6.0 changed](review-of-changed-tests.md)
 - [Measurements of 0.2.0](measurements-0.2.0.md)
 - [Measurements for 0.3.0](measurements-0.3.0.md)
 - [Measurements for 0.4.0](measurements-0.4.0.md)

@@ -19,6 +19,6 @@ Until an allocation failed, writes left only the space of the largest record onc
 
 **Fix.** Writes leave it twice. Small order records on a full disk still use the second half.
 
-**Cost.** It [delayed large writes](N290-large-writes-wait-for-allocation.md).
+**Cost.** It [delayed large writes](M290-large-writes-wait-for-allocation.md).
 
 **Test.** `FullDiskStoreTest.writesThatPrecedeAFailedAllocationLeaveSpaceToRewriteTheLargestRecord`. Two cases of `FullDiskAdmissionTest` had used this bug to produce a purge without space; they now delete ready segments.

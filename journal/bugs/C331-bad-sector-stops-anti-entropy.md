@@ -1,4 +1,4 @@
-# N331: an unreadable sector stopped a copy's anti-entropy for good
+# C331: an unreadable sector stopped a copy's anti-entropy for good
 
 **Found by** an independent test, run by a model. It was a regression of the fix for [N123](N123-failed-mapped-read.md), and in no release.
 

@@ -1,4 +1,4 @@
-# N330: one unreadable sector blocked the recovery of another node
+# C330: one unreadable sector blocked the recovery of another node
 
 **Found by** an independent test of the fix for [N123](N123-failed-mapped-read.md), run by a model.
 

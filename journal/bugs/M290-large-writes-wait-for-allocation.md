@@ -1,4 +1,4 @@
-# N290: large writes on slow disks took half as long again as in 0.5.0
+# M290: large writes on slow disks took half as long again as in 0.5.0
 
 **Found by** a timeout in `LegacyOrderTest`, and measured by a model. No release had the defect.
 
