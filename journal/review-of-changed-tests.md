@@ -25,7 +25,7 @@ It ran only the tests that it edited, and one mutation. [J37 to J40](bugs/J37-J4
 | `RandomHandoverTest` (`d8715e5d`) | It exempts retained leaves instead of their documents | Narrower |
 | `LongChainTest` | The unreadable byte is 5 KB before the chain instead of 50 KB | The read-ahead became shorter. The test fails if the handler of that read error throws |
 | `RestoredHoldTest` | A second parameter | The former case is unchanged |
-| `LegacyOrderTest` | Its large write is idempotent | The state that it prepares is the same. The timeout that this hid is [N290](bugs/N290-large-writes-wait-for-allocation.md), which has its own test |
+| `LegacyOrderTest` | Its large write is idempotent | The state that it prepares is the same. The timeout that this hid is [M290](bugs/M290-large-writes-wait-for-allocation.md), which has its own test |
 | `TwoPhasePurgeTest` | A precondition reads the stored state | The read that it used was the wrong answer of L14. A new test requires its refusal |
 | `FullDiskAdmissionTest` | It deletes 7 ready segments instead of 3 | A store keeps more. The test still asserts that the purge lacked space |
 | `DesignFenceTest` | The two documents share a bucket | Harder than before |
