@@ -20,6 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and counts the jobs of orders on this node. Use it on the first worker's loop. */
 final class OrderScheduler implements JobSource {
+  /** A demotion or a promotion renames the database, which fails the audit of its former role. */
+  private record AuditKey(long databaseId, String databaseName) {
+    AuditKey(DatabaseInfo database) {
+      this(database.id(), database.name());
+    }
+  }
+
   static final String JOB_KIND = "erasure";
 
   /** Applies to each kind of order by itself, so that selectors never displace ids. */
@@ -44,7 +51,7 @@ final class OrderScheduler implements JobSource {
 
   private final Set<String> savedIds = new TreeSet<>();
   private final Map<JobId, CompletableFuture<Void>> updatesByRetentionId = new HashMap<>();
-  private final Map<Long, DatabaseAudit> auditsByDatabase = new TreeMap<>();
+  private final Map<AuditKey, DatabaseAudit> auditsByDatabase = new HashMap<>();
 
   OrderScheduler(
       OrderResources resources,
@@ -181,7 +188,7 @@ final class OrderScheduler implements JobSource {
   DatabaseAudit getAudit(OrderRecords records) {
     auditsByDatabase.values().removeIf(DatabaseAudit::isIdle);
     return auditsByDatabase.computeIfAbsent(
-        records.database().id(),
+        new AuditKey(records.database()),
         _ ->
             new DatabaseAudit(
                 resources,
@@ -192,8 +199,13 @@ final class OrderScheduler implements JobSource {
 
   /** Returns an empty list unless this node has audited the order. */
   List<Obligation> listObligations(long databaseId, String orderId) {
-    DatabaseAudit audit = auditsByDatabase.get(databaseId);
-    return audit == null ? List.of() : audit.listObligations(orderId);
+    return clusterAudit
+        .metadata()
+        .getCurrent()
+        .findDatabase(databaseId)
+        .map(database -> auditsByDatabase.get(new AuditKey(database)))
+        .map(audit -> audit.listObligations(orderId))
+        .orElse(List.of());
   }
 
   List<OrderBacklog> summarizeBacklog() {

@@ -18,6 +18,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
 import io.purgedb.simulator.scenario.StandbyFixture.Services;
+import io.purgedb.testing.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 class AuditProgressTest {
   private static final int SPARE_NODE_ID = 3;
   private static final int AUDIT_ORDERS = 10;
+  private static final int ENFORCE_RULE = 167;
 
   @SeededTest
   void copyThatMovesDuringAnIndexRewriteBlocksNoOtherShard(long seed) {
@@ -62,39 +64,54 @@ class AuditProgressTest {
     StandbyFixture fixture = new StandbyFixture(seed).addStandby();
     Region east = fixture.east;
     fixture.droppedTexts.add(StandbyFixture.formatMethodText(AUDIT_ORDERS));
-    String orderId =
-        runOnFirstNode(
-                east,
-                services ->
-                    services
-                        .erasures()
-                        .submitOrder(services.getDatabase(), selectBody("body"), "test", "admin"))
-            .id();
+    String orderId = submitOnFirstNode(east);
     // The rounds of an audit of this age are 2 s apart.
     fixture.scheduler.runFor(Duration.ofSeconds(40));
-    long databaseId = east.getDatabase().id();
 
-    CompletableFuture<?> promotion =
-        fixture.callWithRetries(
-            () -> fixture.west,
-            services -> services.standbys().promoteStandby(NAME).thenApply(_ -> true));
-    MetadataService metadata = east.cluster.nodes.getFirst().metadata;
-    Supplier<DatabaseInfo> database =
-        () -> metadata.getCurrent().findDatabase(databaseId).orElseThrow();
-    fixture.waitUntil(() -> !database.get().name().equals(NAME));
-    // The new primary asks for this audit before the job has noticed the demotion.
-    runOnFirstNode(
-        east,
-        services ->
-            completedFuture(
-                List.of(
-                    services.erasures().getLinkedOrders().awaitErasure(database.get(), orderId))));
-    fixture.waitUntil(promotion::isDone);
+    demoteAndStartAudit(fixture, orderId);
     fixture.scheduler.runFor(Duration.ofSeconds(5));
     east.runCommand(standbys -> standbys.promoteStandby(NAME));
     fixture.healLink();
 
     east.waitForState(orderId, Receipt.State.ERASED);
+    assertNoBacklog(fixture);
+  }
+
+  @SeededTest
+  void jobOfAFormerPrimaryEndsDuringAnAuditForTheNewOne(long seed) {
+    StandbyFixture fixture = new StandbyFixture(seed).addStandby();
+    SimulatedNetwork network = fixture.east.cluster.network;
+    network.holdMessagesUnless((_, _, message) -> Scenario.getMethodId(message) != ENFORCE_RULE);
+    String orderId = submitOnFirstNode(fixture.east);
+    fixture.east.waitForState(orderId, Receipt.State.SAVED);
+
+    demoteAndStartAudit(fixture, orderId);
+    network.releaseHeldMessages();
+
+    fixture.west.waitForState(orderId, Receipt.State.ERASED);
+    assertNoBacklog(fixture);
+  }
+
+  /** Starts the audit that the new primary requests, before the job has noticed the demotion. */
+  private static void demoteAndStartAudit(StandbyFixture fixture, String orderId) {
+    long databaseId = fixture.east.getDatabase().id();
+    MetadataService metadata = fixture.east.cluster.nodes.getFirst().metadata;
+    Supplier<DatabaseInfo> database =
+        () -> metadata.getCurrent().findDatabase(databaseId).orElseThrow();
+    fixture.callWithRetries(
+        () -> fixture.west,
+        services -> services.standbys().promoteStandby(NAME).thenApply(_ -> true));
+    fixture.waitUntil(() -> !database.get().name().equals(NAME));
+    runOnFirstNode(
+        fixture.east,
+        services ->
+            completedFuture(
+                List.of(
+                    services.erasures().getLinkedOrders().awaitErasure(database.get(), orderId))));
+    fixture.scheduler.runFor(Duration.ofMillis(100));
+  }
+
+  private static void assertNoBacklog(StandbyFixture fixture) {
     fixture.scheduler.runFor(Duration.ofSeconds(10));
     for (int index = 0; index < 20; index++) {
       Region region = index % 2 == 0 ? fixture.east : fixture.west;
@@ -102,6 +119,16 @@ class AuditProgressTest {
           region.runRequest(services -> services.erasures().summarizeBacklog());
       assertThat(backlogs).extracting(OrderBacklog::orderCount).containsOnly(0);
     }
+  }
+
+  private static String submitOnFirstNode(Region region) {
+    return runOnFirstNode(
+            region,
+            services ->
+                services
+                    .erasures()
+                    .submitOrder(services.getDatabase(), selectBody("body"), "test", "admin"))
+        .id();
   }
 
   private static <T> T runOnFirstNode(
