@@ -9,7 +9,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | Id | Symptom | State | Test |
 |---|---|---|---|
 | [K5](bugs/K5-witness-rolls-back-with-data.md) | Snapshots of every machine serve purged documents | **no fix possible** | `RollbackWitnessTest.expectedFailurePurgeOutlastsSnapshotsOfEveryMachine`† |
-| [K6](bugs/K6-removed-nodes-remain-a-quorum.md) | Lost nodes that still run acknowledge writes | **no fix possible** for a majority of the voters; fixed for other pairs | `FenceTest.expectedFailureDeclaredMajorityOfTheVotersHasNoLease`†, `pairHasNoLeaseOnceItsSecondDeclarationIsPermitted` |
+| [K6](bugs/K6-removed-nodes-remain-a-quorum.md) | Lost nodes that still run acknowledge writes | **no fix possible** for a majority of the voters; fixed for other pairs, unless a removal overlaps a declaration | `FenceTest.expectedFailureDeclaredMajorityOfTheVotersHasNoLease`†, `expectedFailureRemovalThatOverlapsADeclarationWaitsForTheLease`†, `pairHasNoLeaseOnceItsSecondDeclarationIsPermitted` |
 | [G3](bugs/G3-rxdb-repeats-a-refused-write.md) | RxDB without the helper stores an erased record again | **no fix possible** for an offline device or a `_purge`; fixed for a release | `devices.test.js`: "a release is refused while an unmodified RxDB repeats a refused write" |
 | [K7](bugs/K7-backup-before-an-erased-selector.md) | A match of an erased `leaves_only` order returns | **no fix possible** for devices and remounts; fixed for backups | `SuppressionTest.expectedFailureErasedLeavesOnlyOrderRefusesABranchOfADocumentThatWasNoTarget`† |
 | [L9](bugs/L9-short-history-bypasses-purge.md) | The helper deletes a document created under a purged id | **fixed** | `pouchdb-purges.test.js`: "keeps a document that it created under a purged id" |
@@ -21,7 +21,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [N1](bugs/N1-erased-id-returns-from-other-cluster.md) | Another cluster's backup returns an id purged before 0.5.0 | **open** ([argument rejected](#rejected-arguments)) | `TimelinesTest.purgesBeforeTheUpgradeOfTwoClustersDoNotCollide`† |
 | [N210](bugs/N210-repeated-purge-spares-unsaved-child.md) | An unsaved sibling survives the repetition of a purge of 0.3.0 | **no fix possible** | `RandomPurgeHistoryTest.unsavedChildOfAnEarlierReleasesPurgeNeedsAPurgeOfAllRevisions`† |
 | [J4](bugs/J4-earlier-orders-do-not-stand.md) | Orders from before 0.5.0 do not stand | **no fix possible** | |
-| [L14](bugs/L14-unsaved-edit-appears-and-vanishes.md) | An unsaved edit appears and vanishes after a failed purge | **open** for queries, without an expected failure; fixed for reads | `TwoPhasePurgeTest.readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` |
+| [L14](bugs/L14-unsaved-edit-appears-and-vanishes.md) | An unsaved edit appears and vanishes after a failed purge | **open** for queries; fixed for reads | `TwoPhasePurgeTest.expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves`†, `readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` |
 | [K4](bugs/K4-undetected-damage.md) | An unnoticed bit flip and a lost disk lose a write | **no fix possible**, but the scrubber now continues after a restart | `OperatorMistakeTest.unnoticedBitFlipAndALaterDiskLossRefuseService`, `ScrubberTest.passContinuesAfterARestartAndThenBeginsAgain` |
 | [N123](bugs/N123-failed-mapped-read.md) | A transient read error on all copies discards a record | **fixed** | `TransientReadErrorTest.errorOnAllCopiesOfARecordDiscardsNothing` |
 | [J5](bugs/J5-backup-destroys-ambiguous-version.md) | A repository backup destroys a possibly purged version | **fixed** | `RepositoryBackupTest.ambiguousVersionStaysUntilTheOperatorDecides` |
@@ -38,20 +38,20 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [N233](bugs/N233-erase-skips-invisible-id.md) | `verify-receipt` skips a row of invisible characters | **fixed** | `VerifyReceiptCommandTest.refusesARowOfOnlyInvisibleCharacters` |
 | [J10](bugs/D8-rejoin-loses-records.md) | A stemmed ancestor is a false conflict after a rejoin | **fixed** | `HandoverTest.leafThatMayBeAStemmedAncestorWaitsForTheOperator` |
 | [G17](bugs/G17-index-bytes-omits-spare-files.md) | `index_bytes` omits spare files | **fixed** | `FileReuseTest.diskSizeIncludesSpareFiles` |
-| [J11](bugs/J11-selectors-differ-from-couchdb.md) | Empty operands and `1.0` in `$all` differ from CouchDB | **open** ([argument rejected](#rejected-arguments)), without a test | |
+| [J11](bugs/J11-selectors-differ-from-couchdb.md) | Empty operands and `1.0` in `$all` differ from CouchDB | **open** ([argument rejected](#rejected-arguments)) | `SelectorTest.expectedFailureEmptyObjectAndDecimalOperandsMatchNoInteger`† |
 | [J12](bugs/J12-manual-contradicts-the-system.md) | The manual is wrong about backups after a `reshard` | **fixed** | `RepositoryTest.purgesAfterAReshardReachEarlierBackupsWhichStayRestorable` |
 | [U12](bugs/U12-three-reported-leads.md) | A purge during a restore gets the error name `overloaded` | **fixed** | `DocumentRoutesTest.spentRetryBudgetHasTheDocumentedErrorName` |
 | [K22](bugs/K22-hash-key-confirms-guesses.md) | The hash key confirms a guessed id or value | **open** ([argument rejected](#rejected-arguments)) | `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId`† |
 | [J13](bugs/J13-purged-text-stays-until-the-deadline.md) | A text index keeps purged text until the deadline | **speed** for large indexes; fixed for small ones | `FileReuseTest.erasesPurgedTermOfASmallIndexLongBeforeTheDeadline` |
 | [N331](bugs/N331-removed-node-retains-databases.md) | A stopped, removed node keeps names and hash keys | **no fix possible** | `MetadataErasureTest.nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns` |
 | [J14](bugs/J14-find-duration-counts-other-partitions.md) | The duration of `_find` reveals other partitions | **fixed** | `PartitionIndexTest.pagesExamineOnlyThePartition` |
-| [N511](bugs/N511-counts-reveal-blocked-documents.md) | Counts and scores include blocked documents | **open** for `doc_count`, without an expected failure; otherwise fixed | `NoninterferenceTest.blockedDocumentsChangeNoResponse` |
+| [N511](bugs/N511-counts-reveal-blocked-documents.md) | Counts and scores include blocked documents | **open** for `doc_count`; otherwise fixed | `NoninterferenceTest.expectedFailureBlockedDocumentDoesNotChangeTheDocumentCount`†, `blockedDocumentsChangeNoResponse` |
 | [J15](bugs/J15-cached-token-outlasts-its-key.md) | A JWT outlasts its key and its roles | **no fix possible** for polling and roles; the cache is fixed | `TokenVerifierTest.cachedTokensEndWithTheirKey` |
-| [J16](bugs/J17-access-log-queue-is-unbounded.md) | The access log omits orders, and loses 100 ms in a crash | **open** for the crash, without an expected failure; orders are fixed | `OrderAccessLogTest.searchByIdListsOrdersTheirPreviewsAndIdStates` |
+| [J16](bugs/J17-access-log-queue-is-unbounded.md) | The access log omits orders, and loses 100 ms in a crash | **open** for the crash; orders are fixed | `AccessLogWriterTest.expectedFailureAppendedEntrySurvivesACrashBeforeTheNextFlush`†, `OrderAccessLogTest.searchByIdListsOrdersTheirPreviewsAndIdStates` |
 | [J17](bugs/J17-access-log-queue-is-unbounded.md) | An unwritable access log fills the heap | **fixed** | `AccessLogWriterTest.unwritableLogDropsTheEntriesAboveItsBoundAndAddsAGap` |
 | [K23](bugs/K23-connections-purge-audit-and-logout.md) | Several accounts take all connections | **fixed** | `ConnectionTableTest.severalAccountsTogetherExcludeNoOther` |
 | [G11](fair-shares.md) | A user has a fair share in each database | **speed** | |
-| [J18](bugs/leases-after-suspend.md) | A pause that the clocks miss extends a lease | **open** ([argument rejected](#rejected-arguments)), without a test | |
+| [J18](bugs/leases-after-suspend.md) | A pause that the clocks miss extends a lease | **open** ([argument rejected](#rejected-arguments)) | `StaleCacheTest.expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits`† |
 | [J19](bugs/R15-pouchdb-views-keep-purged-rows.md) | PouchDB keeps purged ids and bodies | **fixed** with `indexeddb` | `pouchdb-purges.test.js`: "retains no purged id or key in its views and its log of purges" |
 | [J20](bugs/C12-searches-collapse-in-overload.md) | Global searches collapse in an overload | **open** during a heal; otherwise fixed | `QueryOverloadTest.expectedFailureOverloadDuringAHealCostsOnlyTheCapacityOfThatZone`†, `overloadCostsOnlyTheExcess` |
 | [J21](bugs/C1-order-stays-saved-after-reshard.md) | Orders stay `saved` after a restore and a `reshard` | **fixed** | `SplitPartitionRuleTest.ordersStandAndFinishAfterARestoreAndARecreation` |
@@ -64,7 +64,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [N81](bugs/N81-reads-need-repair-space.md) | Reads get 503 once their repairs do not fit | **open** for the latest writes, or after a restart; otherwise fixed | `DiskReserveTest.readSucceedsIfItsRepairExceedsTheReserve`†, `readOfAnAcknowledgedStateNeedsNoRepairSpace` |
 | [J23, N126](bugs/J23-restarts-renew-the-minute-for-chunks.md) | Selector orders stay `saved` for minutes | **speed** under load; fixed for restarts | `OrderGracePeriodTest.restartOfACopyDoesNotRestartTheGracePeriod` |
 | [N412](bugs/N412-emptied-move-target-counts-as-lost.md) | An emptied target of a move counts as lost | **fixed** | `MoveTest.emptiedTargetIsNoLossAfterARebootOfTheSource` |
-| [N411, N230, N350, N351](bugs/N350-refused-copies-count-as-lost.md) | Intact copies count as lost | **open** for N230 and N350 after a reboot, without an expected failure; the others are fixed | `RollbackWitnessTest.witnessThatReturnsAfterARestartDoesNotAccuseARecoveredCopy`, `NewDatabaseRecoveryTest` |
+| [N411, N230, N350, N351](bugs/N350-refused-copies-count-as-lost.md) | Intact copies count as lost | **open** for N230 and N350 after a reboot; the others are fixed | `NewDatabaseRecoveryTest.expectedFailureDatabaseCreatedDuringARebootOfBothMountPointsServesAfterTheRemount`†, `expectedFailureDatabaseThatRebootedMountPointsRefusedServesAfterTheRemount`†, `RollbackWitnessTest.witnessThatReturnsAfterARestartDoesNotAccuseARecoveredCopy` |
 | [G3](bugs/G3-rxdb-repeats-a-refused-write.md) | RxDB without the helper repeats a refused write | **open** ([argument rejected](#rejected-arguments)) | `devices.test.js`: "expected failure G3"† |
 | [L9](bugs/L9-short-history-bypasses-purge.md) | A valid edit with a short history gets 403 | **no fix possible** | `EditRulesTest.acceptsAShortHistoryOfARecreatedDocument`† |
 | [N12](bugs/N12-import-refuses-recreated-document.md) | `import` refuses a re-created document | **open** | `EditRulesTest.retainedRegistryAcceptsTheExportOfARecreatedDocument`† |
@@ -110,7 +110,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [K5, K6, N381, N331, N9](rollback-witnesses.md) | Each lost its expected failure | **no fix possible**, as above; only K5 and K6 have one again | |
 | [P83, N316](overlapping-requests.md) | A creation that overlaps a purge gets 201 | **no fix possible** | `StalledUploadTest.creationThatOverlapsAPurgeFollowsIt`, `pipelinedCreationThatOverlapsAPurgeFollowsIt` |
 | [K11](bugs/K11-expired-copy-serves.md) | An expired copy serves after a round with one peer | **no defect** | `CheckpointTest.copyThatBothPeersExpiredServesEverySavedChangeAfterARoundWithOne` |
-| [J35](bugs/leases-after-suspend.md) | Revocation and fencing depend on clocks | **open** ([argument rejected](#rejected-arguments)), without a test | |
+| [J35](bugs/leases-after-suspend.md) | Revocation and fencing depend on clocks | **open** ([argument rejected](#rejected-arguments)) | `StaleCacheTest.expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits`† |
 | [K20](bugs/K20-find-misses-or-repeats-document.md) | `_find` misses or repeats a moved document between pages | **no fix possible** | `FindPagingTest.matchThatKeepsItsSortKeyIsReturnedExactlyOnce` |
 | [N64](bugs/N64-purge-sequence-decreases-after-failover.md) | `purge_seq` has no order | **no defect**, because the value is opaque in CouchDB too | `ChangeFeedTest.purgeTokenDoesNotRepeatAfterAReboot` |
 | [J36](bugs/K20-find-misses-or-repeats-document.md) | An update moves a search hit across a bookmark | **no fix possible** | `RankedSearchTest.pagesVisitEachUnchangedMatchOnceWhileTheStatisticsChange` |

@@ -18,5 +18,6 @@ with the other peer alone (`RecoveryRelay`). A current peer needs only the lates
 **Cost.** A new message, so the fix needs feature level 6. Such a recovery starts about 2 s later.
 
 **Limit.** If node 1 needs the unreadable record too, the recovery waits until the block is readable, because that record may be a saved change. A restart of node 0 that replays the block leads to the rules for a start.
+It also waits for a record that was never saved. The expected failure is `TransientReadErrorTest.expectedFailureCopyRecoversAlthoughOnePeerCannotReadAnUnsavedUpdate`.
 
 **Tests.** `TransientReadErrorTest.copyRecoversAlthoughOnePeerCannotReadAPurgeRecord` failed on all 8 seeds. `recoveryWaitsForAWriteThatOnlyThePeerWithABadSectorHolds` tests the limit.

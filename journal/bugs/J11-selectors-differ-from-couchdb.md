@@ -9,3 +9,4 @@
 - A JavaScript client cannot keep `1.0` apart from `1`, so with CouchDB's `$all` an edit of another member would change whether a document matches.
 
 **Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for a nested `{}` and `$all`, which is therefore open.
+The expected failure is `SelectorTest.expectedFailureEmptyObjectAndDecimalOperandsMatchNoInteger`.

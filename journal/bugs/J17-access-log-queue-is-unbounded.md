@@ -11,5 +11,6 @@
 Every search prints that `gap`, so no result is silently incomplete. A second copy and the removal of user names would be features: an audit must outlive the account.
 [Orders](X304-access-log-omits-orders.md) now list their documents; an aggregation returns none.
 The first 100 ms of a node's very first log have no marker.
+The expected failure is `AccessLogWriterTest.expectedFailureAppendedEntrySurvivesACrashBeforeTheNextFlush`.
 
 **Cost.** None.

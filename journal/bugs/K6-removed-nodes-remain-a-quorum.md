@@ -109,6 +109,7 @@ The wait needs the metadata group, which after a power loss waits for the same n
 **Fix.** An immediate removal is now conditional on completing no lost quorum, and otherwise becomes pending. A declaration commits nothing, so while another holder is silent it takes a lock on the reachable node with the lowest id (`DeclarationLock`).
 
 **Limit.** A removal that commits in the moment between the check and the commit of the other holder's declaration still takes effect at once. `accept-loss` and the revocations wait for that pair.
+The expected failure is `FenceTest.expectedFailureRemovalThatOverlapsADeclarationWaitsForTheLease`.
 
 **Tests.** `FenceTest.oneOfTwoConcurrentRemovalsIsDelayed`, `AdminServiceTest.declarationsOfTwoSilentHoldersDoNotOverlap`.
 

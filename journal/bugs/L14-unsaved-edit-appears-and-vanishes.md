@@ -20,6 +20,7 @@ The reads of erasure orders, of purges, of `_revs_diff` and of `_purge_diff` are
 
 **Queries** still list an unresolved leaf, like any other edit whose outcome is unknown, until the purge removes it. They promise to reflect saved writes and saved purges, and neither request is saved.
 A copy could omit the row only by risking a saved write, and a refusal would stop all queries of the shard.
+The expected failure is `TwoPhasePurgeTest.expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves`.
 
 **Tests.** `TwoPhasePurgeTest.readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` failed on all 8 seeds. `readReturnsALeafBesideAnInterruptedPurgeOnceEveryCopyHoldsIt` tests the other outcome.
 `purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive` had asserted the wrong read as its precondition, and now asserts it for the stored state.

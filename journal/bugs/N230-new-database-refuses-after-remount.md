@@ -7,6 +7,7 @@
 **Cause** (inferred from that message, because the run kept no logs, and then reproduced in the simulator). Two nodes had run on empty mount points, whose stores the metadata named. A database was created after they stopped. On their real disks both assumed that the other store had held a copy, recorded a loss, and waited for `accept-loss`.
 
 **Fix.** The marker holds the id of the store that last applied metadata, and the highest version. If that is the registered store, a later database has lost nothing, and its copy recovers from both peers. Without that proof, as after a reboot, the copy still refuses.
+The expected failure is `NewDatabaseRecoveryTest.expectedFailureDatabaseCreatedDuringARebootOfBothMountPointsServesAfterTheRemount`.
 
 **Rejected.** Letting only a fully recovered store create serving copies would prevent a restore on such nodes.
 

@@ -9,6 +9,7 @@
 **Fix.** A store against which the marker proves a loss raises that version only for a copy that is fresh, was already stored, or takes an incarnation. It also passes on the bound of the store that it replaced.
 
 **Limit.** After a reboot the marker has no such proof, and the copies still refuse.
+The expected failure is `NewDatabaseRecoveryTest.expectedFailureDatabaseThatRebootedMountPointsRefusedServesAfterTheRemount`.
 
 **Cost** (reasoned). Two marker writes for each incarnation.
 

@@ -17,5 +17,6 @@ and `execution_stats` its indexed values. A view's `script_error` named its id. 
 Scores use no document frequency, so rare words lose their higher weight while the hold lasts. The average length is a constant, and `total_rows` of `_all_docs` is `null`.
 
 **Remains.** `doc_count` includes blocked documents. It reveals only their number: a read of a blocked id gets 403 anyway. Replicators and clients need a number there, and an exact one needs the scan of the first option.
+The expected failure is `NoninterferenceTest.expectedFailureBlockedDocumentDoesNotChangeTheDocumentCount`.
 
 **Tests.** In `LegalHoldApiTest`: `revealsNo…`, `namesNoBlockedDocumentInTheFailureOfAView` and `pagesThroughTheHitsThatFollowManyBlockedOnes`. `NoninterferenceTest` compares `total_rows` too.

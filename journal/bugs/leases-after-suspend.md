@@ -10,6 +10,7 @@
 
 **Cost** (reasoned, not measured). One native call for each lease check.
 
-**Test.** None shows the fault, because that needs a suspended machine. `AccessControlTest` shows that leases expire on the new clock.
+**Test.** None suspends a machine. `AccessControlTest` shows that leases expire on the new clock.
+The expected failure `StaleCacheTest.expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits` simulates a hidden pause.
 
 **Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for revocation, which is therefore open.

@@ -3,12 +3,16 @@ package io.purgedb.accesslog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +65,33 @@ final class AccessLogWriterTest {
       assertThat(writer.getDirectory().resolveSibling("log.open")).exists();
     }
     assertThat(parent.resolve("log.open")).doesNotExist();
+  }
+
+  /** A request gets its response once {@code appendLine} has returned. */
+  @Test
+  void expectedFailureAppendedEntrySurvivesACrashBeforeTheNextFlush(@TempDir Path parent)
+      throws IOException {
+    Path directory = Files.createDirectory(parent.resolve("log"));
+    Path file = Files.createFile(directory.resolve("1970-01-01.jsonl"));
+    CompletableFuture<Boolean> flushPermit = new CompletableFuture<>();
+    // A flush reads the clock before it writes. The timeout unblocks a synchronous append.
+    InstantSource blockingClock =
+        () -> {
+          flushPermit.completeOnTimeout(true, 10, TimeUnit.SECONDS).join();
+          return Instant.EPOCH;
+        };
+    List<String> linesAtCrash;
+
+    try (AccessLogWriter writer =
+        new AccessLogWriter(new LinuxFileSystem(), directory, blockingClock)) {
+      writer.activateLog();
+      writer.appendLine("{}\n".getBytes(StandardCharsets.UTF_8));
+      linesAtCrash = Files.readAllLines(file);
+      flushPermit.complete(true);
+    }
+
+    assertThat(Files.readAllLines(file)).containsExactly("{}");
+    KnownBugs.expectFailure("J16", () -> assertThat(linesAtCrash).containsExactly("{}"));
   }
 
   private static AccessLogWriter createWriter(Path directory) throws IOException {

@@ -138,6 +138,29 @@ final class FenceTest {
   }
 
   @Test
+  void expectedFailureRemovalThatOverlapsADeclarationWaitsForTheLease() {
+    isolateNodes(lostIds);
+    int declaredId = lostIds.getLast();
+
+    // The removal commits between the check and the commit of the declaration.
+    assertThat(listQuorumsOfDeclaration(declaredId)).isEmpty();
+    requestRemoval(List.of(lostIds.getFirst()));
+    declareLost(declaredId);
+
+    assertThat(takeLease(declaredId).databases()).containsKey("db");
+    ClusterMetadata state = group.readLatest(0);
+    assertThat(group.services[0].listFencedNodeIds()).containsExactlyElementsOf(lostIds);
+    KnownBugs.expectFailure(
+        "K6",
+        () ->
+            assertThat(
+                    state.hasDeparted(lostIds.getFirst())
+                        && LostDisks.isDeclared(state, declaredId))
+                .as("both losses have taken effect while the pair has a lease")
+                .isFalse());
+  }
+
+  @Test
   void pairHasNoLeaseOnceItsSecondDeclarationIsPermitted() {
     isolateNodes(lostIds);
     assertThat(computeDeclarationDelay(lostIds.getFirst())).isZero();

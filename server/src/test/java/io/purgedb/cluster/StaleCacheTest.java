@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.http.auth.AccessLeases;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +88,27 @@ final class StaleCacheTest {
     group.submit(0, createRevocation(database));
 
     assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database)));
+  }
+
+  @Test
+  void expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    AtomicLong pauseNanos = new AtomicLong();
+    AccessLeases leases =
+        new AccessLeases(group.services[5], () -> group.scheduler.getNanos() - pauseNanos.get());
+    group.scheduler.await(leases.awaitLease(database));
+    long pauseStartNanos = group.scheduler.getNanos();
+    group.network.isolate(5);
+    group.processes[5].pause();
+
+    group.submit(0, createRevocation(database));
+    pauseNanos.set(group.scheduler.getNanos() - pauseStartNanos);
+    group.processes[5].resume();
+
+    assertThat(getSecurity(0)).isEqualTo(REVOKED);
+    assertThat(getSecurity(5)).isNull();
+    KnownBugs.expectFailure(
+        "J18", () -> assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database))));
   }
 
   @Test

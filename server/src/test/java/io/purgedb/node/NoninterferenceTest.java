@@ -3,6 +3,7 @@ package io.purgedb.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.node.RandomQueries.Query;
+import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,24 @@ final class NoninterferenceTest extends SingleNodeTestBase {
 
     // The manual lets `pending` tell whether a change follows.
     assertUnchangedResponses(member, queries, hiddenIds, 1, SHARD_MEMBERS + "|pending");
+  }
+
+  @Test
+  void expectedFailureBlockedDocumentDoesNotChangeTheDocumentCount() throws Exception {
+    Map<String, String> member = cluster.createUser("auditor", "staff");
+    sendJson("PUT", "/_legal_holds/case", "{'selector':{'isHidden':true},'block_reads':true}", 201);
+    int expectedCount = readDocumentCount(member);
+    assertThat(expectedCount).isGreaterThanOrEqualTo(30);
+
+    putDocument("/c1:hidden", "{'isHidden':true}");
+    sendAs(member, "GET", "/c1:hidden", "").expectStatus(403);
+
+    int actualCount = readDocumentCount(member);
+    KnownBugs.expectFailure("N511", () -> assertThat(actualCount).isEqualTo(expectedCount));
+  }
+
+  private int readDocumentCount(Map<String, String> user) throws Exception {
+    return sendAs(user, "GET", "", "").expectStatus(200).path("doc_count").intValue();
   }
 
   /** The map functions exceed a limit on the first {@code failureCount} of {@code hiddenIds}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,24 @@ class SelectorTest {
         .isInstanceOfSatisfying(
             DatabaseException.class,
             exception -> assertThat(exception.getError()).isEqualTo(expectedError));
+  }
+
+  /** CouchDB compares a value with a nested empty object, and {@code $all} by number type. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          {"a":{"$elemMatch":{}}}; {"a":[{}]}
+          {"a":{"$all":[1.0]}}; {"a":[1.0]}
+          """)
+  void expectedFailureEmptyObjectAndDecimalOperandsMatchNoInteger(String json, String match) {
+    Selector selector = Selector.parse(parseJson(json));
+    assertThat(selector.matches(parseJson(match))).isTrue();
+
+    boolean matchesInteger = selector.matches(parseJson("{\"a\":[1]}"));
+
+    KnownBugs.expectFailure("J11", () -> assertThat(matchesInteger).isFalse());
   }
 
   @Test

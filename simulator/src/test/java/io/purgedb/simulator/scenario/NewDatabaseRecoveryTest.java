@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
 
 /** Databases that are created while the metadata names the stores of empty mount points. */
@@ -19,6 +20,18 @@ class NewDatabaseRecoveryTest {
     startNodes();
 
     assertThat(scenario.simulation.cluster.nodes).allMatch(SimulatedNode::isUp);
+  }
+
+  @SeededTest
+  void expectedFailureDatabaseCreatedDuringARebootOfBothMountPointsServesAfterTheRemount(
+      long seed) {
+    startOnMountPoints(seed);
+    unmountedNodes.forEach(SimulatedNode::cutPower);
+    unmountedNodes.forEach(SimulatedNode::remountDirectory);
+    createDatabase();
+    startNodes();
+
+    expectFalseLoss("N230");
   }
 
   @SeededTest
@@ -42,6 +55,20 @@ class NewDatabaseRecoveryTest {
     startNodes();
 
     assertThat(scenario.simulation.cluster.nodes).allMatch(SimulatedNode::isUp);
+  }
+
+  @SeededTest
+  void expectedFailureDatabaseThatRebootedMountPointsRefusedServesAfterTheRemount(long seed) {
+    unmountDirectories(seed);
+    unmountedNodes.forEach(SimulatedNode::cutPower);
+    createDatabase();
+    startNodes();
+    assertThat(scenario.first.getCopies()).hasSize(2).noneMatch(SimulatedCopy::isServing);
+
+    unmountedNodes.forEach(SimulatedNode::remountDirectory);
+    startNodes();
+
+    expectFalseLoss("N350");
   }
 
   @SeededTest
@@ -81,6 +108,15 @@ class NewDatabaseRecoveryTest {
     scenario.runForSeconds(8);
 
     assertThat(scenario.first.getCopies()).hasSize(2).allMatch(SimulatedCopy::isServing);
+  }
+
+  /** The copy of the earlier database serves, so only that of the new one can report a loss. */
+  private void expectFalseLoss(String bugId) {
+    List<SimulatedCopy> copies = scenario.first.getCopies();
+    assertThat(copies).hasSize(2);
+    assertThat(copies.getFirst().isServing()).isTrue();
+    KnownBugs.expectFailure(
+        bugId, () -> assertThat(copies.getLast().status().hasLostState()).isFalse());
   }
 
   private void startOnMountPoints(long seed) {

@@ -15,6 +15,7 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.simulator.workload.Contents;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,6 +126,29 @@ class TransientReadErrorTest {
         () -> Scenario.getState(scenario.third) == CopyStatus.State.SERVING);
     scenario.assertConvergesTo(revision);
     assertThat(haltedNodes).isEmpty();
+  }
+
+  /** The update got 503, so the intact peer has every saved change. */
+  @SeededTest
+  void expectedFailureCopyRecoversAlthoughOnePeerCannotReadAnUnsavedUpdate(long seed) {
+    saveRevision(seed);
+    KnownRevision unsaved =
+        scenario.storeOnThirdOnly(scenario.createUpdate(Scenario.ID, revision)).revision;
+    scenario.first.cutPower();
+    scenario.runForSeconds(3);
+    scenario.third.getProcess().setHaltHandler(_ -> haltedNodes.add(scenario.third));
+    injectReadErrors(scenario.third, KnownRevision.getMarker(unsaved.content));
+    scenario.network.heal();
+
+    scenario.startNode(scenario.first);
+    scenario.runForSeconds(60);
+    CopyStatus.State state = Scenario.getState(scenario.first);
+
+    assertThat(hasMarker(scenario.second, unsaved)).isFalse();
+    scenario.third.disk.clearReadErrors();
+    scenario.assertConvergesTo(unsaved);
+    assertThat(haltedNodes).isEmpty();
+    KnownBugs.expectFailure("C330", () -> assertThat(state).isEqualTo(CopyStatus.State.SERVING));
   }
 
   @SeededTest

@@ -8,6 +8,7 @@ import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -15,9 +16,11 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.ExactCover;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.shard.ChangeFilter;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -205,6 +208,22 @@ class TwoPhasePurgeTest {
 
       scenario.assertConvergesTo(conflicts);
     }
+  }
+
+  @SeededTest
+  void expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves(long seed) {
+    Scenario scenario = Scenario.createWithForwarding(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    KnownRevision child = storeSecondPhaseOnFirstOnly(scenario, parent);
+    scenario.runForSeconds(10);
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+
+    List<Revision> listedRevisions = listFeedRevisions(scenario, scenario.third);
+
+    scenario.assertConvergesTo();
+    assertThat(listFeedRevisions(scenario, scenario.third)).isEmpty();
+    KnownBugs.expectFailure(
+        "L14", () -> assertThat(listedRevisions).doesNotContain(child.revision));
   }
 
   @SeededTest
@@ -467,6 +486,22 @@ class TwoPhasePurgeTest {
             node.getDocuments()
                 .read(scenario.simulation.cluster.getDatabase(), ID.getBytes(UTF_8), true));
     return document.leaves().stream().map(Leaf::revision).toList();
+  }
+
+  private static List<Revision> listFeedRevisions(Scenario scenario, SimulatedNode node) {
+    ChangeFeed.Options options = new ChangeFeed.Options("0", 10, 1, false, ChangeFilter.NONE);
+    List<ChangeFeed.Row> rows =
+        scenario.scheduler.await(
+            node.call(
+                () ->
+                    node.getQueries()
+                        .openChanges(scenario.simulation.cluster.getDatabase(), options)
+                        .thenCompose(ChangeFeed::readBatch)));
+    return rows.stream()
+        .filter(row -> Arrays.equals(row.document().id(), ID.getBytes(UTF_8)))
+        .flatMap(row -> row.document().leaves().stream())
+        .map(Leaf::revision)
+        .toList();
   }
 
   private static boolean hasSecondPhase(Covers covers) {
