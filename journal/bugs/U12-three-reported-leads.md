@@ -12,6 +12,7 @@ This concerns the chunks that a copy stored without a test, which it does only w
 
 An independent test, run by a model, showed that the first version missed `leaves_only` orders, whose selector is erased before the audit. Copies now refuse untested chunks after that too,
 so such a database keeps deferring its uploads, like one with any other selector order (`UploadRuleTest.slowUploadOutlastsTheAuditOfALeavesOnlyOrder`).
+The audit of a partition's order also erased the unused chunks in the shard of its request, which has no rule and so refuses nothing. It now spares shards without a selector (`PartitionOrderTest.orderSparesTheUploadsOfShardsWithoutItsRule`).
 
 It costs one read of those chunks, and their space on the coordinator. An upload that needs over 30 s for a chunk of 256 KiB is not told in time, and still gets 503.
 Not tried: a timer that asks the copies for new rules while the client sends nothing.

@@ -254,7 +254,7 @@ final class ErasureAuditor {
   private CompletableFuture<Void> eraseSuperseded(List<Progress> batch) {
     return Futures.collectAll(
             batch.stream()
-                .filter(entry -> entry.isHeld)
+                .filter(entry -> entry.plan.hasSelector())
                 .map(entry -> parts.replication().eraseUnusedChunks(entry.shard))
                 .toList())
         .thenCompose(_ -> Futures.awaitAll(batch.stream().map(this::finishLogErasure).toList()))

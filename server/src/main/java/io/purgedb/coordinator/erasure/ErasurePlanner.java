@@ -33,16 +33,19 @@ record ErasurePlanner(WorkerParts parts) {
    * @param indexRewriteListener must run after the rewrite of the indexes
    * @param logRewriteListener must run after that of the log, which follows; null if the log needs
    *     none
+   * @param hasSelector whether an order has a selector in the shard, whose unused chunks may then
+   *     belong to a match
    */
   record Plan(
       @Nullable IntSet indexOrdinals,
       Runnable indexRewriteListener,
-      @Nullable Runnable logRewriteListener) {
+      @Nullable Runnable logRewriteListener,
+      boolean hasSelector) {
     /**
      * A store rewrites its log for a dropped copy by itself, and every pass of an index removes
      * one.
      */
-    static final Plan FORMER_COPY = new Plan(IntSet.of(), () -> {}, null);
+    static final Plan FORMER_COPY = new Plan(IntSet.of(), () -> {}, null, false);
   }
 
   /** {@code copy} must have applied the purges of {@code group}. */
@@ -65,7 +68,7 @@ record ErasurePlanner(WorkerParts parts) {
                 .map(ruleSet::getTermCondition)
                 .toList());
     if (matches.operands().isEmpty()) {
-      return completedFuture(planIndexRewrite(history, matches, IntList.of()));
+      return completedFuture(planIndexRewrite(history, matches, IntList.of(), false));
     }
     TermCondition complete = matches.restrictToPaths(history::isComplete);
     if (complete.isUniversal()) {
@@ -92,7 +95,7 @@ record ErasurePlanner(WorkerParts parts) {
                         .thenApply(
                             _ ->
                                 complete.equals(complete.restrictToPaths(history::isComplete))
-                                    ? planIndexRewrite(history, complete, ordinals)
+                                    ? planIndexRewrite(history, complete, ordinals, true)
                                     : planFullRewrite(copy, history, group)));
   }
 
@@ -116,13 +119,13 @@ record ErasurePlanner(WorkerParts parts) {
   }
 
   private static Plan planIndexRewrite(
-      FieldHistory history, TermCondition condition, IntList candidates) {
+      FieldHistory history, TermCondition condition, IntList candidates, boolean hasSelector) {
     IntSet ordinals = history.findUnerasedOrdinals(condition);
     if (ordinals == null) {
-      return new Plan(null, history.startIndexRewrite(), null);
+      return new Plan(null, history.startIndexRewrite(), null, hasSelector);
     }
     ordinals.addAll(candidates);
-    return new Plan(ordinals, () -> {}, null);
+    return new Plan(ordinals, () -> {}, null, hasSelector);
   }
 
   private Plan planFullRewrite(ShardStore copy, FieldHistory history, OrderGroup group) {
@@ -132,6 +135,7 @@ record ErasurePlanner(WorkerParts parts) {
         history.startIndexRewrite(),
         group.includesSuperseded()
             ? history.startTracking(ErasureFields.listFields(database))
-            : null);
+            : null,
+        group.includesSuperseded());
   }
 }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.document.DeferredChunks;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.OrderCounter;
 import io.purgedb.coordinator.erasure.OrderPosition;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Edit;
 import io.purgedb.model.Partition;
 import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +42,40 @@ class PartitionOrderTest extends RestoreTestBase {
     assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText(PARTITION.name()));
     assertRefused("qzclinic:visit", "{}");
     assertOnlyPartitionHasRule();
+  }
+
+  @SeededTest
+  void orderSparesTheUploadsOfShardsWithoutItsRule(long seed) {
+    startPartitionedCluster(seed);
+    List<Edit> uploads =
+        FOREIGN_IDS.stream()
+            .map(id -> id + "2")
+            .filter(id -> getShard(id) != getShard("qzclinic:visit"))
+            .map(this::storeChunk)
+            .toList();
+
+    fixture.waitUntilErased(savePartitionOrder(false));
+
+    assertThat(uploads).isNotEmpty().allMatch(edit -> saveEdit(edit).revisions().size() == 1);
+  }
+
+  /** Stores the only chunk of an attachment, and returns the edit that completes the upload. */
+  private Edit storeChunk(String id) {
+    SimulatedNode node = cluster.nodes.getFirst();
+    byte[] bytes = new byte[node.getAttachments().getChunkSizeBytes()];
+    AttachmentUpload upload =
+        node.getAttachments()
+            .startUpload(
+                cluster.getDatabase(),
+                fixture.readDocument(id),
+                new DeferredChunks(null),
+                new Attachment("scan", "a/b", 0, "", false, -1, new Attachment.Inline(bytes)));
+    scheduler.await(node.call(() -> upload.appendChunk(bytes)));
+    Attachment stored = scheduler.await(node.call(upload::finishUpload));
+    return new Edit.Update(
+        id.getBytes(UTF_8),
+        null,
+        SuppressionFixture.createContent("{}").withAttachments(List.of(stored)));
   }
 
   @Test
