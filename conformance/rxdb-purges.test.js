@@ -3,10 +3,15 @@
 // The purge helper of RxDB after refusals, faults and restores.
 
 const assert = require('node:assert/strict');
+const crypto = require('node:crypto');
+const { test } = require('node:test');
 const { addRxPlugin, defaultConflictHandler } = require('rxdb');
 const { RxDBAttachmentsPlugin } = require('rxdb/plugins/attachments');
 const { RxDBMigrationSchemaPlugin } = require('rxdb/plugins/migration-schema');
 const { getRxStorageLocalstorage } = require('rxdb/plugins/storage-localstorage');
+const { getRxStorageMemory } = require('rxdb/plugins/storage-memory');
+const { wrappedValidateAjvStorage } = require('rxdb/plugins/validate-ajv');
+const { computeMd5 } = require('../clients/node/md5');
 const { followRxDbPurges } = require('../clients/node/rxdb');
 const { RxDbStore } = require('../clients/node/rxdb-store');
 const { createDatabase, createLeaf, createRevision } = require('./client');
@@ -821,7 +826,7 @@ for (const path of ['_bulk_get', '_revs_diff']) {
 }
 
 /** Returns a synced device whose schema has attachments, and the options with which its replication transfers them. */
-async function createAttachmentDevice(context, clinic) {
+async function createAttachmentDevice(context, clinic, settings) {
   addRxPlugin(RxDBAttachmentsPlugin);
   const mapAttachments = (mapAttachment) => async (doc) => (
     { ...doc, _attachments: Object.fromEntries(await Promise.all(Object.entries(doc._attachments ?? {}).map(async ([name, attachment]) => [name, await mapAttachment(attachment, `${doc.id}/${name}`)]))) });
@@ -830,7 +835,7 @@ async function createAttachmentDevice(context, clinic) {
     pull: { modifier: mapAttachments(async ({ digest, content_type: type, length }, path) => ({ digest, type, length, data: await readBlob(path) })) },
     push: { modifier: mapAttachments(async ({ data, type }) => (data ? { content_type: type, data: btoa(await data.text()) } : { stub: true })) },
   };
-  const device = await createDevice(context, clinic, { attachments: {} });
+  const device = await createDevice(context, clinic, { attachments: {}, ...settings });
   const findRecord = () => device.records.findOne('c1:1').exec();
   await device.setNote('c1:1', 'first');
   await device.syncOnce(options);
@@ -839,6 +844,11 @@ async function createAttachmentDevice(context, clinic) {
     options,
     findRecord,
     putScan: async (id, text) => (await findRecord()).putAttachment({ id, type: 'text/plain', data: new Blob([text]) }),
+    removeScan: async (id) => (await findRecord()).getAttachment(id).remove(),
+    async putServerScan(name, text) {
+      const doc = await clinic.fetchJson('GET', '/c1:1');
+      await clinic.fetchJson('PUT', '/c1:1', { ...doc, _attachments: { ...doc._attachments, [name]: { content_type: 'text/plain', data: btoa(text) } } });
+    },
     readServerScans: async () => Promise.all(Object.keys((await clinic.fetchJson('GET', '/c1:1'))._attachments ?? {}).sort().map(async (name) => (await readBlob(`c1:1/${name}`)).text())),
   };
 }
@@ -887,6 +897,223 @@ defineTest('RxDB replaces a purged revision with the attachments of the remainin
   await device.setNote('c1:1', 'edited');
   await device.syncOnce(options);
   assert.deepEqual([await listNotes(clinic), await readServerScans()], [['edited'], ['one']]);
+});
+
+const DEVICE_WINS = { conflictHandler: { ...defaultConflictHandler, resolve: ({ newDocumentState }) => newDocumentState } };
+
+test('devices: computeMd5 equals the MD5 of Node.js', () => {
+  for (let length = 0; length < 200; length++) {
+    const bytes = Buffer.from(Array.from({ length }, (_, index) => 255 - 7 * index));
+    assert.equal(computeMd5(bytes.toString('base64')), crypto.createHash('md5').update(bytes).digest('base64'));
+  }
+});
+
+defineTest("after a conflict, RxDB removes only the attachments that it has held, and retains another client's", async ({ context, clinic }) => {
+  const { device, options, putScan, removeScan, putServerScan, readServerScans } = await createAttachmentDevice(context, clinic, DEVICE_WINS);
+  for (const name of ['removed', 'replaced', 'returned']) await putScan(name, 'own');
+  await device.syncOnce(options);
+  await removeScan('returned');
+  await device.syncOnce({ ...options, pull: undefined });
+  for (const name of ['removed', 'replaced']) await removeScan(name);
+  for (const name of ['added', 'replaced', 'returned']) await putServerScan(name, name);
+
+  await device.syncOnce(options);
+
+  assert.deepEqual([await readServerScans(), [...device.deniedIds]], [['added', 'replaced', 'returned'], []]);
+});
+
+defineTest('after a conflict, RxDB removes an attachment that it has uploaded and its pull modifier omits (expected failure)', async ({ context, clinic }) => {
+  const { device, options, putScan, removeScan, putServerScan, readServerScans } = await createAttachmentDevice(context, clinic, DEVICE_WINS);
+  await putScan('removed', 'own');
+  await device.syncOnce({ ...options, pull: undefined });
+  await removeScan('removed');
+  await putServerScan('added', 'added');
+
+  await device.syncOnce({ ...options, pull: { modifier: (doc) => ({ ...doc, _attachments: {} }) } });
+
+  const scans = await readServerScans();
+  assert.ok(scans.includes('added'));
+  expectFailure('D372', () => assert.deepEqual(scans, ['added']));
+});
+
+for (const isReset of [false, true]) {
+  defineTest(`RxDB uploads the removal of an attachment after a ${isReset ? 'reset checkpoint' : 'lost response'}`, async ({ context, clinic }) => {
+    const { device, options, putScan, removeScan, readServerScans } = await createAttachmentDevice(context, clinic);
+    await putScan('a', 'one');
+    await (isReset ? device.syncOnce(options).then(() => device.replication.remove()) : device.loseResponse(options));
+    await removeScan('a');
+
+    await device.syncOnce(options);
+
+    assert.deepEqual(await readServerScans(), []);
+  });
+}
+
+defineTest('RxDB uploads an attachment that reverts an upload without a response', async ({ context, clinic }) => {
+  const { device, options, putScan, readServerScans } = await createAttachmentDevice(context, clinic);
+  await putScan('a', 'valid');
+  await device.syncOnce({ ...options, pull: undefined });
+  await putScan('a', 'mistaken');
+  await device.loseResponse({ ...options, pull: undefined });
+  await putScan('a', 'valid');
+  await device.setNote('c1:1', 'edit');
+
+  await device.syncOnce(options);
+
+  assert.deepEqual(await readServerScans(), ['valid']);
+});
+
+defineTest('an edit of RxDB uploads the attachments that a restore has replaced or removed', async ({ context, database, clinic }) => {
+  const { device, options, putScan, readServerScans } = await createAttachmentDevice(context, clinic);
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await putScan('a', 'restored');
+  await device.syncOnce(options);
+  await createBackup();
+  await putScan('a', 'corrected');
+  await putScan('b', 'added');
+  await (await device.records.insert({ id: 'c1:2' })).putAttachment({ id: 'a', type: 'text/plain', data: new Blob(['created']) });
+  await device.syncOnce(options);
+  await restoreBackup();
+  await device.syncWithCheck(options);
+  for (const id of ['c1:1', 'c1:2']) await device.setNote(id, 'edit');
+
+  await device.syncOnce(options);
+
+  assert.deepEqual([await listNotes(clinic), await readServerScans()], [['edit', 'edit'], ['corrected', 'added']]);
+  assert.equal((await clinic.fetchJson('GET', '/c1:2?attachments=true'))._attachments.a.data, btoa('created'));
+});
+
+defineTest("RxDB does not take another client's attachment of the same length for its failed upload", async ({ context, clinic }) => {
+  const { device, options, putScan, putServerScan, readServerScans } = await createAttachmentDevice(context, clinic, DEVICE_WINS);
+  await putScan('a', 'one');
+  const upload = createDeferred();
+  device.startSync({ ...options, fetch: (url, init) => (url.includes('_bulk_docs') ? new Promise(() => upload.resolve()) : device.sendRequest(url, init)) });
+  await upload.promise;
+  await device.replication.cancel();
+  await putServerScan('a', 'two');
+
+  await device.syncOnce(options);
+
+  assert.deepEqual(await readServerScans(), ['one']);
+});
+
+defineTest('RxDB uploads the deletion of a document with an unsent attachment', async ({ context, clinic }) => {
+  const { device, options, findRecord, putScan } = await createAttachmentDevice(context, clinic);
+  await putScan('a', 'one');
+  await (await findRecord()).remove();
+
+  await device.syncOnce(options);
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [[], []]);
+});
+
+defineTest('RxDB purges and uploads with a push modifier that requires and changes _attachments', async ({ context, database, clinic }) => {
+  const { device, options, putScan, readServerScans } = await createAttachmentDevice(context, clinic);
+  async function modifier(doc) {
+    for (const [name, { data, type }] of Object.entries(doc._attachments)) doc._attachments[name] = data ? { content_type: type, data: btoa(await data.text()) } : { stub: true };
+    return doc;
+  }
+  await device.setNote('c1:purged', 'secret');
+  await device.syncOnce(options);
+  await database.fetchJson('POST', '/_purge', { 'c1:purged': '*' });
+  await putScan('a', 'one');
+
+  const sync = device.startSync({ ...options, push: { modifier } });
+
+  assert.deepEqual([await device.runCheck(), await device.getNote('c1:purged')], [true, undefined]);
+  await sync;
+  assert.deepEqual(await readServerScans(), ['one']);
+});
+
+defineTest('RxDB purges and confirms its checks although documents of the server fail its schema', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:replaced', { note: 'secret' });
+  const device = await createDevice(context, clinic, { storage: wrappedValidateAjvStorage({ storage: getRxStorageMemory() }) });
+  await device.syncOnce();
+  await database.fetchJson('POST', '/_purge', { 'c1:replaced': '*' });
+  await clinic.fetchJson('POST', '/_bulk_docs', { docs: ['c1:replaced', 'c1:invalid'].map((_id) => ({ _id, note: 5 })) });
+  await device.syncOnce();
+
+  assert.deepEqual([await device.runCheck(), await device.runCheck()], [true, true]);
+
+  assert.deepEqual(await device.records.storageInstance.findDocumentsById(['c1:replaced', 'c1:invalid'], true), []);
+});
+
+/** Fails the next write of the helper or of a pull to the collection after it is stored. As in a crash, no state or record follows it. */
+function interruptNextWrite(device) {
+  const storage = device.records.storageInstance.originalStorageInstance;
+  const { bulkWrite } = storage;
+  const { promise, resolve } = createDeferred();
+  storage.bulkWrite = async (...writeArguments) => {
+    await Object.assign(storage, { bulkWrite }).bulkWrite(...writeArguments);
+    await device.replication.cancel();
+    resolve();
+    throw new Error('the tab is closed');
+  };
+  return promise;
+}
+
+defineTest('RxDB uploads the edit of a winner that an interrupted check has stored', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'valid' });
+  interruptNextWrite(device);
+  await assert.rejects(device.runCheck(), /the tab is closed/);
+  await device.setNote('c1:1', 'valid edit');
+
+  assert.equal(await device.runCheck(), true);
+
+  await device.syncOnce();
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['valid edit'], 'valid edit']);
+});
+
+defineTest('RxDB uploads a creation over the deletion that an interrupted pull has stored', async ({ context, clinic }) => {
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'deleted' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await clinic.fetchJson('DELETE', `/c1:1?rev=${rev}`);
+  const interruption = interruptNextWrite(device);
+  device.startSync();
+  await interruption;
+  await device.records.insert({ id: 'c1:1', note: 'created' });
+
+  await device.syncOnce();
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['created'], 'created']);
+});
+
+/** Returns the server's notes after a creation is uploaded and purged, while another replication's request to `path` or its response is delayed. */
+async function purgeDuringSecondUpload({ context, database, clinic }, path) {
+  const device = await createDevice(context, clinic);
+  await device.setNote('c1:1', 'secret');
+  const [delayStart, delayEnd] = [createDeferred(), createDeferred()];
+  const awaitDelay = () => Promise.all([delayStart.resolve(), delayEnd.promise]);
+  const secondSync = device.startSync({
+    replicationIdentifier: 'second',
+    pull: undefined,
+    async fetch(url, init) {
+      if (!url.includes(path)) return device.sendRequest(url, init);
+      return path === '_bulk_docs' ? awaitDelay().then(() => device.sendRequest(url, init)) : device.sendRequest(url, init).finally(awaitDelay);
+    },
+  });
+  await delayStart.promise;
+  await device.syncOnce();
+  assert.deepEqual(await listNotes(clinic), ['secret']);
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  delayEnd.resolve();
+  await secondSync;
+  return listNotes(clinic);
+}
+
+defineTest('RxDB does not send a creation that another replication has uploaded, and the server has purged, during its _purge_diff', async (fixture) => {
+  assert.deepEqual(await purgeDuringSecondUpload(fixture, '_purge_diff'), []);
+});
+
+defineTest('a delayed _bulk_docs of RxDB does not create a purged document again (expected failure)', async (fixture) => {
+  const notes = await purgeDuringSecondUpload(fixture, '_bulk_docs');
+
+  expectFailure('D377', () => assert.deepEqual(notes, []));
 });
 
 defineTest('RxDB keeps no erased body in an unsent tombstone that follows a synced one', async ({ context, clinic }) => {

@@ -52,10 +52,17 @@ async function markOtherUploads(store, entries) {
   entries.filter(({ id }) => uploadedIds.has(id)).forEach(({ record }) => { record.origin = 'unknown'; });
 }
 
-/** Returns `state` after the push modifier, or unchanged if that omits it. @param {RxDbStore} store @param {any} state */
-async function toServerForm(store, state) {
+/** Returns the members of `state` after the push modifier, or null if that omits it. @param {RxDbStore} store @param {any} state */
+async function applyPushModifier(store, state) {
   const localState = { ...getBody(state), _deleted: state._deleted };
-  return await store.replication.push?.modifier?.(structuredClone(localState)) ?? localState;
+  const modifier = store.replication.push?.modifier;
+  // If the schema has attachments, RxDB always passes that member.
+  return modifier ? modifier(structuredClone({ ...localState, ...store.hasAttachments && { _attachments: {} } })) : localState;
+}
+
+/** Returns the members of `state` after the push modifier, or unchanged if that omits it. @param {RxDbStore} store @param {any} state */
+async function toServerForm(store, state) {
+  return await applyPushModifier(store, state) ?? { ...getBody(state), _deleted: state._deleted };
 }
 
 /** @param {RxDbStore} store @param {any} serverForm */
@@ -124,4 +131,4 @@ function recordDenial(record, { entry, row }) {
   record.denial = { digest: entry.digest, localRev: entry.doc._rev, isStanding: row.standing || isRefusedByOrder(entry, record.denial) };
 }
 
-module.exports = { UNKNOWN_HASH, WITHHELD_REASON, decideActions, recordDenial, toServerBody, toServerForm };
+module.exports = { UNKNOWN_HASH, WITHHELD_REASON, applyPushModifier, decideActions, recordDenial, toServerBody, toServerForm };

@@ -3,6 +3,7 @@
 // Reads the server's documents for an RxDB replication, and records their revisions before RxDB stores them.
 
 const { couchDBDocToRxDocData } = require('rxdb/plugins/replication-couchdb');
+const { computeMd5 } = require('./md5');
 const { isStorableId, parseRevision, postJson } = require('./purge-diff');
 const { decideActions } = require('./rxdb-decisions');
 const { DELETED_DIGEST, descendsFrom, getBody, setBase, supersedesRevision } = require('./rxdb-store');
@@ -22,6 +23,8 @@ const MAX_DOWNLOAD_COUNT = 8;
 
 /** The ancestors with which a document can tell an earlier revision from a conflict after a restore. */
 const MAX_ANCESTOR_COUNT = 100;
+
+const DEFAULT_CONTENT_TYPE = 'application/octet-stream';
 
 /** RxDB ignores design documents, and still counts their rows towards a full page. */
 const IGNORED_DOC = { _id: '_design/ignored' };
@@ -58,16 +61,26 @@ async function parseDownload(store, { _revisions, ...serverDoc }) {
   return { id: state[store.primaryPath], serverId: serverDoc._id, state, version };
 }
 
-/** @param {RxDbStore} store @param {any} serverDoc @returns {Promise<Pick<Version, 'serverDigest' | 'attachmentDigest'>>} */
+/** @param {RxDbStore} store @param {any} serverDoc @returns {Promise<Pick<Version, 'serverDigest' | 'attachmentDigest' | 'serverAttachments'>>} */
 async function computeServerDigests(store, { _revisions, ...serverDoc }) {
-  const attachments = Object.entries(serverDoc._attachments ?? {});
-  const mapAttachments = (mapAttachment) => (attachments.length > 0 ? Object.fromEntries(attachments.map(([name, attachment]) => [name, mapAttachment(attachment)])) : undefined);
-  // Only the server computes the digest of an uploaded attachment.
-  const lengths = mapAttachments(({ data, length }) => (typeof data === 'string' ? data.replace(/[^\w+/-]/g, '').length * 3 >> 2 : length));
+  const attachments = Object.entries(serverDoc._attachments ?? {}).map(([name, attachment]) => [name, [computeAttachmentDigest(attachment), attachment.content_type || DEFAULT_CONTENT_TYPE]]);
+  const attachmentDigest = attachments.length > 0 ? await store.computeHash(Object.fromEntries(attachments)) : undefined;
   return {
-    serverDigest: serverDoc._deleted ? DELETED_DIGEST : await store.computeHash({ ...getBody(couchDBDocToRxDocData(store.primaryPath, serverDoc)), _attachments: lengths }),
-    attachmentDigest: lengths && await store.computeHash(mapAttachments(({ digest, content_type: contentType }) => [digest, contentType])),
+    serverDigest: serverDoc._deleted ? DELETED_DIGEST : await store.computeHash({ ...getBody(couchDBDocToRxDocData(store.primaryPath, serverDoc)), _attachments: attachmentDigest }),
+    attachmentDigest,
+    serverAttachments: store.hasAttachments ? await store.indexAttachmentDigests(attachments.map(([name, [digest]]) => [name, digest])) : undefined,
   };
+}
+
+/** Returns the digest that the server has, or computes from `data`. @param {{data?: unknown, digest?: string}} attachment */
+function computeAttachmentDigest({ data, digest }) {
+  try {
+    return typeof data === 'string' ? `md5-${computeMd5(data)}` : digest;
+  } catch (error) {
+    // The server refuses invalid Base64, which reports the write.
+    if (error.name === 'InvalidCharacterError') return undefined;
+    throw error;
+  }
 }
 
 /** @param {any} serverDoc */
@@ -85,7 +98,7 @@ function addDownload(record, { serverId, version }) {
   record.serverId = serverId;
   if (record.base?.rev === version.rev) return;
   const upload = record.uploads?.findLast((candidate) => candidate.serverDigest === version.serverDigest);
-  if (upload) return setBase(record, { ...version, digest: upload.digest, bodyDigest: upload.bodyDigest, formerDigest: upload.formerDigest, creationId: upload.creationId });
+  if (upload) return setBase(record, { ...version, digest: upload.digest, bodyDigest: upload.bodyDigest, localAttachments: upload.localAttachments, formerDigest: upload.formerDigest, creationId: upload.creationId });
   appendDownload(record, version);
 }
 

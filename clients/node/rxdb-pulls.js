@@ -38,7 +38,7 @@ class PullGuard {
     input.forkInstance = Object.assign(Object.create(forkInstance), { bulkWrite });
   }
 
-  /** @param {any} forkInstance @param {Map<string, {row: any, digests: Pick<Version, 'digest' | 'bodyDigest'>, version?: Version}>} pullsById @param {string} context */
+  /** @param {any} forkInstance @param {Map<string, {row: any, digests: Pick<Version, 'digest' | 'bodyDigest' | 'localAttachments'>, version?: Version}>} pullsById @param {string} context */
   async #writePulls(forkInstance, pullsById, context) {
     const errorsById = new Map();
     await this.store.updateRecords([...pullsById.keys()], ({ id, record }) => {

@@ -7,6 +7,7 @@
 const { deepEqual, defaultHashSha256 } = require('rxdb');
 const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/replication-couchdb');
 const { formatRevision, parseRevision } = require('./purge-diff');
+const { mergeAttachments } = require('./rxdb-attachments');
 const { toServerForm } = require('./rxdb-decisions');
 const { computeServerDigests, parseDownload } = require('./rxdb-downloads');
 const { hasOtherTombstone, isUnsentCreation, supersedesRevision } = require('./rxdb-store');
@@ -26,8 +27,9 @@ function hasLostBase({ entry: { record: { base } }, winner }) {
  * it returns `update` for an edit, which then conflicts with the base, and otherwise undefined.
  *
  * @param {RxDbStore} store @param {Write} write @param {any} update The document for an ordinary update.
+ * @param {import('./rxdb-attachments').AttachmentChanges} attachmentChanges
  */
-async function createResend(store, { entry, winner, pushRow }, update) {
+async function createResend(store, { entry, winner, pushRow }, update, attachmentChanges) {
   const { digest, record: { base } } = entry;
   const { start, ids: [baseHash] } = parseRevision(base.rev);
   const lostCount = winner ? start - winner._revisions.start : Infinity;
@@ -38,7 +40,7 @@ async function createResend(store, { entry, winner, pushRow }, update) {
   const hasAttachments = !baseAttachments || (await computeServerDigests(store, { ...plainDoc, _attachments: baseAttachments })).attachmentDigest === base.attachmentDigest;
 
   if (digest !== base.digest) {
-    const _attachments = mergeAttachments(store, baseAttachments, pushRow);
+    const _attachments = mergeAttachments(baseAttachments, attachmentChanges);
     return hasAttachments ? withHistory({ ...plainDoc, ...Object.keys(_attachments).length > 0 && { _attachments } }, { start: start + 1, ids: [await computeEditHash(store, entry), ...hashes] }) : update;
   }
   if (plainDoc._deleted) return withHistory(hasOtherTombstone(entry) ? { _id: update._id, _deleted: true } : plainDoc, { start, ids: hashes });
@@ -69,23 +71,9 @@ function omitAttachments({ _attachments, ...state }) {
   return state;
 }
 
-/**
- * Returns `serverAttachments` with the changes of `pushRow`. RxDB downloads no attachments, so an edit deletes only those that it has held.
- *
- * @param {RxDbStore} store @param {Record<string, object> | undefined} serverAttachments @param {Write['pushRow']} pushRow
- */
-function mergeAttachments(store, serverAttachments = {}, { newDocumentState, assumedMasterState }) {
-  const localAttachments = newDocumentState._attachments ?? {};
-  const isRemoved = (name) => store.hasAttachments && Object.hasOwn(assumedMasterState?._attachments ?? {}, name) && !Object.hasOwn(localAttachments, name);
-  return Object.fromEntries([
-    ...Object.entries(serverAttachments).filter(([name]) => !isRemoved(name)),
-    ...Object.entries(localAttachments).filter(([name, { data }]) => data !== undefined || !Object.hasOwn(serverAttachments, name)),
-  ]);
-}
-
 /** A repeated resend has the same revision. The device's random token keeps the hash from identifying the content. @param {RxDbStore} store @param {Write['entry']} entry */
 async function computeEditHash(store, { digest, record }) {
   return (await defaultHashSha256([await store.collection.database.storageToken, record.base.rev, digest].join())).slice(0, 32);
 }
 
-module.exports = { createResend, hasLostBase, mergeAttachments };
+module.exports = { createResend, hasLostBase };

@@ -12,14 +12,16 @@ const { parseRevision } = require('./purge-diff');
  * @property {string} rev
  * @property {string} digest That of its local form.
  * @property {string} [bodyDigest] If it is a tombstone, that of the members of its local form.
- * @property {string} serverDigest That of its body and the lengths of its attachments on the server.
+ * @property {string} serverDigest That of its body and its attachments on the server.
  * @property {string} [attachmentDigest] That of its attachments, if it has any.
+ * @property {Record<string, string>} [localAttachments] The digests of the attachments of its local form, by the hash of their name.
+ * @property {Record<string, string>} [serverAttachments] The same for those on the server.
  * @property {string[]} ancestors Their hashes, newest first.
  * @property {boolean} [isEmpty] Whether it is a tombstone without members.
  * @property {string} [formerDigest] If this device uploaded it, the digest of the replication state before that.
  * @property {number | null} [creationId] If this device uploaded it, the creation from which it derives.
  *
- * @typedef {Pick<Version, 'digest' | 'bodyDigest' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string}} Upload
+ * @typedef {Pick<Version, 'digest' | 'bodyDigest' | 'localAttachments' | 'serverDigest' | 'formerDigest' | 'creationId'> & {purgeState: string}} Upload
  *
  * @typedef {object} SyncRecord
  * @property {string} [serverId]
@@ -28,6 +30,7 @@ const { parseRevision } = require('./purge-diff');
  * @property {string[]} [obsoleteRevs] The downloads that a check has replaced. RxDB may still try to store them.
  * @property {Upload[]} [uploads] Writes without a response.
  * @property {string[]} [mergedRevs] The former bases of an unsent edit, whose content the conflict handler may have retained.
+ * @property {Record<string, number>} [obsoleteRemovals] Those `_meta.purgedbRemovals` whose attachment another client had written at the last conflict.
  * @property {number} [storedCreationId] The last creation of this device that the server has stored.
  * @property {number} [storedPullId] The last `_meta.purgedbPull` that `base` reflects.
  * @property {'synced' | 'unknown'} [origin] Describes a document that is older than the records.
@@ -39,6 +42,7 @@ const { parseRevision } = require('./purge-diff');
  * @property {any} doc The document of the collection, if any. It may be a tombstone.
  * @property {string | undefined} digest That of `doc`.
  * @property {string | undefined} bodyDigest That of its members, if it is a tombstone.
+ * @property {Version['localAttachments']} localAttachments Those of `doc`.
  * @property {any} assumedState RxDB's copy of the server's document, if any.
  * @property {string | undefined} assumedDigest
  * @property {SyncRecord} record
@@ -129,26 +133,30 @@ class RxDbStore {
 
   /**
    * Replaces the document, the state and the base of each entry with its download, or erases them. No pull is stored meanwhile.
-   * Returns the ids that changed since the entries were loaded.
+   * Returns the ids that changed since the entries were loaded, and those whose download fails the validation of the schema. Both stay as they are.
    *
    * @param {Entry[]} entries @param {Map<string, {state: any, version: Version}>} downloadsById The winners, read after `entries` were loaded.
    */
   async replaceDocuments(entries, downloadsById) {
     const recordStorage = await this.#getRecordStorage();
     const rows = entries.flatMap(({ id, stored: { doc: previous } }) => {
-      const state = downloadsById.get(id)?.state;
+      const { state, version } = downloadsById.get(id) ?? {};
       const isLive = state && !state._deleted;
-      const _meta = { ...previous?._meta, purgedbCreation: null, purgedbPull: null, lwt: isLive ? now() : ERASED_WRITE_TIME_MS };
+      const lwt = isLive ? now() : ERASED_WRITE_TIME_MS;
+      // A crash may precede the write of the record.
+      const purgedbPull = isLive ? { id: lwt, digest: version.digest } : null;
+      const _meta = { ...previous?._meta, purgedbCreation: null, purgedbPull, purgedbRemovals: null, lwt };
       return isLive || previous ? { previous, document: { ...isLive ? state : previous, _deleted: !isLive, _attachments: isLive ? state._attachments : {}, _meta } } : [];
     });
     return this.runBetweenErasures(async () => {
       // No write fails for a document that was created since.
       const createdIds = await this.selectStoredIds(entries.filter(({ stored }) => !stored.doc).map(({ id }) => id));
-      const changedIds = new Set([...createdIds, ...await this.#writeRows(this.documentStorage, rows)]);
-      const replaced = entries.filter(({ id }) => !changedIds.has(id));
+      const invalidIds = new Set();
+      const changedIds = new Set([...createdIds, ...await this.#writeRows(this.documentStorage, rows, HELPER_CONTEXT, invalidIds)]);
+      const replaced = entries.filter(({ id }) => !changedIds.has(id) && !invalidIds.has(id));
       const changedStateIds = await this.#replaceStates(replaced, downloadsById);
       await this.#replaceRecords(recordStorage, replaced, downloadsById);
-      return [...changedIds, ...changedStateIds];
+      return { changedIds: [...changedIds, ...changedStateIds], invalidIds: [...invalidIds].filter((id) => !changedIds.has(id)) };
     });
   }
 
@@ -197,9 +205,25 @@ class RxDbStore {
     return this.computeHash({ ...getBody(state), ...attachments.length > 0 && { _attachments: Object.fromEntries(attachments) } });
   }
 
-  /** @param {any} state @returns {Promise<Pick<Version, 'digest' | 'bodyDigest'>>} */
+  /** @param {any} state @returns {Promise<Pick<Version, 'digest' | 'bodyDigest' | 'localAttachments'>>} */
   async computeLocalDigests(state) {
-    return { digest: await this.computeDigest(state), bodyDigest: state._deleted ? await this.computeHash(getBody(state)) : undefined };
+    const attachments = Object.entries(this.hasAttachments && !state._deleted && state._attachments || {});
+    return {
+      digest: await this.computeDigest(state),
+      bodyDigest: state._deleted ? await this.computeHash(getBody(state)) : undefined,
+      localAttachments: await this.indexAttachmentDigests(attachments.map(([name, { digest }]) => [name, digest])),
+    };
+  }
+
+  /** Returns the digests by the hash of their name, if there are any. @param {[string, string][]} digestsByName */
+  async indexAttachmentDigests(digestsByName) {
+    if (digestsByName.length === 0) return undefined;
+    return Object.fromEntries(await Promise.all(digestsByName.map(async ([name, digest]) => [await this.hashAttachmentName(name), digest])));
+  }
+
+  /** The name of a removed attachment must not stay on the device. @param {string} name @returns {Promise<string>} */
+  hashAttachmentName(name) {
+    return this.collection.database.hashFunction(name);
   }
 
   /** Ignores the order of members. @param {object} json @returns {Promise<string>} */
@@ -252,7 +276,7 @@ class RxDbStore {
         if (!version && laterDownloads.length === 0) return createMetaRow(row.itemId, '1', row, { _deleted: true });
         const record = version ? copyJson(row.checkpointData) : { serverId: row.checkpointData.serverId };
         if (version) setBase(record, version);
-        return createMetaRow(row.itemId, '1', row, { checkpointData: copyJson({ ...record, obsoleteRevs, downloads: laterDownloads.length > 0 ? laterDownloads : undefined }) });
+        return createMetaRow(row.itemId, '1', row, { checkpointData: copyJson({ ...record, obsoleteRevs, obsoleteRemovals: undefined, downloads: laterDownloads.length > 0 ? laterDownloads : undefined }) });
       }))];
     }
   }
@@ -277,15 +301,21 @@ class RxDbStore {
     await cleanUpStorage(this.documentStorage, () => Date.now() - CLEANUP_LIMIT_MS);
   }
 
-  /** Returns the ids of the `rows` whose `previous` is outdated. @returns {Promise<Set<string>>} */
-  async #writeRows(storage, rows, context = HELPER_CONTEXT) {
+  /**
+   * Returns the ids of the `rows` whose `previous` is outdated.
+   *
+   * @param {Set<string>} [invalidIds] Gets the ids of the live documents that the schema refuses. @returns {Promise<Set<string>>}
+   */
+  async #writeRows(storage, rows, context = HELPER_CONTEXT, invalidIds) {
     if (rows.length === 0) return new Set();
     const writes = rows.map(({ previous, document }) => ({ previous, document: { ...document, _rev: createRevision(this.collection.database.token, previous) } }));
     const { error: errors } = await storage.bulkWrite(writes, context);
-    const failure = errors.find(({ status }) => status !== 409);
+    const isInvalid = ({ status, writeRow }) => Boolean(invalidIds) && status === 422 && !writeRow.document._deleted;
+    const failure = errors.find((error) => error.status !== 409 && !isInvalid(error));
     if (failure) throw new Error(`RxDB failed to write to ${storage.collectionName} with status ${failure.status}.`, { cause: failure });
     const path = storage === this.documentStorage ? this.primaryPath : 'itemId';
-    return new Set(errors.map(({ writeRow }) => writeRow.document[path]));
+    errors.filter(isInvalid).forEach(({ writeRow }) => invalidIds.add(writeRow.document[path]));
+    return new Set(errors.filter(({ status }) => status === 409).map(({ writeRow }) => writeRow.document[path]));
   }
 
   /** Opens RxDB's replication state separately, because a replication closes its own instance when it ends. */

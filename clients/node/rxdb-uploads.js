@@ -6,15 +6,16 @@
 const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/replication-couchdb');
 const { reportDenial, retryChangedDocuments } = require('./purge-checks');
 const { isolateInvalidItems, postJson } = require('./purge-diff');
+const { findAttachmentChanges, findObsoleteRemovals, mergeAttachments } = require('./rxdb-attachments');
 const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
 const { addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
-const { createResend, hasLostBase, mergeAttachments } = require('./rxdb-resends');
+const { createResend, hasLostBase } = require('./rxdb-resends');
 const { acceptStoredDownload, descendsFrom, isUnsentCreation, setBase, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-decisions').Decision} Decision
  * @typedef {{newDocumentState: any, assumedMasterState?: any}} PushRow The states have passed the push modifier.
- * @typedef {Decision & {pushRow: PushRow, winner?: any}} Write
+ * @typedef {Decision & {pushRow: PushRow, winner?: any, loadedOrigin: string}} Write
  * @typedef {Write & {serverDoc: any, version: Omit<import('./rxdb-store').Version, 'rev' | 'ancestors'>}} EncodedWrite
  */
 
@@ -49,7 +50,8 @@ class RxDbUploader {
       const toServerId = async (state) => (await replication.push.modifier?.(structuredClone(state)) ?? state)[primaryPath];
       // RxDB reports a failure of the modifier when it calls it.
       const serverIds = await Promise.all(rows.map(({ newDocumentState }) => toServerId(newDocumentState).catch(() => undefined)));
-      serverIds.forEach((serverId, index) => this.#localStates.set(serverId, rows[index].newDocumentState));
+      // The modifier may change its argument.
+      serverIds.forEach((serverId, index) => this.#localStates.set(serverId, structuredClone(rows[index].newDocumentState)));
       return masterWrite(rows).finally(() => serverIds.forEach((serverId) => this.#localStates.delete(serverId)));
     };
     const writeStates = metaInstance.bulkWrite.bind(metaInstance);
@@ -71,7 +73,9 @@ class RxDbUploader {
       const writes = await this.#prepareWrites(ids, rowsById);
       const conflicting = writes.filter((write) => this.#isConflict(write));
       await recordDownloads(this.store, await Promise.all(conflicting.map(({ winner }) => parseDownload(this.store, winner))));
-      await this.#updateRecords(conflicting.map((write) => [write]), (record, { entry: { record: { base } } }) => {
+      const removalsByWrite = await Promise.all(conflicting.map(async (write) => [write, await findObsoleteRemovals(this.store, write)]));
+      await this.#updateRecords(removalsByWrite, (record, { entry: { record: { base } } }, obsoleteRemovals) => {
+        record.obsoleteRemovals = obsoleteRemovals;
         if (base) record.mergedRevs = [...new Set([...record.mergedRevs ?? [], base.rev])];
       });
       conflicts.push(...conflicting.map((write) => this.#getServerState(write)));
@@ -101,7 +105,6 @@ class RxDbUploader {
     const refusalsById = new Map();
     const winners = new Map((await fetchWinners(store.replication, entries.map(getServerId), UPLOAD_INIT, refusalsById)).map((winner) => [winner._id, winner]));
     // Another replication may have recorded and sent an upload meanwhile, which would count as a conflict.
-    const describeOrigin = ({ record: { base, uploads } }) => JSON.stringify([base?.rev, uploads]);
     const originsById = new Map(entries.map((entry) => [entry.id, describeOrigin(entry)]));
     if ((await loadEntries()).some((entry) => describeOrigin(entry) !== originsById.get(entry.id))) return this.#prepareWrites(ids, rowsById);
     for (const entry of entries) {
@@ -111,7 +114,7 @@ class RxDbUploader {
     }
     // This follows the read of the winners, so it includes each purge that removed one.
     const writes = (await decideActions(store, this.options, entries))
-      .map((decision) => ({ ...decision, pushRow: rowsById.get(decision.entry.id), winner: winners.get(decision.serverId) }));
+      .map((decision) => ({ ...decision, pushRow: rowsById.get(decision.entry.id), winner: winners.get(decision.serverId), loadedOrigin: originsById.get(decision.entry.id) }));
     if (writes.some(({ action }) => action === 'remove')) this.requestCheck();
     await this.#denyWrites(writes.filter(({ action }) => action === 'withhold').map((write) => [write, { reason: WITHHELD_REASON }]));
     const kept = writes.filter(({ action }) => action === 'keep');
@@ -139,20 +142,25 @@ class RxDbUploader {
     const { entry, winner, pushRow } = write;
     const { newDocumentState } = pushRow;
     const inheritsAttachments = winner && !winner._deleted && !newDocumentState._deleted && !isUnsentCreation(entry);
-    const _attachments = mergeAttachments(this.store, inheritsAttachments ? winner._attachments : undefined, pushRow);
+    const serverAttachments = inheritsAttachments ? winner._attachments : undefined;
+    const attachmentChanges = await findAttachmentChanges(this.store, write, serverAttachments, hasLostBase(write));
+    const _attachments = mergeAttachments(serverAttachments, attachmentChanges);
     const update = couchSwapPrimaryToId(this.store.primaryPath, {
-      ...newDocumentState, _rev: winner?._deleted ? undefined : winner?._rev, ...Object.keys(_attachments).length > 0 && { _attachments },
+      ...newDocumentState, _rev: winner?._deleted ? undefined : winner?._rev, _attachments: Object.keys(_attachments).length > 0 ? _attachments : undefined,
     });
-    const serverDoc = hasLostBase(write) ? await createResend(this.store, write, update) : update;
+    const serverDoc = hasLostBase(write) ? await createResend(this.store, write, update, attachmentChanges) : update;
+    const { digest, bodyDigest, localAttachments } = entry;
     const origin = { formerDigest: entry.assumedDigest, creationId: entry.doc._meta.purgedbCreation };
-    return { ...write, serverDoc, version: serverDoc && { digest: entry.digest, bodyDigest: entry.bodyDigest, ...await computeServerDigests(this.store, serverDoc), ...origin } };
+    return { ...write, serverDoc, version: serverDoc && { digest, bodyDigest, localAttachments, ...await computeServerDigests(this.store, serverDoc), ...origin } };
   }
 
-  /** Returns the ids whose winner has changed. @param {EncodedWrite[]} writes Either all or none are resends. */
+  /** Returns the ids whose winner or record has changed. @param {EncodedWrite[]} writes Either all or none are resends. */
   async #sendWrites(writes) {
     const isBase = ({ entry: { digest, record: { base } }, winner }) => digest === base?.digest && descendsFrom(base, winner._rev);
     const isStored = (write) => write.winner && !hasLostBase(write) && (write.winner._deleted ? write.entry.doc._deleted : isBase(write));
-    const sent = writes.filter((write) => !isStored(write));
+    const unstored = writes.filter((write) => !isStored(write));
+    const outdatedIds = await this.#recordUploads(unstored);
+    const sent = unstored.filter(({ entry }) => !outdatedIds.has(entry.id));
     const rows = sent.length > 0 ? await this.#postWrites(sent) : [];
     const results = [...sent.map((write, index) => [write, rows[index]]), ...writes.filter(isStored).map((write) => [write, { ok: true, rev: write.winner._rev }])];
 
@@ -172,7 +180,7 @@ class RxDbUploader {
     await this.#denyWrites(denied);
     const [, failure] = results.find((result) => ![stored, conflicting, denied].some((group) => group.includes(result))) ?? [];
     if (failure) throw new Error(`POST _bulk_docs returned the error ${failure.error}: ${failure.reason}`);
-    return conflicting.map(([{ entry }]) => entry.id);
+    return [...outdatedIds, ...conflicting.map(([{ entry }]) => entry.id)];
   }
 
   /** @param {EncodedWrite} write @param {string} rev Its revision on the server. */
@@ -181,17 +189,34 @@ class RxDbUploader {
     return { ...version, rev, ancestors: listAncestors(isResend({ serverDoc }) ? serverDoc._revisions.ids.slice(1) : winner?._revisions.ids), isEmpty: isResend({ serverDoc }) && isEmptyTombstone(serverDoc) };
   }
 
-  /** Records `writes` before it sends them, because the response may be lost. @param {EncodedWrite[]} writes */
-  async #postWrites(writes) {
-    const { store } = this;
+  /**
+   * Records `writes` before they are sent, because the response may be lost. Omits and returns the ids that another replication
+   * has uploaded, or a check has removed, since their decision. That decision may precede a purge.
+   *
+   * @param {EncodedWrite[]} writes
+   */
+  async #recordUploads(writes) {
+    const outdatedIds = new Set();
+    if (writes.length === 0) return outdatedIds;
     // A successor may have read the records already, and would take the write for a conflict.
-    if (store.replication.isStopped()) throw new Error('The replication is canceled.');
-    await this.#updateRecords(writes.map((write) => [write]), (record, { entry, serverId, row, version }) => {
+    if (this.store.replication.isStopped()) throw new Error('The replication is canceled.');
+    const writesById = new Map(writes.map((write) => [write.entry.id, write]));
+    await this.store.updateRecords([...writesById.keys()], (storedEntry) => {
+      const { id, doc, record } = storedEntry;
+      const { entry, serverId, row, version, loadedOrigin } = writesById.get(id);
+      if (!doc || ![loadedOrigin, describeOrigin(entry)].includes(describeOrigin(storedEntry))) return void outdatedIds.add(id);
+      outdatedIds.delete(id);
       // A record without `serverId` may have been erased since it was loaded.
       if (entry.record.base && record.serverId && !supersedesRevision(record.base, entry.record.base.rev)) setBase(record, entry.record.base);
       const upload = { ...version, purgeState: row.purge_state };
       Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
     });
+    return outdatedIds;
+  }
+
+  /** @param {EncodedWrite[]} writes */
+  async #postWrites(writes) {
+    const { store } = this;
     const docs = writes.map(({ serverDoc }) => serverDoc);
     try {
       if (!isResend(writes[0])) return await postJson(store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
@@ -233,6 +258,11 @@ class RxDbUploader {
     const resultsById = new Map(results.map((result) => [result[0].entry.id, result]));
     if (results.length > 0) await this.store.updateRecords([...resultsById.keys()], ({ id, record }) => modifyRecord(record, ...resultsById.get(id)));
   }
+}
+
+/** Returns text that changes with each upload, replacement or creation of the document. @param {import('./rxdb-store').Entry} entry */
+function describeOrigin({ doc, record: { base, uploads } }) {
+  return JSON.stringify([doc?._meta.purgedbCreation, base?.rev, uploads]);
 }
 
 /** @param {Pick<EncodedWrite, 'serverDoc'>} write */

@@ -3,7 +3,7 @@
 // Intercepts the writes to an RxDB collection, which alone show whether a document is an edit or a creation.
 
 const { deepEqual } = require('rxdb');
-const { HELPER_CONTEXT, getBody } = require('./rxdb-store');
+const { DELETED_DIGEST, HELPER_CONTEXT, getBody } = require('./rxdb-store');
 
 /** @type {WeakSet<object>} */
 const guardedStorages = new WeakSet();
@@ -11,6 +11,7 @@ const guardedStorages = new WeakSet();
 /**
  * Gives each creation an id in `_meta.purgedbCreation`, and each document with content of the server null.
  * Such a document also gets its digest in `_meta.purgedbPull`, because a replication may end before it writes the state. Edits inherit both.
+ * `_meta.purgedbRemovals` has an id for each attachment that the application has removed since the last pull, by the hash of its name.
  * Refuses the edit of an erased document, which RxDB would store as a creation.
  *
  * @param {import('./rxdb-store').RxDbStore} store
@@ -30,11 +31,12 @@ function guardWrites(store) {
     for (const row of rows) {
       const isMerge = context === 'replication-up-write-conflict' && !deepEqual(getBody(row.document), getBody(row.previous));
       if (isPull || isMerge) pulledRows.push(row);
-      else if (isCreation(row, context)) row.document = withMeta(row.document, { purgedbCreation: row.document._meta.lwt });
+      else if (isCreation(row, context)) markCreation(row);
     }
     const edits = isPull ? [] : rows.filter((row) => row.previous && !isCreation(row, context));
+    const applicationEdits = store.hasAttachments && context !== 'replication-up-write-conflict' ? edits : [];
     // The queue preserves the order of the writes.
-    const read = lastRead.then(() => Promise.all(pulledRows.map((row) => markPull(store, row))))
+    const read = lastRead.then(() => Promise.all([...pulledRows.map((row) => markPull(store, row, isPull)), ...applicationEdits.map((row) => markRemovals(store, row))]))
       .then(() => (edits.length > 0 ? store.selectStoredIds(edits.map(({ document }) => document[primaryPath])) : undefined));
     lastRead = read.catch(() => {});
     const storedIds = await read;
@@ -50,9 +52,24 @@ function isCreation({ previous, document }, context) {
   return (!previous || previous._deleted) && !document._deleted && context !== 'replication-up-write-conflict';
 }
 
-/** @param {import('./rxdb-store').RxDbStore} store @param {{document: any}} row */
-async function markPull(store, row) {
-  row.document = withMeta(row.document, { purgedbCreation: null, purgedbPull: { id: row.document._meta.lwt, digest: await store.computeDigest(row.document) } });
+/** A creation inherits the pull of its tombstone, which a crash may have kept from the record. @param {{previous?: any, document: any}} row */
+function markCreation(row) {
+  const purgedbPull = row.previous?._meta.purgedbPull;
+  row.document = withMeta(row.document, { purgedbCreation: row.document._meta.lwt, purgedbRemovals: null, ...purgedbPull?.digest === DELETED_DIGEST && { purgedbPull } });
+}
+
+/** @param {import('./rxdb-store').RxDbStore} store @param {{document: any}} row @param {boolean} isPull Is false for the result of a conflict handler. */
+async function markPull(store, row, isPull) {
+  const purgedbPull = { id: row.document._meta.lwt, digest: await store.computeDigest(row.document) };
+  row.document = withMeta(row.document, { purgedbCreation: null, purgedbPull, ...isPull && { purgedbRemovals: null } });
+}
+
+/** @param {import('./rxdb-store').RxDbStore} store @param {{previous: any, document: any}} row */
+async function markRemovals(store, row) {
+  const { previous, document } = row;
+  const names = document._deleted ? [] : Object.keys(previous._attachments ?? {}).filter((name) => !Object.hasOwn(document._attachments ?? {}, name));
+  const removals = await Promise.all(names.map(async (name) => [await store.hashAttachmentName(name), document._meta.lwt]));
+  if (removals.length > 0) row.document = withMeta(document, { purgedbRemovals: { ...previous._meta.purgedbRemovals, ...Object.fromEntries(removals) } });
 }
 
 /** @param {any} document @param {object} members */

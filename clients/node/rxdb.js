@@ -5,7 +5,7 @@
 const { batchArray, promiseWait } = require('rxdb');
 const { reportDenial, retryChangedDocuments, scheduleChecks } = require('./purge-checks');
 const { MAX_BATCH_SIZE } = require('./purge-diff');
-const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
+const { WITHHELD_REASON, applyPushModifier, decideActions, recordDenial } = require('./rxdb-decisions');
 const { fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
 const { PullGuard } = require('./rxdb-pulls');
 const { guardStates, purgeOtherStates } = require('./rxdb-states');
@@ -122,9 +122,9 @@ async function storeSkippedDownloads(store, options, entries) {
 }
 
 /** Omits the `entries` that the server or the push modifier refuses, which each check would push again. @param {RxDbStore} store @param {Entry[]} entries */
-async function selectSendable({ replication: { push: { modifier } } }, entries) {
+async function selectSendable(store, entries) {
   const candidates = entries.filter(({ doc, digest, record }) => doc && record.base && record.denial?.digest !== digest);
-  const states = await Promise.all(candidates.map(({ doc }) => modifier?.(structuredClone({ ...getBody(doc), _deleted: doc._deleted }))));
+  const states = await Promise.all(candidates.map(({ doc }) => applyPushModifier(store, doc)));
   return candidates.filter((_, index) => states[index] !== null);
 }
 
@@ -151,16 +151,23 @@ async function removeDocuments(store, options, decisions) {
   for (const { entry: { doc } } of decisions) if (doc && !doc._deleted) await options.beforePurge?.(getBody(doc));
   // The pull has skipped the remaining winner of a document with an unsent edit, and does not repeat it.
   const downloads = await downloadWinners(store, options, store.replication.pull ? decisions.map(({ serverId }) => serverId) : []);
-  return storeDownloads(store, decisions.map(({ entry }) => entry), downloads);
+  const entries = decisions.map(({ entry }) => entry);
+  const { changedIds, invalidIds } = await storeDownloads(store, entries, downloads);
+  const unreplaced = entries.filter(({ id }) => invalidIds.includes(id));
+  return unreplaced.length > 0 ? [...changedIds, ...(await storeDownloads(store, unreplaced, [])).changedIds] : changedIds;
 }
 
-/** Erases those `entries` that have no download. Returns the ids that changed meanwhile. @param {RxDbStore} store @param {Entry[]} entries @param {import('./rxdb-downloads').Download[]} downloads */
+/** Erases those `entries` that have no download. @param {RxDbStore} store @param {Entry[]} entries @param {import('./rxdb-downloads').Download[]} downloads */
 async function storeDownloads(store, entries, downloads) {
-  return store.replaceDocuments(entries, new Map(await Promise.all(downloads.map(async ({ id, state: serverState, version }) => {
+  const storable = await Promise.all(downloads.map(async (download) => {
     // Only a pull modifier supplies the data of an attachment.
-    const state = { ...serverState, _attachments: Object.fromEntries(Object.entries(store.hasAttachments && serverState._attachments || {}).filter(([, { data }]) => data)) };
-    return [id, { state, version: { ...version, digest: await store.computeDigest(state) } }];
-  }))));
+    const state = { ...download.state, _attachments: Object.fromEntries(Object.entries(store.hasAttachments && download.state._attachments || {}).filter(([, { data }]) => data)) };
+    return { ...download, state, version: { ...download.version, ...await store.computeLocalDigests(state) } };
+  }));
+  // After a crash, only the recorded digest identifies the stored revision.
+  const altered = storable.filter(({ version }, index) => version.digest !== downloads[index].version.digest);
+  if (altered.length > 0) await recordDownloads(store, altered);
+  return store.replaceDocuments(entries, new Map(storable.map((download) => [download.id, download])));
 }
 
 /** @param {RxDbStore} store @param {Options} options @param {string[]} serverIds */

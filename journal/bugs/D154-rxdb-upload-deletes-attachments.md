@@ -10,4 +10,4 @@
 
 **Test.** `conformance/rxdb-purges.test.js`.
 
-**Cost.** RxDB removes an attachment only with its document.
+**Cost.** None since [D370](D370-rxdb-deletes-foreign-attachment.md), which records the removals.

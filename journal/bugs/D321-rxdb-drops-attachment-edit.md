@@ -6,8 +6,8 @@
 
 **Cause.** The digest of a local document omitted its attachments. For the same reason a removed attachment stayed on the server, and the replacement of a purged revision had no attachments.
 
-**Fix.** If the schema has attachments, the digest covers them. An upload without a response is recognized by its body and the lengths of its attachments, because only the server computes their digests.
-An edit deletes the attachments that the device has held and removed. A replacement stores those that the pull modifier supplies.
+**Fix.** If the schema has attachments, the digest covers them. [D373](D373-rxdb-matches-upload-by-length.md) describes how an upload without a response is recognized,
+and [D370](D370-rxdb-deletes-foreign-attachment.md) which attachments an edit deletes. A replacement stores those that the pull modifier supplies.
 
 **Test.** `conformance/rxdb-purges.test.js`, and the step `addScan` of the device model.
 
