@@ -11,3 +11,6 @@
 **Cost.** The remainder of P37 includes such a selector: about 2,500 short values with 128 shards.
 
 **Test.** `RuleSetTest.partlyHashedSelectorBoundsItsGrowthOverAllShards`.
+
+**A related stall, still open.** An ordinary order with 99,000 numbers, on the same busy cluster, was still `running` after 135 s, and its job was interrupted repeatedly. Release 0.5.0 did the same, in one run each.
+No node stopped, and unrelated writes succeeded afterwards. The likely cause is that about 4 MB of hashes go to all 128 shards at once. Not tried: bounding the bytes in flight in `DatabaseScan` and `RuleChanges`. It has no test.
