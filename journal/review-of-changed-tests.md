@@ -46,4 +46,3 @@ These sentences of the [guarantees](../docs/guide/guarantees.md) promise less th
 |---|---|
 | After a purge by revision that ended in 5xx, the document answers 503 to reads too while a copy is unreachable | Less availability, also for a saved leaf, in exchange for the fix of L14 |
 | The promises hold "in one cluster" | They no longer extend to a standby, whose page has its own. A forced promotion never kept them (J2) |
-| The limits, and not only the known issues, "list where this release misses one" | A limit can now excuse a missed promise without a known issue, as for N381, N331 and K22 |
