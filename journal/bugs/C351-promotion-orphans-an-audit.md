@@ -12,6 +12,10 @@ So the job waited until its node restarted, and no other node resumed a job that
 
 **Cost.** A list for each saved order, in memory.
 
+**With a standby of 0.5.0.** Another independent test, run by a model, saw orders of a 0.6.0 primary owe `erase_standby` for minutes. By its code, 0.5.0 has this bug and M352: the replaced audit keeps the primary's name in use,
+so that node fails every audit for the new primary. With both fixes on the primary, 23 orders were stuck. A restart of one node of the standby released 21, and a restart of the next one more; the last was not followed further.
+A restart or an upgrade of the standby is the remedy. Not tried: asking another node of the standby about an order that stays unconfirmed, which would repeat its audit on several nodes.
+
 **Not a bug.** In the same runs, selector orders stayed `saved` for 60 to 75 s after the load. That load replaced attachments, and the time matches the [minute for unused chunks](N126-overlapped-order-waits-twice.md).
 
-**Test.** `AuditProgressTest.auditForTheNewPrimaryDoesNotDisplaceThatOfTheJob`.
+**Tests.** `AuditProgressTest.auditForTheNewPrimaryDoesNotDisplaceThatOfTheJob`, which [M352](M352-job-keeps-running-on-a-standby.md) also prevents, and `promotionEndsEveryAuditOfAnOrder`.

@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.LinkRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
@@ -92,6 +93,37 @@ class AuditProgressTest {
     assertNoBacklog(fixture);
   }
 
+  @SeededTest
+  void promotionEndsEveryAuditOfAnOrder(long seed) {
+    StandbyFixture fixture = new StandbyFixture(seed).addStandby();
+    Region west = fixture.west;
+    west.cluster.nodes.get(2).crashProcess();
+    String orderId = submitOnFirstNode(fixture.east);
+    fixture.east.waitForState(orderId, Receipt.State.SAVED);
+    fixture.waitForStandby();
+    DatabaseInfo standby =
+        LinkRules.listLinkedDatabases(west.cluster.metadata.getCurrent()).getFirst();
+    List<CompletableFuture<?>> audits =
+        List.of(startAudit(west, standby, orderId), startAudit(west, standby, orderId));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(audits).noneMatch(CompletableFuture::isDone);
+
+    west.runCommand(standbys -> standbys.promoteStandby(NAME));
+    fixture.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(audits).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private static CompletableFuture<?> startAudit(
+      Region region, DatabaseInfo standby, String orderId) {
+    return runOnFirstNode(
+            region,
+            services ->
+                completedFuture(
+                    List.of(services.erasures().getLinkedOrders().awaitErasure(standby, orderId))))
+        .getFirst();
+  }
+
   /** Starts the audit that the new primary requests, before the job has noticed the demotion. */
   private static void demoteAndStartAudit(StandbyFixture fixture, String orderId) {
     long databaseId = fixture.east.getDatabase().id();
@@ -102,12 +134,7 @@ class AuditProgressTest {
         () -> fixture.west,
         services -> services.standbys().promoteStandby(NAME).thenApply(_ -> true));
     fixture.waitUntil(() -> !database.get().name().equals(NAME));
-    runOnFirstNode(
-        fixture.east,
-        services ->
-            completedFuture(
-                List.of(
-                    services.erasures().getLinkedOrders().awaitErasure(database.get(), orderId))));
+    startAudit(fixture.east, database.get(), orderId);
     fixture.scheduler.runFor(Duration.ofMillis(100));
   }
 
