@@ -17,7 +17,7 @@ The repetition still refused a PouchDB device's valid records from after the rel
 
 **Second fix.** The newest source supplies the [discarded history](../discarded-history.md), as a replaced database does, and its orders are not repeated (`RestoreSource`).
 A registry export marks the leaves of every edited document, a later backup holds them, and a repository has the versions that changed since the restored backup.
-After the documents, the restore stores the markers of those leaves that the backup lacks.
+After the documents, the restore stores the markers of those leaves that the backup lacks, [unless every selector order preceded that backup](D380-markers-apply-to-earlier-orders.md).
 
 | Rejected, on paper | Reason |
 |---|---|

@@ -8,6 +8,7 @@
 
 **Fix.** While a hold that its record names is in effect, the order first reads its deferred targets (`MissingTargets`). It retains one without a leaf if that hold names its id, or has no ids and the target has no purge.
 A purge may be that of another order, after the target's own hold ended. The further keys that a reshard gives a target count once.
+[D382](D382-order-purges-target-of-another-hold.md) extends this to later holds and to earlier revisions, and [C381](C381-missing-target-blocks-device-push.md) answers the writes of such a target.
 
 **What remains** (reasoned, not reproduced). A hold by selector or partition does not retain a missing target whose id had an earlier purge. An order that was still running at the backup names no hold yet.
 

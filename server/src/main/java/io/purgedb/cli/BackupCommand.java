@@ -44,7 +44,8 @@ class BackupCommand implements Callable<Integer> {
           BackupPreamble.writeFrames(scanner, writer, getScope() == StateScan.Scope.ALL, progress);
       // A document that a purge removes before this scan has its covers in the next one.
       if (hasLeafMarkers
-          && preamble.rules().listRules().stream().anyMatch(RestoreSource::needsLeafMarkers)) {
+          && (preamble.rules().hasDeferredTargets()
+              || preamble.rules().listRules().stream().anyMatch(RestoreSource::needsLeafMarkers))) {
         scanner.scanStates(
             StateScan.Scope.LEAF_MARKERS,
             (_, entries) -> {

@@ -41,7 +41,7 @@ final class BackupFile {
     /** The same state again, after its last chunk. */
     OWNER_END('P'),
     /**
-     * States of {@link StateScan.Scope#LEAF_MARKERS}, in a registry export with a selector rule.
+     * States of {@link StateScan.Scope#LEAF_MARKERS}, in a registry export whose rules need them.
      */
     LEAF_MARKERS('L'),
     /** Only version 4 has it, and readers ignore it. */

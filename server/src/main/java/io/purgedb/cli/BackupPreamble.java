@@ -14,10 +14,12 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -37,6 +39,9 @@ record BackupPreamble(
     Set<RuleId> orderIds,
     Set<RuleId> runningIds,
     ScannedRules rules) {
+  private static final int MAX_RELEASE_SCAN_COUNT = 4;
+  private static final Duration RELEASE_SCAN_PAUSE = Duration.ofMillis(500);
+
   /** Unless {@code isBackup}, the frames are those of a registry export, and hold no content. */
   static BackupPreamble writeFrames(
       DatabaseScanner scanner, BackupFile.Writer writer, boolean isBackup, Progress progress)
@@ -48,10 +53,12 @@ record BackupPreamble(
     // A record is read before the purges that it reports, so the file holds those too.
     Set<RuleId> orderIds = ConcurrentHashMap.newKeySet();
     Set<RuleId> runningIds = ConcurrentHashMap.newKeySet();
+    Set<RuleId> standingIds = ConcurrentHashMap.newKeySet();
     scanner.scanStates(
         StateScan.Scope.ERASURE_RECORDS,
         (_, records) -> {
           orderIds.addAll(listOrderIds(records, _ -> true));
+          standingIds.addAll(listOrderIds(records, RestoredOrders::isSavedAndStanding));
           if (isBackup) {
             runningIds.addAll(listOrderIds(records, RestoredOrders::isRunning));
           }
@@ -62,8 +69,44 @@ record BackupPreamble(
               isBackup ? records : records.stream().filter(RegistryRecords::isPermanent).toList());
         });
     // An order that began later does not stand in the file, because its release needs a receipt.
-    return new BackupPreamble(
-        header, orderIds, runningIds, writeRules(scanner, writer, orderIds, isBackup));
+    ScannedRules rules = writeRules(scanner, writer, orderIds, isBackup);
+    standingIds.removeIf(id -> rules.findPhase(id) != RulePhase.RELEASED);
+    if (!standingIds.isEmpty()) {
+      Set<RuleId> releasedIds = Set.copyOf(standingIds);
+      writeReleasedReceipts(scanner, writer, progress, standingIds);
+      // The first scan may have read some shards before the release.
+      writeRules(scanner, writer, releasedIds, isBackup);
+    }
+    return new BackupPreamble(header, orderIds, runningIds, rules);
+  }
+
+  /**
+   * Writes the receipts of {@code pendingIds} again, whose rules were released after the first
+   * scan. A receipt records a release only once every shard has saved it. The number of scans is
+   * limited, because a receipt that release 0.5.0 has restored may lack its release forever.
+   */
+  private static void writeReleasedReceipts(
+      DatabaseScanner scanner, BackupFile.Writer writer, Progress progress, Set<RuleId> pendingIds)
+      throws IOException, InterruptedException {
+    for (int index = 0; index < MAX_RELEASE_SCAN_COUNT && !pendingIds.isEmpty(); index++) {
+      Thread.sleep(RELEASE_SCAN_PAUSE.multipliedBy(index));
+      scanner.scanStates(
+          StateScan.Scope.ERASURE_RECORDS,
+          (_, records) -> {
+            List<Document> released =
+                records.stream()
+                    .filter(RegistryRecords::isReceipt)
+                    .filter(receipt -> pendingIds.contains(parseOrderId(receipt)))
+                    .filter(receipt -> !RestoredOrders.isSavedAndStanding(receipt))
+                    .toList();
+            writePage(scanner, writer, progress, released);
+            released.forEach(receipt -> pendingIds.remove(parseOrderId(receipt)));
+          });
+    }
+  }
+
+  private static RuleId parseOrderId(Document receipt) {
+    return RuleId.parseId(RegistryRecords.getOrderId(receipt));
   }
 
   /**
@@ -114,7 +157,7 @@ record BackupPreamble(
     return records.stream()
         .filter(RegistryRecords::isReceipt)
         .filter(isSelected)
-        .map(receipt -> RuleId.parseId(RegistryRecords.getOrderId(receipt)))
+        .map(BackupPreamble::parseOrderId)
         .toList();
   }
 

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Sends the frames of backups and registry exports to one restore. */
@@ -99,20 +100,24 @@ final class BackupUploader {
   }
 
   /** Sends the leaf markers of a registry export, or those of the documents of a backup. */
-  void uploadLeafMarkers(Part part) throws IOException, InterruptedException {
+  void uploadLeafMarkers(Part part, Predicate<DocumentKey> isSelected)
+      throws IOException, InterruptedException {
     ShardSplit split = new ShardSplit(hashKey, part.shardCount(), shardCount);
     try (TaskPool pool = new TaskPool()) {
       part.frames()
           .readFrames(
-              frame ->
-                  submitEntries(
-                      "leaf_markers",
-                      frame.type() == BackupFile.FrameType.LEAF_MARKERS
-                          ? split.convertStates(decodeBody(StateScan.DOCUMENTS, frame.payload()))
-                          : StateScan.projectStates(
-                              split.convertStates(frame.decodeStates()),
-                              StateScan.Scope.LEAF_MARKERS),
-                      pool));
+              frame -> {
+                List<Document> entries =
+                    frame.type() == BackupFile.FrameType.LEAF_MARKERS
+                        ? split.convertStates(decodeBody(StateScan.DOCUMENTS, frame.payload()))
+                        : StateScan.projectStates(
+                            split.convertStates(frame.decodeStates()),
+                            StateScan.Scope.LEAF_MARKERS);
+                submitEntries(
+                    "leaf_markers",
+                    entries.stream().filter(entry -> isSelected.test(entry.key())).toList(),
+                    pool);
+              });
       pool.awaitTasks();
     }
   }

@@ -5,19 +5,24 @@ import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.RestoredOrders;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.repository.DamagedObjectException;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * A file or repository that supplies a restore's registry, and the {@link
- * io.purgedb.model.DiscardedHistory} that the selector rules of that registry need.
+ * io.purgedb.model.DiscardedHistory} that the orders of that registry need.
  */
 final class RestoreSource {
   private final Part registry;
@@ -25,6 +30,11 @@ final class RestoreSource {
   private final List<Part> laterLeaves;
   private final Set<String> selectorOrderIds = new TreeSet<>();
   private final Set<String> runningOrderIds = new HashSet<>();
+
+  /** The orders that preceded the restored backup, which has all the history that they need. */
+  private final Set<String> earlierOrderIds = new HashSet<>();
+
+  private final Map<String, Set<Long>> deferredIdHashesByOrderId = new HashMap<>();
 
   private RestoreSource(Part registry, boolean hasHistory, List<Part> laterLeaves) {
     this.registry = registry;
@@ -45,20 +55,35 @@ final class RestoreSource {
     return rule.selector() instanceof RuleSelector.Hashed;
   }
 
-  void uploadRegistry(BackupUploader uploader) throws IOException, InterruptedException {
-    uploader.uploadRegistry(registry, this::collectOrderIds);
+  void uploadRegistry(BackupUploader uploader, Instant backupTime)
+      throws IOException, InterruptedException {
+    uploader.uploadRegistry(
+        registry, (frame, states) -> collectOrderIds(frame, states, backupTime));
   }
 
-  private void collectOrderIds(BackupFile.Frame frame, List<Document> states) {
+  private void collectOrderIds(BackupFile.Frame frame, List<Document> states, Instant backupTime) {
     if (frame.type() == BackupFile.FrameType.RULES) {
-      BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules().stream()
-          .filter(RestoreSource::needsLeafMarkers)
-          .forEach(rule -> selectorOrderIds.add(rule.id().toString()));
+      BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules().forEach(this::addRule);
     }
-    states.stream()
-        .filter(state -> RegistryRecords.isReceipt(state) && !state.leaves().isEmpty())
-        .filter(RestoredOrders::isRunning)
-        .forEach(receipt -> runningOrderIds.add(RegistryRecords.getOrderId(receipt)));
+    for (Document state : states) {
+      if (RegistryRecords.isReceipt(state) && !state.leaves().isEmpty()) {
+        if (RestoredOrders.isRunning(state)) {
+          runningOrderIds.add(RegistryRecords.getOrderId(state));
+        } else if (RestoredOrders.isSavedBefore(state, backupTime)) {
+          earlierOrderIds.add(RegistryRecords.getOrderId(state));
+        }
+      }
+    }
+  }
+
+  private void addRule(Rule rule) {
+    String orderId = rule.id().toString();
+    if (needsLeafMarkers(rule)) {
+      selectorOrderIds.add(orderId);
+    }
+    for (DocumentKey key : rule.deferredTargets().keys()) {
+      deferredIdHashesByOrderId.computeIfAbsent(orderId, _ -> new HashSet<>()).add(key.low());
+    }
   }
 
   /**
@@ -66,12 +91,20 @@ final class RestoreSource {
    * #uploadRegistry} and the upload of the documents.
    */
   Set<String> uploadHistory(BackupUploader uploader) throws IOException, InterruptedException {
-    if (!hasHistory || selectorOrderIds.isEmpty()) {
+    // Every released rule refuses the ancestors of a marked leaf, so only later orders get markers.
+    boolean hasLaterSelector = !earlierOrderIds.containsAll(selectorOrderIds);
+    Set<Long> deferredIdHashes =
+        deferredIdHashesByOrderId.entrySet().stream()
+            .filter(entry -> !earlierOrderIds.contains(entry.getKey()))
+            .flatMap(entry -> entry.getValue().stream())
+            .collect(Collectors.toSet());
+    if (!hasHistory || (!hasLaterSelector && deferredIdHashes.isEmpty())) {
       return Set.of();
     }
     try {
       for (Part part : laterLeaves) {
-        uploader.uploadLeafMarkers(part);
+        uploader.uploadLeafMarkers(
+            part, key -> hasLaterSelector || deferredIdHashes.contains(key.low()));
       }
     } catch (DamagedObjectException damage) {
       // An intact backup must stay restorable if a later one is damaged.

@@ -92,7 +92,7 @@ final class RestoreUpload {
         RestoreReport report = new RestoreReport();
         BackupUploader uploader = new BackupUploader(restore, header.hashKey(), keepIds, report);
         for (RestoreSource source : sources) {
-          source.uploadRegistry(uploader);
+          source.uploadRegistry(uploader, header.time());
         }
         restore.sendRequest("finish_registry");
 

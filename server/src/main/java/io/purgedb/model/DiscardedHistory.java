@@ -59,6 +59,12 @@ public final class DiscardedHistory {
     return listMarkers(covers).mapToInt(marker -> marker.keyedHash().generation()).max().orElse(0);
   }
 
+  /** Returns whether {@code document} has no leaf, or only leaves below a discarded one. */
+  public static boolean lacksLatestLeaf(Document document) {
+    int generation = findGeneration(document.covers());
+    return document.leaves().stream().allMatch(leaf -> leaf.revision().generation() < generation);
+  }
+
   /** Returns whether {@code write} stores a highest discarded leaf, or a descendant of one. */
   public static boolean continuesHistory(Covers covers, Mutation.AddLeaf write) {
     int generation = findGeneration(covers);

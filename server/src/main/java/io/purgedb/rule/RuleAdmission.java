@@ -39,10 +39,19 @@ public record RuleAdmission(RuleSet rules) {
       return null;
     }
     Forbidden byTarget = findStandingOrder(document);
-    if (byTarget == null && rules.awaitsDeferredPurge(document)) {
-      return new Blocked();
+    if (byTarget != null) {
+      return byTarget;
     }
-    return byTarget != null || !rules.hasSelector() ? byTarget : findViolation(write);
+    RuleId awaitedId = rules.findAwaitedPurge(document);
+    if (awaitedId != null) {
+      // After a restore, the order retains such a target for as long as a legal hold lasts.
+      return DiscardedHistory.lacksLatestLeaf(document)
+          ? new Forbidden(
+              awaitedId,
+              "The document is a retained target of the erasure order " + awaitedId + ".")
+          : new Blocked();
+    }
+    return rules.hasSelector() ? findViolation(write) : null;
   }
 
   /** Returns whether a leaf of {@code document} is pending, or violates a BLOCKED rule. */

@@ -195,15 +195,19 @@ public final class RuleSet {
         .orElse(null);
   }
 
-  /** Returns whether an order has yet to purge {@code document}, even if it is released. */
-  boolean awaitsDeferredPurge(Document document) {
-    return !deferredTargetsById.isEmpty()
-        && index.findDeferringIds(document.key().low()).stream()
-            .anyMatch(
-                id ->
-                    getDeferredTargets(id).outlastsRelease()
-                        && getDeferredTargets(id).containsIdHash(document.key().low())
-                        && !document.covers().orderIds().contains(id));
+  /** Returns an order that has yet to purge {@code document}, even if it is released, or null. */
+  public @Nullable RuleId findAwaitedPurge(Document document) {
+    if (deferredTargetsById.isEmpty()) {
+      return null;
+    }
+    return index.findDeferringIds(document.key().low()).stream()
+        .filter(
+            id ->
+                getDeferredTargets(id).outlastsRelease()
+                    && getDeferredTargets(id).containsIdHash(document.key().low())
+                    && !document.covers().orderIds().contains(id))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns a hash of the ids of the ENFORCED and RELEASED selector rules, or 0 for none. */

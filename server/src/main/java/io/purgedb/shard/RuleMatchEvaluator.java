@@ -158,6 +158,9 @@ public final class RuleMatchEvaluator
     if (!probe.hasContent()) {
       return new Match(probe.key(), revision, Outcome.NEEDS_CONTENT, false);
     }
+    if (admission.rules().findAwaitedPurge(document) != null) {
+      return null;
+    }
     Mutation.AddLeaf write =
         new Mutation.AddLeaf(leaf.id(), leaf.path(), 0, leaf.content(), revsLimit)
             .withContentStamp(REPLICATED_CONTENT_STAMP);

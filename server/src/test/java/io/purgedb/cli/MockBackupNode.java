@@ -206,11 +206,19 @@ final class MockBackupNode implements AutoCloseable {
   }
 
   synchronized void putReceipt(RuleId orderId, boolean isSaved) {
+    putReceipt(orderId, createReceipt(orderId, isSaved));
+  }
+
+  synchronized void putReleasedReceipt(RuleId orderId) {
+    String release = "{\"release\":{\"released_at\":\"1970-01-01T00:00:00Z\"},";
+    String json = release + new String(createReceipt(orderId, true).body(), UTF_8).substring(1);
+    putReceipt(orderId, new Content(false, json.getBytes(UTF_8), new byte[0]));
+  }
+
+  private void putReceipt(RuleId orderId, Content receipt) {
     byte[] id = HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId);
     Leaf winner = getState(id).getWinner();
-    applyEdit(
-        new Edit.Update(
-            id, winner == null ? null : winner.revision(), createReceipt(orderId, isSaved)));
+    applyEdit(new Edit.Update(id, winner == null ? null : winner.revision(), receipt));
   }
 
   private RuleId saveReceipt() {

@@ -11,6 +11,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
+import io.purgedb.model.RulePhase;
 import io.purgedb.repository.Repository;
 import io.purgedb.rule.Rule;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An order is running when a backup starts, and is saved between two pages of its scan. */
+/** An order is saved or released between two scans or pages of a backup. */
 final class OverlappingOrderTest extends RepositoryTestBase {
   private static final RuleId ORDER_ID = new RuleId(0, 1);
   private static final RuleId LATER_ID = new RuleId(0, 2);
@@ -61,6 +62,34 @@ final class OverlappingOrderTest extends RepositoryTestBase {
         .flatMap(frame -> BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules())
         .map(Rule::id)
         .containsOnly(ORDER_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupHoldsTheReleasedReceiptOfEachReleasedRule(boolean isRepository) throws Exception {
+    node.putReceipt(ORDER_ID, true);
+    node.addIdRule(ORDER_ID, RulePhase.RELEASED);
+    AtomicInteger scanCount = new AtomicInteger();
+    node.requestListener =
+        request -> {
+          if (request.equals("ERASURE_RECORDS") && scanCount.incrementAndGet() == 3) {
+            node.putReleasedReceipt(ORDER_ID);
+            // Only a later scan of the rules finds this state, as it would that of another shard.
+            node.addRule(ORDER_ID, "patient");
+          }
+        };
+
+    List<Frame> frames = isRepository ? writeRepository() : writeFile();
+
+    List<Document> states = frames.stream().flatMap(each -> each.decodeStates().stream()).toList();
+    assertThat(mergeStates(states, states).values())
+        .filteredOn(RegistryRecords::isReceipt)
+        .map(state -> ErasureService.parseReceipt(state).releasedAt())
+        .containsExactly("1970-01-01T00:00:00Z");
+    assertThat(frames)
+        .filteredOn(frame -> frame.type() == BackupFile.FrameType.RULES)
+        .flatMap(frame -> BackupProtocol.decodeBody(RuleBatch.CODEC, frame.payload()).rules())
+        .anyMatch(RestoreSource::needsLeafMarkers);
   }
 
   private List<Frame> writeFile() throws Exception {

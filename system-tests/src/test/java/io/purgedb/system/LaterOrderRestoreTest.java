@@ -3,6 +3,7 @@ package io.purgedb.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.Launcher;
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -256,6 +257,65 @@ class LaterOrderRestoreTest extends BackupTestBase {
         .as("the statuses of three superseded matches and three later records")
         .containsExactly(403, 403, 403, 201, 201, 201);
     assertThat(output).doesNotContain("stands again");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orderThatPrecededTheBackupRefusesNoLaterRecord(boolean hasLaterOrder) {
+    Map<String, Object> record = Map.of("patient", 1);
+    String orderPath = submitOrder(record);
+    waitForReceipt(orderPath, "erased");
+    sendRequest("POST", orderPath + "/release", Map.of(), 200);
+    node.runCommand(0, "backup", name, backup);
+    String rootRevision = putRevision("visit", null, record);
+    putRevision("visit", rootRevision, record);
+    if (hasLaterOrder) {
+      waitForReceipt(submitOrder(Map.of("patient", 2)), "erased");
+    }
+    String registry = directory.resolve(name + ".registry").toString();
+    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+
+    node.runCommand(0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
+
+    int status = pushRevision("visit", record, rootRevision);
+    Runnable assertion = () -> assertThat(status).isEqualTo(201);
+    if (hasLaterOrder) {
+      KnownBugs.expectFailure("D380", assertion);
+    } else {
+      assertion.run();
+    }
+  }
+
+  @Test
+  void orderRetainsATargetWhoseRestoredRevisionPrecedesItsHold() {
+    Map<String, Object> record = Map.of("patient", 1);
+    String rootRevision = putRevision("chart", null, Map.of());
+    node.runCommand(0, "backup", name, backup);
+    String heldRevision = putRevision("chart", rootRevision, record);
+    sendRequest("PUT", "_legal_holds/case", Map.of("selector", record), 201);
+    Object order = Map.of("ids", List.of("chart"), "standing", false, "reference", "case");
+    String path = "_erasures/" + sendRequest("POST", "_erasures", order, 202).path("id").asString();
+    waitForReceipt(path, "held");
+    String laterBackup = backup + ".later";
+    node.runCommand(0, "backup", name, laterBackup);
+    String registry = directory.resolve(name + ".registry").toString();
+    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    sendRequest("DELETE", "_legal_holds/case", null, 200);
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+
+    node.runCommand(0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
+    // The release of any hold waits for an attempt of the order to purge its retained targets.
+    sendRequest("PUT", "_legal_holds/other", Map.of("ids", List.of("other")), 201);
+    sendRequest("DELETE", "_legal_holds/other", null, 200);
+
+    assertThat(pushRevision("chart", record, heldRevision, rootRevision)).isEqualTo(403);
+    node.runCommand(0, "restore", laterBackup, "--replace");
+    assertThat(sendRequest("GET", "chart", null, 200).path("_rev").asString())
+        .isEqualTo(heldRevision);
+    sendRequest("DELETE", "_legal_holds/case", null, 200);
+    waitForReceipt(path, "erased");
+    sendRequest("GET", "chart", null, 404);
   }
 
   /** Returns the time of an export whose format version says that it has no leaf markers. */

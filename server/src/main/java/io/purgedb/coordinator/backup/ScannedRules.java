@@ -20,6 +20,7 @@ public final class ScannedRules {
   private final Map<Integer, Set<RuleId>> sparedIdsByShard = new HashMap<>();
   private final Map<RuleId, RulePhase> phasesById = new HashMap<>();
   private final Map<Integer, Set<Rule>> partitionRulesByShard = new HashMap<>();
+  private boolean hasDeferredTargets;
 
   /** Returns the rules among {@code records} that the receiver still needs. */
   public synchronized RuleBatch selectRules(int shardIndex, List<Document> records) {
@@ -30,6 +31,7 @@ public final class ScannedRules {
   public synchronized void addBatch(RuleBatch batch) {
     selectorRules.addAll(batch.listSelectorRules());
     for (Rule rule : batch.rules()) {
+      hasDeferredTargets |= !rule.deferredTargets().isEmpty();
       phasesById.merge(rule.id(), rule.phase(), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
     batch.rules().stream()
@@ -48,6 +50,10 @@ public final class ScannedRules {
   /** Returns the latest phase in any shard. An order by ids may have no rule until its release. */
   public synchronized @Nullable RulePhase findPhase(RuleId id) {
     return phasesById.get(id);
+  }
+
+  public synchronized boolean hasDeferredTargets() {
+    return hasDeferredTargets;
   }
 
   public synchronized List<Rule> listRules() {

@@ -8,11 +8,11 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +21,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Gatherers;
 
 /**
- * Finds the retained targets of an order that the database lacks, as after the restore of an
- * earlier backup. No copy refuses their purge, which would remove them from every later backup.
- * Thread-safe.
+ * Finds the retained targets of an order whose held revisions the database lacks, as after the
+ * restore of an earlier backup. No copy refuses their purge, which would remove them from every
+ * later backup. Thread-safe.
  */
 final class MissingTargets {
   /** A read returns the bodies of the document. */
@@ -35,6 +35,7 @@ final class MissingTargets {
   private final OrderResources resources;
   private final OrderRecords records;
   private final OrderRecord order;
+  private final HoldSet currentHolds;
   private final List<NamedHold> holds;
   private final Map<DocumentKey, List<String>> holdNamesByMissingKey =
       new ConcurrentSkipListMap<>();
@@ -44,20 +45,31 @@ final class MissingTargets {
     this.resources = resources;
     this.records = records;
     this.order = order;
-    HoldSet current = records.getCurrentDatabase().getHolds();
+    currentHolds = records.getCurrentDatabase().getHolds();
     holds =
-        order.getRetention().holdNames().stream()
-            .map(current::findHold)
-            .filter(Objects::nonNull)
+        currentHolds.listHolds().stream()
+            .filter(hold -> mayCoverTarget(hold, order))
             .map(MissingTargets::decodeHold)
             .toList();
+  }
+
+  /**
+   * The record names each hold that preceded {@code order} and covers a target. It cannot name a
+   * later hold of a missing target, such as the replacement of a named one.
+   */
+  private static boolean mayCoverTarget(LegalHold hold, OrderRecord order) {
+    List<String> names = order.getRetention().holdNames();
+    return names.contains(hold.name())
+        || (!names.isEmpty()
+            && Instant.parse(hold.createdAt()).toEpochMilli()
+                >= OrderIds.getEpochMillis(order.getId()));
   }
 
   private static NamedHold decodeHold(LegalHold hold) {
     return new NamedHold(hold.name(), hold.scope().decodeIdHashes());
   }
 
-  /** Returns {@code keys} without those that a hold in the order's record may cover in a backup. */
+  /** Returns {@code keys} without those that a hold may cover in a backup. */
   CompletableFuture<List<DocumentKey>> removeMissingKeys(List<DocumentKey> keys) {
     if (holds.isEmpty()) {
       return completedFuture(keys);
@@ -86,12 +98,13 @@ final class MissingTargets {
             .filter(
                 hold ->
                     hold.idHashes.length == 0
-                        ? !DiscardedHistory.hasPurges(state.covers())
+                        ? !state.leaves().isEmpty() || !DiscardedHistory.hasPurges(state.covers())
                         : Arrays.binarySearch(hold.idHashes, idHash) >= 0)
             .map(NamedHold::name)
             .toList();
     if (names.isEmpty()
-        || !state.leaves().isEmpty()
+        || !DiscardedHistory.lacksLatestLeaf(state)
+        || currentHolds.coversDocument(state)
         || state.covers().orderIds().contains(order.getRuleId())) {
       foundIdHashes.add(idHash);
     } else {

@@ -54,6 +54,18 @@ public final class RestoredOrders {
         && Instant.parse(savedAt).isAfter(time);
   }
 
+  /** Returns whether the order of {@code receipt} was saved by {@code time} without an error. */
+  public static boolean isSavedBefore(Document receipt, Instant time) {
+    Receipt parsed = ErasureService.parseReceipt(receipt);
+    return parsed.savedAt() != null && parsed.error() == null && !isSavedAfter(parsed, time);
+  }
+
+  /** Returns whether the order of {@code receipt} is saved, and records no release. */
+  public static boolean isSavedAndStanding(Document receipt) {
+    OrderRecord order = OrderRecords.parseRecord(receipt);
+    return !order.isRunning() && order.isStanding();
+  }
+
   /**
    * Returns {@code state}, or a running record if it is the receipt of an order that was saved
    * after {@code time}. That record is a new root, so the original from another source merges with

@@ -10,6 +10,7 @@ import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +76,87 @@ final class RestoredHoldTest extends RestoreTestBase {
     restores.restoreBackup(later);
 
     assertThat(readRevisions("a")).isEqualTo(isReleased ? List.of() : List.of(held));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementOfAHoldRetainsAMissingTarget(boolean hasSelector) {
+    RetainedTarget target = restoreWithoutHeldTarget(hasSelector);
+
+    placeHold("replacement", hasSelector);
+    releaseHold("case");
+    scheduler.runFor(Duration.ofSeconds(30));
+    restores.restoreBackup(target.backup());
+
+    assertThat(readRevisions("a")).containsExactly(target.revision());
+    releaseHold("replacement");
+    fixture.waitForState(target.orderId(), Receipt.State.ERASED);
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @Test
+  void holdThatPrecededTheOrderAndCoveredNoTargetRetainsNoMissingOne() {
+    RetainedTarget target = restoreWithoutHeldTarget(false);
+
+    releaseHold("case");
+
+    assertThat(fixture.waitForState(target.orderId(), Receipt.State.ERASED).error()).isNull();
+  }
+
+  @Test
+  void releasedOrderForbidsWritesOfAMissingTargetUntilItsPurge() {
+    RetainedTarget target = restoreWithoutHeldTarget(false);
+    releaseOrder(target.orderId());
+
+    assertRefused("a", "{}");
+
+    releaseHold("case");
+    fixture.waitForState(target.orderId(), Receipt.State.ERASED);
+    assertThat(saveDocument("a", null, "{}")).isIn(readRevisions("a"));
+  }
+
+  private record RetainedTarget(String orderId, Revision revision, RestoreFixture.Backup backup) {}
+
+  /** The hold "case" covers the target, and the hold "unrelated" covers nothing. */
+  private RetainedTarget restoreWithoutHeldTarget(boolean hasSelector) {
+    startCluster(1);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Revision held = saveDocument("a", null, MATCH);
+    placeHold("unrelated", List.of(), "{\"patient\":2}");
+    placeHold("case", hasSelector);
+    String orderId = saveSelectorOrder();
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    RestoreFixture.Backup later = restores.takeBackup();
+    releaseHold("case");
+    releaseHold("unrelated");
+    restores.eraseDatabase();
+    long id = restores.beginRestore(later, false);
+    restores.uploadRegistry(id, later);
+    restores.uploadDocuments(id, earlier);
+    restores.finishRestore(id);
+    scheduler.runFor(Duration.ofSeconds(30));
+    return new RetainedTarget(orderId, held, later);
+  }
+
+  private void placeHold(String name, boolean hasSelector) {
+    placeHold(name, hasSelector ? List.of() : List.of("a"), hasSelector ? MATCH : null);
+  }
+
+  private void placeHold(String name, List<String> ids, String selector) {
+    LegalHoldService.HoldRequest request =
+        new LegalHoldService.HoldRequest(
+            name,
+            "",
+            "admin",
+            false,
+            ids,
+            selector == null ? null : Selector.parseExact(selector.getBytes(UTF_8)),
+            null);
+    fixture.callAnyNode(node -> openHolds(node).placeHold(cluster.getDatabase(), request));
+  }
+
+  private void releaseHold(String name) {
+    fixture.callAnyNode(node -> openHolds(node).releaseHold(cluster.getDatabase(), name));
   }
 
   private LegalHoldService openHolds(SimulatedNode node) {
