@@ -11,6 +11,8 @@
 
 **What remains** (reasoned, not reproduced). The second case needs a source with leaf markers, so not an export from before feature level 6. It misses a held branch whose generation is not above those of the backup's leaves.
 
+**Suspected, by reading.** Under a standing order, `_purge_diff` may report a missing held target as erased, so that a device drops its last instance.
+
 **Tests.** `RestoredHoldTest.replacementOfAHoldRetainsAMissingTarget` and `LaterOrderRestoreTest.orderRetainsATargetWhoseRestoredRevisionPrecedesItsHold`.
 
 **Cost.** No selector can be tested against missing content, so any later hold by selector or partition retains a missing target, and the receipt names it. That includes a target that an earlier restore reverted to a lower generation.
