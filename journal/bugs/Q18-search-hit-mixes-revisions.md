@@ -10,4 +10,8 @@
 
 **Test.** `SearchHitOrderTest.aHitHasTheSortValueOfItsRevisionDuringUpdates`.
 
+**Open.** Since the fix of [Q300](Q52-included-hits-are-unsorted.md), a hit that moves into another batch has a `doc` that is newer than its `rev` and `order`, so the original script shows the bug again.
+That fix stays, because omitting a document that matches throughout is worse. Untried: read all of a page's documents into the temporary file of a sorted `_find` before the first hit is sent.
+The expected failure is `expectedFailureHitThatMovesIntoAnotherBatchNamesTheRevisionOfItsDocument`.
+
 **Cost.** None.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.query.QueryRoutes;
+import io.purgedb.testing.KnownBugs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +100,19 @@ class SearchHitOrderTest {
         .anyMatch(hit -> hit.path("rev").asString().startsWith("2-"))
         .extracting(hit -> hit.path("id").asInt())
         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 60).boxed().toList());
+  }
+
+  @Test
+  void expectedFailureHitThatMovesIntoAnotherBatchNamesTheRevisionOfItsDocument() {
+    List<JsonNode> hits =
+        searchLargeDocuments("n", () -> cluster.write("59", createBody("asthma", -1)));
+
+    assertThat(hits).hasSize(60);
+    KnownBugs.expectFailure(
+        "Q18",
+        () ->
+            assertThat(hits.stream().filter(hit -> hit.path("id").asInt() == 59))
+                .allMatch(hit -> hit.path("rev").equals(hit.path("doc").path("_rev"))));
   }
 
   @Test
