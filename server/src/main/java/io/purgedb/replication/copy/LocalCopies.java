@@ -25,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -80,6 +82,13 @@ public final class LocalCopies {
   private final int workerCount;
   private final long appliedVersionAtOpen;
   private final Map<Long, RuleIndex> ruleIndexesByDatabaseId = new HashMap<>();
+
+  /**
+   * The copies that would have been fresh if this store had been registered. Until it is, a return
+   * to the registered store would not reveal that they have voted.
+   */
+  private final Set<ShardCopy> copiesAwaitingRegistration = new HashSet<>();
+
   private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
   private Map<List<Integer>, SequencedSet<ShardId>> shardsByNodeIds = new LinkedHashMap<>();
@@ -224,6 +233,7 @@ public final class LocalCopies {
     continuityId = store.getContinuityId();
     horizon = Math.max(latestVersion, appliedVersion);
     otherStoreHorizon = horizon;
+    copiesAwaitingRegistration.clear();
     clearLossesOfIncomingCopies(copies.values());
     save();
   }
@@ -459,6 +469,7 @@ public final class LocalCopies {
     appliedInput = null;
     ShardCopy dropped = copies.remove(shard);
     if (dropped != null) {
+      copiesAwaitingRegistration.remove(dropped);
       dropped.close();
     }
     store.dropShard(shard);
@@ -524,16 +535,14 @@ public final class LocalCopies {
     if (stored != null && !CopyRole.isReusable(stored, assignment)) {
       dropCopy(shard);
     }
+    boolean isFirstHolder =
+        hasHorizon() && assignment.generation() == 0 && assignment.kind() == CopyRole.Kind.HOLDER;
     ShardCopy copy = copies.get(shard);
     if (copy == null) {
       ShardStore existing = store.findShard(shard);
-      boolean isFresh =
-          stored == null
-              && !hasOtherStore
-              && hasHorizon()
-              && database.id() > Math.max(horizon, otherStoreVersion)
-              && assignment.generation() == 0
-              && assignment.kind() == CopyRole.Kind.HOLDER;
+      boolean hasNeverVoted =
+          stored == null && isFirstHolder && database.id() > Math.max(horizon, otherStoreVersion);
+      boolean isFresh = hasNeverVoted && !hasOtherStore;
       if (isFresh || stored != null) {
         recordHeldDatabases(database.id());
       }
@@ -549,11 +558,17 @@ public final class LocalCopies {
               ruleIndexesByDatabaseId.computeIfAbsent(
                   database.id(), _ -> new RuleIndex(database.hashKey())),
               loop);
+      if (hasNeverVoted && hasOtherStore) {
+        copiesAwaitingRegistration.add(copy);
+      }
       // An outgoing copy served until its cut-over.
       if (existing == null
           && (database.id() <= otherStoreVersion || assignment.kind() == CopyRole.Kind.OUTGOING)) {
         copy.recordLoss();
       }
+    } else if (!hasOtherStore && copiesAwaitingRegistration.remove(copy) && isFirstHolder) {
+      recordHeldDatabases(database.id());
+      copy.skipUnstartedRecovery();
     }
     copy.revsLimit = database.revsLimit();
     copy.holds = database.getHolds();

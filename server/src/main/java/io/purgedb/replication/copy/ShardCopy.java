@@ -390,6 +390,18 @@ public final class ShardCopy {
     }
   }
 
+  /**
+   * Starts to serve as a fresh copy does, unless this one has taken an incarnation or found a loss.
+   * Requires that no other disk of this node has voted for the shard.
+   */
+  void skipUnstartedRecovery() {
+    if (lineage.isEmpty() && !lossGuard.hasLostState()) {
+      links.forEach(link -> link.isSyncRequired = false);
+      role.sourceLink.isSyncRequired = false;
+      startIncarnation(Incarnation.FIRST.number());
+    }
+  }
+
   public void startIncarnation(int number) {
     incarnation =
         new Incarnation(number, store.getUpdateSequence(), store.getPurgeLog().getSequence());

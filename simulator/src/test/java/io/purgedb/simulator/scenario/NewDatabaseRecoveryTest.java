@@ -110,6 +110,46 @@ class NewDatabaseRecoveryTest {
     assertThat(scenario.first.getCopies()).hasSize(2).allMatch(SimulatedCopy::isServing);
   }
 
+  @SeededTest
+  void databaseCreatedBeforeAReplacedStoreHasRegisteredServesWhileAPeerIsDown(long seed) {
+    createDatabaseBeforeRegistration(seed);
+    scenario.first.metadata.setRefusesCommands(false);
+    scenario.runForSeconds(8);
+
+    assertThat(scenario.first.getCopies()).hasSize(2).allMatch(SimulatedCopy::isServing);
+
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(8);
+    assertThat(scenario.simulation.cluster.nodes).allMatch(SimulatedNode::isUp);
+  }
+
+  @SeededTest
+  void databaseThatServedAfterALateRegistrationIsLostOnTheFormerDirectory(long seed) {
+    createDatabaseBeforeRegistration(seed);
+    scenario.first.metadata.setRefusesCommands(false);
+    scenario.runForSeconds(8);
+
+    scenario.first.remountDirectory();
+    startNodes();
+
+    assertThat(scenario.first.getCopies().getLast().status().hasLostState()).isTrue();
+  }
+
+  /** Creates a database while the third node is down, and the first runs on a new directory. */
+  private void createDatabaseBeforeRegistration(long seed) {
+    scenario = new Scenario(seed);
+    unmountedNodes = List.of(scenario.first);
+    scenario.runForSeconds(2);
+    scenario.first.unmountDirectory();
+    scenario.first.metadata.setRefusesCommands(true);
+    startNodes();
+    assertThat(scenario.first.isUp()).isTrue();
+
+    scenario.third.crashProcess();
+    createDatabase();
+    assertThat(scenario.first.getCopies().getLast().isServing()).isFalse();
+  }
+
   /** The copy of the earlier database serves, so only that of the new one can report a loss. */
   private void expectFalseLoss(String bugId) {
     List<SimulatedCopy> copies = scenario.first.getCopies();
