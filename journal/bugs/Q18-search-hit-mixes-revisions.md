@@ -10,8 +10,15 @@
 
 **Test.** `SearchHitOrderTest.aHitHasTheSortValueOfItsRevisionDuringUpdates`.
 
-**Open.** Since the fix of [Q300](Q52-included-hits-are-unsorted.md), a hit that moves into another batch has a `doc` that is newer than its `rev` and `order`, so the original script shows the bug again.
-That fix stays, because omitting a document that matches throughout is worse. Untried: read all of a page's documents into the temporary file of a sorted `_find` before the first hit is sent.
-The expected failure is `expectedFailureHitThatMovesIntoAnotherBatchNamesTheRevisionOfItsDocument`.
+**Reopened.** After the fix of [Q300](Q52-included-hits-are-unsorted.md), a hit that moved into another batch had a `doc` that was newer than its `rev` and `order`.
+A response cannot be complete, sorted and current while it streams, so it needs the earlier body.
 
-**Cost.** None.
+**Second fix.** `RankedHitCursor` reads all documents of a page before it sends the first, ranks them by those revisions, and keeps them in the temporary file of a sorted `_find`.
+A second pass checks each in the batch that sends it. A hit that has moved out of that batch is sent as it was spooled, if `SupersededRowFilter` finds it readable, unpurged and outside every erasure order.
+That filter now tests every leaf, because `_conflicts` could name a purged one.
+
+**Remains.** Where the earlier revision must not be sent, and below feature level 6, where no shard can test it against the orders, the hit is consistent but out of order.
+
+**Tests.** `hitThatMovesIntoAnotherBatchNamesTheRevisionOfItsDocument` and `pageIsCompleteAndSortedByItsDocumentsDuringUpdates`.
+
+**Cost** (reasoned). A page of several batches reads its documents twice, sends its first hit later, and writes all but 256 KiB to a temporary file.

@@ -7,9 +7,8 @@
 **Cause.** The response streams in batches, and matched a changed document again without a check of its position. The first fix dropped a hit that no longer sorted between its neighbors.
 
 **Fix.** `RankedHitCursor` sorts each batch by its current revisions, so a page of one batch is complete, sorted and current.
-A hit that has moved into another batch keeps the `rev` and `order` that ranked it, with the current `doc`, as CouchDB pairs index rows with documents.
-If a purge has removed that revision, the hit has its current values and is out of order: no position among the sent hits is left for it.
+A hit that moved into another batch kept its `rev` and `order` with the current `doc`, which reopened [Q18](Q18-search-hit-mixes-revisions.md). It now has the document that ranked it.
 
-**Tests.** In `SearchHitOrderTest`: `pageOfOneBatchIsCompleteAndSortedByItsDocumentsDuringUpdates`, `hitThatMovesIntoAnotherBatchKeepsItsRank` and `movedHitHasNoSortValueOfAPurgedRevision`.
+**Tests.** In `SearchHitOrderTest`: `pageIsCompleteAndSortedByItsDocumentsDuringUpdates`, `hitThatMovesIntoAnotherBatchKeepsItsRank` and `movedHitHasNoSortValueOfAPurgedRevision`.
 
 **Cost.** One quorum read for each hit that moves into another batch.

@@ -37,7 +37,7 @@ public record SearchHits(
    */
   public record Hit(byte[] id, Revision revision, List<@Nullable Object> sortValues) {}
 
-  /** Passes once over the hits of one page, together with their current documents. */
+  /** Passes the hits of one page together with their documents. It may ask for a document twice. */
   public interface HitCursor {
     Stream<byte[]> streamRemainingIds();
 
@@ -45,6 +45,7 @@ public record SearchHits(
 
     /**
      * Passes the hits that still match to {@code consumer} in their order, until it returns false.
+     * It passes none before it has seen the document of each hit.
      *
      * @param documents those of a prefix of {@link #streamRemainingIds}
      */

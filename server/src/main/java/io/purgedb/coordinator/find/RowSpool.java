@@ -3,9 +3,12 @@ package io.purgedb.coordinator.find;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** A temporary file that needs no erasure. It is written and then read once. Its methods block. */
+/** A temporary file that needs no erasure. Its methods block. */
 public interface RowSpool {
-  void appendBytes(byte[] bytes) throws IOException;
+  /** Returns the offset of {@code bytes}. Must not follow {@link #openInput}. */
+  long appendBytes(byte[] bytes) throws IOException;
+
+  byte[] readBytes(long offset, int length) throws IOException;
 
   InputStream openInput() throws IOException;
 }

@@ -12,7 +12,6 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
-import io.purgedb.model.Revision;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.FindEvaluator.Match;
@@ -20,9 +19,11 @@ import io.purgedb.shard.RuleMatchEvaluator.Probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -47,28 +48,54 @@ public record SupersededRowFilter(
    */
   record Selection(List<Match> rows, List<DocumentKey> unmatchedKeys) {}
 
-  /** Returns whether no purge can have removed {@code revision}. {@code state} has its history. */
-  public static boolean isUnpurged(Document state, Revision revision) {
-    return state.covers().isEmpty() || state.findDescendant(revision) != null;
+  /**
+   * Returns whether no purge can have removed a leaf of {@code former}. {@code state} has its
+   * history.
+   */
+  private static boolean isUnpurged(Document state, Document former) {
+    return state.covers().isEmpty()
+        || former.leaves().stream().allMatch(leaf -> state.findDescendant(leaf.revision()) != null);
   }
 
-  /** Selects no row below feature level 6, where no shard tests content against its orders. */
+  /** Returns the keys of the {@code states} that may be sent now, or none below feature level 6. */
+  public CompletableFuture<Set<DocumentKey>> selectKeys(
+      DatabaseInfo database, List<Document> states) {
+    return selectStates(database, states, state -> state.getWinner() != null, new ArrayList<>());
+  }
+
+  /** Selects no row if a shard is unavailable, so the query fails only if it needs one of them. */
   CompletableFuture<Selection> selectRows(
       DatabaseInfo database, List<Match> rows, Predicate<Document> isMatch) {
-    if (rows.isEmpty() || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
-      return completedFuture(new Selection(List.of(), List.of()));
-    }
-    List<Match> selected = new ArrayList<>();
     List<DocumentKey> unmatchedKeys = new ArrayList<>();
+    return selectStates(
+            database, rows.stream().map(Match::document).toList(), isMatch, unmatchedKeys)
+        .exceptionally(
+            failure -> {
+              DatabaseException.requireStatus(failure, 503);
+              return Set.of();
+            })
+        .thenApply(
+            keys ->
+                new Selection(
+                    rows.stream().filter(row -> keys.contains(row.document().key())).toList(),
+                    unmatchedKeys));
+  }
+
+  /** Selects nothing below feature level 6, where no shard tests content against its orders. */
+  private CompletableFuture<Set<DocumentKey>> selectStates(
+      DatabaseInfo database,
+      List<Document> states,
+      Predicate<Document> isMatch,
+      List<DocumentKey> unmatchedKeys) {
+    if (states.isEmpty() || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      return completedFuture(Set.of());
+    }
+    List<Document> selected = new ArrayList<>();
     return Futures.runInSequence(
-            rows.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
+            states.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
             window ->
-                selectCurrentMatches(database, window, isMatch)
-                    .thenAccept(
-                        selection -> {
-                          selected.addAll(selection.rows());
-                          unmatchedKeys.addAll(selection.unmatchedKeys());
-                        }))
+                selectCurrentMatches(database, window, isMatch, unmatchedKeys)
+                    .thenAccept(selected::addAll))
         .thenCompose(
             _ ->
                 readRuleMatches.apply(
@@ -76,46 +103,44 @@ public record SupersededRowFilter(
         .thenApply(
             affected ->
                 selected.stream()
-                    .filter(row -> !affected.containsKey(row.document().key()))
-                    .toList())
-        .exceptionally(
-            failure -> {
-              // The query fails only if it needs one of these rows.
-              DatabaseException.requireStatus(failure, 503);
-              return List.of();
-            })
-        .thenApply(permitted -> new Selection(permitted, unmatchedKeys));
+                    .map(Document::key)
+                    .filter(key -> !affected.containsKey(key))
+                    .collect(Collectors.toSet()));
   }
 
-  private CompletableFuture<Selection> selectCurrentMatches(
-      DatabaseInfo database, List<Match> rows, Predicate<Document> isMatch) {
+  private CompletableFuture<List<Document>> selectCurrentMatches(
+      DatabaseInfo database,
+      List<Document> formerStates,
+      Predicate<Document> isMatch,
+      List<DocumentKey> unmatchedKeys) {
     return Futures.collectAll(
-            rows.stream().map(row -> documents.read(database, row.document().id(), true)).toList())
+            formerStates.stream()
+                .map(former -> documents.read(database, former.id(), true))
+                .toList())
         .thenCompose(
             states ->
                 fanOut.offloadTask(
                     () -> {
                       HoldSet holds = metadata.getCurrent().getCurrentState(database).getHolds();
-                      List<Match> selected = new ArrayList<>();
-                      List<DocumentKey> unmatchedKeys = new ArrayList<>();
-                      for (int index = 0; index < rows.size(); index++) {
+                      List<Document> selected = new ArrayList<>();
+                      for (int index = 0; index < formerStates.size(); index++) {
                         Document state = states.get(index);
+                        Document former = formerStates.get(index);
                         if (!isMatch.test(holds.omitIfBlocked(state))) {
-                          unmatchedKeys.add(rows.get(index).document().key());
-                        } else if (isUnpurged(
-                            state, rows.get(index).document().leaves().getFirst().revision())) {
-                          selected.add(rows.get(index));
+                          unmatchedKeys.add(former.key());
+                        } else if (isUnpurged(state, former)) {
+                          selected.add(former);
                         }
                       }
-                      return new Selection(selected, unmatchedKeys);
+                      return selected;
                     }));
   }
 
-  private static Probe createProbe(Match row) {
-    Leaf winner = row.document().leaves().getFirst();
+  private static Probe createProbe(Document former) {
+    Leaf winner = former.leaves().getFirst();
     return new Probe(
-        row.document().key(),
-        new Edit.Replicate(row.document().id(), List.of(winner.revision()), winner.content()),
+        former.key(),
+        new Edit.Replicate(former.id(), List.of(winner.revision()), winner.content()),
         true);
   }
 }

@@ -15,6 +15,7 @@ import io.purgedb.coordinator.fanout.QueryWorker;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.find.PartialIndexes;
+import io.purgedb.coordinator.find.RowSpool;
 import io.purgedb.coordinator.find.SupersededRowFilter;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
@@ -196,16 +197,20 @@ public final class QueryService {
       int limit,
       @Nullable Bookmark bookmark) {
     return search(
-        database, designId, indexName, SearchOptions.createDefault(text, limit), bookmark);
+        database, designId, indexName, SearchOptions.createDefault(text, limit), bookmark, null);
   }
 
-  /** Searches one shard for the documents of a partition, or else all. */
+  /**
+   * Searches one shard for the documents of a partition, or else all. The cursor of the result
+   * retains documents in {@code spool}.
+   */
   public CompletableFuture<SearchHits> search(
       DatabaseInfo database,
       String designId,
       String indexName,
       SearchOptions options,
-      @Nullable Bookmark bookmark) {
+      @Nullable Bookmark bookmark,
+      @Nullable RowSpool spool) {
     return queryIndex(
         database,
         designId,
@@ -213,7 +218,9 @@ public final class QueryService {
         IndexDefinition.Type.TEXT,
         options.partition() != null,
         index ->
-            new SearchCoordinator(fanOut, synchronizer, database, index, options, bookmark).run());
+            new SearchCoordinator(
+                    fanOut, createSupersededRowFilter(), spool, database, index, options, bookmark)
+                .run());
   }
 
   /**
@@ -294,10 +301,13 @@ public final class QueryService {
         .thenCompose(filtered -> openFindReader(database, filtered));
   }
 
+  private SupersededRowFilter createSupersededRowFilter() {
+    return new SupersededRowFilter(
+        fanOut, synchronizer, metadata, new RuleMatchReader(fanOut, metadata)::readMatches);
+  }
+
   private CompletableFuture<FindReader> openFindReader(DatabaseInfo database, FindRequest request) {
-    SupersededRowFilter filter =
-        new SupersededRowFilter(
-            fanOut, synchronizer, metadata, new RuleMatchReader(fanOut, metadata)::readMatches);
+    SupersededRowFilter filter = createSupersededRowFilter();
     // The cached metadata may lack an index that was just created through another node.
     return CompletableFuture.completedFuture(database)
         .thenApply(cached -> new FindReader(fanOut, watcher, filter, cached, request))

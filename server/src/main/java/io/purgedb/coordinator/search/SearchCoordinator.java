@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.fanout.AnswerMemory;
 import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.find.RowSpool;
+import io.purgedb.coordinator.find.SupersededRowFilter;
 import io.purgedb.coordinator.search.RankedHitCursor.RankedHit;
 import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.index.analysis.Query;
@@ -67,7 +68,8 @@ public final class SearchCoordinator {
   private record Ranking(long totalCount, boolean isCountExact, List<RankedRow> rows) {}
 
   private final FanOut fanOut;
-  private final DocumentService documents;
+  private final SupersededRowFilter supersededRows;
+  private final @Nullable RowSpool spool;
   private final DatabaseInfo database;
   private final long indexId;
   private final TextAnalyzer analyzer;
@@ -92,13 +94,15 @@ public final class SearchCoordinator {
   /** Throws status 400 if {@code options} or {@code bookmark} do not fit {@code index}. */
   public SearchCoordinator(
       FanOut fanOut,
-      DocumentService documents,
+      SupersededRowFilter supersededRows,
+      @Nullable RowSpool spool,
       DatabaseInfo database,
       IndexDefinition index,
       SearchOptions options,
       @Nullable Bookmark bookmark) {
     this.fanOut = fanOut;
-    this.documents = documents;
+    this.supersededRows = supersededRows;
+    this.spool = spool;
     this.database = database;
     this.indexId = index.id();
     this.analyzer = new TextAnalyzer(index);
@@ -316,10 +320,12 @@ public final class SearchCoordinator {
         options.listValueCounts(analyzer.getValueFields(), counts),
         options.listRangeCounts(counts),
         new RankedHitCursor(
+            fanOut,
             order,
             hits,
+            new SpooledDocuments(spool),
             document -> matchDocument(document, globalWeights),
-            id -> documents.read(database, id, true)),
+            states -> supersededRows.selectKeys(database, states)),
         new Highlighter(analyzer, query));
   }
 

@@ -20,7 +20,7 @@ public final class ResultSpool implements RowSpool {
   }
 
   @Override
-  public synchronized void appendBytes(byte[] bytes) throws IOException {
+  public synchronized long appendBytes(byte[] bytes) throws IOException {
     isUsed = true;
     if (isClosed || !directory.hasSpareSpace()) {
       closeFile();
@@ -29,10 +29,19 @@ public final class ResultSpool implements RowSpool {
     try {
       file = file == null ? directory.createFile() : file;
       file.appendBytes(bytes, bytes.length);
+      return file.getSizeBytes() - bytes.length;
     } catch (DatabaseException failure) {
       closeFile();
       throw new IOException(failure);
     }
+  }
+
+  @Override
+  public synchronized byte[] readBytes(long offset, int length) throws IOException {
+    if (file == null) {
+      throw new IOException("the spool is closed");
+    }
+    return file.readBytes(offset, length);
   }
 
   @Override

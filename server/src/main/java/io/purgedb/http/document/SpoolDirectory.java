@@ -8,13 +8,16 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.purgedb.model.DatabaseException;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.Cipher;
@@ -68,7 +71,7 @@ public final class SpoolDirectory {
 
     private SpoolFile() throws IOException {
       random.nextBytes(key);
-      encryption = createCipher(Cipher.ENCRYPT_MODE);
+      encryption = createCipher(Cipher.ENCRYPT_MODE, 0);
       channel =
           FileChannel.open(
               path.resolve("spool-" + UUID.randomUUID()), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
@@ -98,9 +101,23 @@ public final class SpoolDirectory {
           new CipherInputStream(
               new BufferedInputStream(
                   Channels.newInputStream(channel.position(0)), READ_BUFFER_BYTES),
-              createCipher(Cipher.DECRYPT_MODE));
+              createCipher(Cipher.DECRYPT_MODE, 0));
       input.skipNBytes(offset);
       return input;
+    }
+
+    /** Returns {@code length} bytes from {@code offset}. More may be appended afterwards. */
+    byte[] readBytes(long offset, int length) throws IOException {
+      int skippedBytes = (int) (offset % BLOCK_SIZE_BYTES);
+      ByteBuffer buffer = ByteBuffer.allocate(skippedBytes + length);
+      while (buffer.hasRemaining()) {
+        if (channel.read(buffer, offset - skippedBytes + buffer.position()) < 0) {
+          throw new EOFException("the spool ends before offset " + (offset + length));
+        }
+      }
+      byte[] blocks =
+          createCipher(Cipher.DECRYPT_MODE, offset / BLOCK_SIZE_BYTES).update(buffer.array());
+      return Arrays.copyOfRange(blocks, skippedBytes, blocks.length);
     }
 
     @Override
@@ -110,11 +127,12 @@ public final class SpoolDirectory {
     }
 
     /** The key encrypts one stream, so the counter may start at 0. */
-    private Cipher createCipher(int mode) {
+    private Cipher createCipher(int mode, long blockIndex) {
+      byte[] counter =
+          ByteBuffer.allocate(BLOCK_SIZE_BYTES).putLong(Long.BYTES, blockIndex).array();
       try {
         Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-        cipher.init(
-            mode, new SecretKeySpec(key, "AES"), new IvParameterSpec(new byte[BLOCK_SIZE_BYTES]));
+        cipher.init(mode, new SecretKeySpec(key, "AES"), new IvParameterSpec(counter));
         return cipher;
       } catch (GeneralSecurityException exception) {
         throw new IllegalStateException("AES/CTR is unavailable", exception);

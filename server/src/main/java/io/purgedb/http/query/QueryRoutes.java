@@ -36,8 +36,9 @@ public final class QueryRoutes {
   }
 
   public void addTo(RouteTable routes) {
-    new SearchRoutes(queries, attachments).addTo(routes);
-    new FindRoutes(queries, new SpoolDirectory(spoolPath)).addTo(routes);
+    SpoolDirectory spoolDirectory = new SpoolDirectory(spoolPath);
+    new SearchRoutes(queries, attachments, spoolDirectory).addTo(routes);
+    new FindRoutes(queries, spoolDirectory).addTo(routes);
     new IndexRoutes(queries, pipeline).addTo(routes);
     new DatabaseInfoRoutes(queries).addTo(routes);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);

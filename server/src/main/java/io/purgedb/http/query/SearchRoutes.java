@@ -15,6 +15,8 @@ import io.purgedb.http.Response;
 import io.purgedb.http.RouteParameters;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
+import io.purgedb.http.document.ResultSpool;
+import io.purgedb.http.document.SpoolDirectory;
 import io.purgedb.index.analysis.Highlighter;
 import io.purgedb.model.Document;
 import io.purgedb.shard.Bookmark;
@@ -39,8 +41,10 @@ final class SearchRoutes {
 
   private final QueryService queries;
   private final AttachmentService attachments;
+  private final SpoolDirectory spoolDirectory;
 
-  SearchRoutes(QueryService queries, AttachmentService attachments) {
+  SearchRoutes(QueryService queries, AttachmentService attachments, SpoolDirectory spoolDirectory) {
+    this.spoolDirectory = spoolDirectory;
     this.queries = queries;
     this.attachments = attachments;
   }
@@ -86,10 +90,12 @@ final class SearchRoutes {
     List<String> segments = request.getSegments();
     String designId = Document.DESIGN_PREFIX + segments.get(segments.size() - 3);
     QueryService requestQueries = queries.withContext(request.getResources().getQueryContext());
+    ResultSpool spool = new ResultSpool(spoolDirectory);
+    request.getResources().setReleaseListener(spool::close);
     PageSearch search =
         bookmark ->
             requestQueries.search(
-                request.getDatabase(), designId, segments.getLast(), options, bookmark);
+                request.getDatabase(), designId, segments.getLast(), options, bookmark, spool);
     CompletableFuture<SearchHits> page =
         search.searchAfter(Bookmark.parse(parameters.findString("bookmark")));
     return !renderer.isIncluded() && highlighting == null

@@ -93,6 +93,7 @@ final class DesignEditTest {
                     "text",
                     new SearchOptions(
                         "asthma", new Partition(name), 5, List.of(), List.of(), 0, List.of()),
+                    null,
                     null));
 
     assertThat(hits.totalCount()).isEqualTo(1);
@@ -115,6 +116,7 @@ final class DesignEditTest {
                     "text",
                     new SearchOptions(
                         "asthma", new Partition("c"), 5, List.of(), List.of(), 0, List.of()),
+                    null,
                     null));
 
     assertThat(hits.totalCount()).isZero();

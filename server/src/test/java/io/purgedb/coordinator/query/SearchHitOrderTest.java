@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.query.QueryRoutes;
-import io.purgedb.testing.KnownBugs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +46,7 @@ class SearchHitOrderTest {
     CompletableFuture<?> updates =
         CompletableFuture.allOf(
             ids.stream()
-                .map(id -> startUpdates(id, 2, lastGeneration))
+                .map(id -> startUpdates(id, "asthma", 2, lastGeneration))
                 .toArray(CompletableFuture[]::new));
 
     while (!updates.isDone()) {
@@ -103,16 +102,25 @@ class SearchHitOrderTest {
   }
 
   @Test
-  void expectedFailureHitThatMovesIntoAnotherBatchNamesTheRevisionOfItsDocument() {
+  void hitThatMovesIntoAnotherBatchNamesTheRevisionOfItsDocument() {
     List<JsonNode> hits =
         searchLargeDocuments("n", () -> cluster.write("59", createBody("asthma", -1)));
 
-    assertThat(hits).hasSize(60);
-    KnownBugs.expectFailure(
-        "Q18",
-        () ->
-            assertThat(hits.stream().filter(hit -> hit.path("id").asInt() == 59))
-                .allMatch(hit -> hit.path("rev").equals(hit.path("doc").path("_rev"))));
+    assertConsistentPage(hits, 60);
+  }
+
+  @Test
+  void movedHitIsOmittedOnceAHoldBlocksIt() {
+    List<JsonNode> hits =
+        searchLargeDocuments(
+            "n",
+            () -> {
+              cluster.write("59", createBody("asthma", -1));
+              cluster.blockReads("59");
+            });
+
+    assertConsistentPage(hits, 59);
+    assertThat(hits).noneMatch(hit -> hit.path("id").asInt() == 59);
   }
 
   @Test
@@ -132,27 +140,45 @@ class SearchHitOrderTest {
         .containsExactly(-1.0);
   }
 
-  @Test
-  void pageOfOneBatchIsCompleteAndSortedByItsDocumentsDuringUpdates() {
-    List<String> ids = createIds("id", 30);
-    cluster.write(ids, createBody("asthma", 1));
+  /** In the last row, the size of the highlighted hits ends a batch before its last hit. */
+  @ParameterizedTest
+  @CsvSource({
+    "30, 60, 0, false",
+    "300, 12, 0, false",
+    "300, 12, 2000, false",
+    "70, 20, 0, true",
+    "40, 20, 60000, true"
+  })
+  void pageIsCompleteAndSortedByItsDocumentsDuringUpdates(
+      int documentCount, int lastGeneration, int paddingLength, boolean hasHighlights) {
+    List<String> ids = createIds("id", documentCount);
+    String note = "asthma " + "x".repeat(paddingLength);
+    cluster.write(ids, createBody(note, 1));
     CompletableFuture<?> updates =
         CompletableFuture.allOf(
-            ids.stream().map(id -> startUpdates(id, 2, 60)).toArray(CompletableFuture[]::new));
+            ids.stream()
+                .map(id -> startUpdates(id, note, 2, lastGeneration))
+                .toArray(CompletableFuture[]::new));
+    String body =
+        "{\"q\":\"asthma\",\"sort\":\"n\",\"limit\":500%s}"
+            .formatted(!hasHighlights ? "" : ",\"highlight_fields\":[\"note\"]");
 
     while (!updates.isDone()) {
-      JsonNode result =
-          client
-              .sendPost(
-                  PATH + "?include_docs=true", "{\"q\":\"asthma\",\"sort\":\"n\",\"limit\":50}")
-              .json();
-      assertThat(result.path("hits").valueStream().toList())
-          .hasSameSizeAs(ids)
-          .isSortedAccordingTo(Comparator.comparingDouble(hit -> getSortValue(hit, 0)))
-          .allMatch(hit -> hit.path("rev").equals(hit.path("doc").path("_rev")))
-          .allMatch(hit -> getSortValue(hit, 0) == hit.path("doc").path("n").asDouble());
+      JsonNode result = client.sendPost(PATH + "?include_docs=true", body).json();
+      assertConsistentPage(result.path("hits").valueStream().toList(), documentCount);
     }
     updates.join();
+  }
+
+  private static void assertConsistentPage(List<JsonNode> hits, int expectedCount) {
+    assertThat(hits.stream().map(hit -> hit.path("id")))
+        .doesNotHaveDuplicates()
+        .hasSize(expectedCount);
+    assertThat(hits.stream().map(hit -> getSortValue(hit, 0))).isSorted();
+    for (JsonNode hit : hits) {
+      assertThat(hit.path("rev")).isEqualTo(hit.path("doc").path("_rev"));
+      assertThat(getSortValue(hit, 0)).isEqualTo(hit.path("doc").path("n").asDouble());
+    }
   }
 
   /** Runs {@code change} between two batches of 60 hits, whose id is their {@code n}. */
@@ -173,12 +199,13 @@ class SearchHitOrderTest {
   }
 
   /** Gives each revision its generation as {@code n}. */
-  private CompletableFuture<?> startUpdates(String id, int generation, int lastGeneration) {
+  private CompletableFuture<?> startUpdates(
+      String id, String note, int generation, int lastGeneration) {
     return generation > lastGeneration
         ? CompletableFuture.completedFuture(null)
         : cluster
-            .startWrite(id, createContent(createBody("asthma", generation)))
-            .thenCompose(_ -> startUpdates(id, generation + 1, lastGeneration));
+            .startWrite(id, createContent(createBody(note, generation)))
+            .thenCompose(_ -> startUpdates(id, note, generation + 1, lastGeneration));
   }
 
   private List<JsonNode> search(String sort, int limit) {

@@ -41,11 +41,17 @@ class StreamedFindTest {
     int capacityBytes = Integer.MAX_VALUE;
 
     @Override
-    public void appendBytes(byte[] added) throws IOException {
+    public long appendBytes(byte[] added) throws IOException {
       if (bytes.size() + added.length > capacityBytes) {
         throw new IOException("the spool is full");
       }
       bytes.writeBytes(added);
+      return (long) bytes.size() - added.length;
+    }
+
+    @Override
+    public byte[] readBytes(long offset, int length) {
+      throw new UnsupportedOperationException();
     }
 
     @Override
