@@ -1084,8 +1084,11 @@ defineTest('RxDB uploads a creation over the deletion that an interrupted pull h
 });
 
 /** Returns the server's notes after a creation is uploaded and purged, while another replication's request to `path` or its response is delayed. */
-async function purgeDuringSecondUpload({ context, database, clinic }, path) {
+async function purgeDuringSecondUpload({ context, database, clinic }, path, { isResponseLost = false, isPurgedBefore = false } = {}) {
+  if (isPurgedBefore) await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
   const device = await createDevice(context, clinic);
+  // A document that is older than the records would be withheld for its unknown origin.
+  if (isResponseLost || isPurgedBefore) await device.syncOnce();
   await device.setNote('c1:1', 'secret');
   const [delayStart, delayEnd] = [createDeferred(), createDeferred()];
   const awaitDelay = () => Promise.all([delayStart.resolve(), delayEnd.promise]);
@@ -1098,7 +1101,7 @@ async function purgeDuringSecondUpload({ context, database, clinic }, path) {
     },
   });
   await delayStart.promise;
-  await device.syncOnce();
+  await (isResponseLost ? device.loseResponse() : device.syncOnce());
   assert.deepEqual(await listNotes(clinic), ['secret']);
   await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
   delayEnd.resolve();
@@ -1110,10 +1113,55 @@ defineTest('RxDB does not send a creation that another replication has uploaded,
   assert.deepEqual(await purgeDuringSecondUpload(fixture, '_purge_diff'), []);
 });
 
-defineTest('a delayed _bulk_docs of RxDB does not create a purged document again (expected failure)', async (fixture) => {
-  const notes = await purgeDuringSecondUpload(fixture, '_bulk_docs');
+for (const [suffix, settings] of Object.entries({ '': {}, ' after a lost response': { isResponseLost: true }, ' under an id with an earlier purge': { isPurgedBefore: true } })) {
+  defineTest(`a delayed _bulk_docs of RxDB does not create a purged document again${suffix}`, async (fixture) => {
+    assert.deepEqual(await purgeDuringSecondUpload(fixture, '_bulk_docs', settings), []);
+  });
+}
 
-  expectFailure('D377', () => assert.deepEqual(notes, []));
+defineTest('RxDB does not repeat a creation that conflicted with its own duplicate before a purge', async ({ context, database, clinic }) => {
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.setNote('c1:1', 'secret');
+  let isDuplicated = false;
+
+  await device.syncOnce({
+    pull: undefined,
+    async fetch(url, init) {
+      if (isDuplicated || !url.includes('_bulk_docs')) return device.sendRequest(url, init);
+      isDuplicated = true;
+      await (await device.sendRequest(url, init)).text();
+      return device.sendRequest(url, init).finally(() => database.fetchJson('POST', '/_purge', { 'c1:1': '*' }));
+    },
+  });
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [[], ['c1:1']]);
+});
+
+defineTest('RxDB uploads a creation to a node that refuses _if_purge_state, as those of 0.5.0 do', async ({ context, clinic }) => {
+  const device = await createDevice(context, clinic);
+  await device.setNote('c1:1', 'valid');
+  const createRefusal = () => Response.json({ error: 'doc_validation', reason: 'docs[0]: Bad special document member: _if_purge_state' }, { status: 400 });
+
+  await device.syncOnce({ fetch: async (url, init) => (init?.body?.includes('_if_purge_state') ? createRefusal() : device.sendRequest(url, init)) });
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], []]);
+});
+
+defineTest('_if_purge_state admits a creation only until the next purge', async ({ database, clinic }) => {
+  const readState = async () => (await clinic.fetchJson('POST', '/_purge_diff', { 'c1:1': [{ start: 1, ids: ['0'.repeat(32)], doc: null }] }))['c1:1']?.purge_state ?? '';
+  const putDocument = (purgeState, members, id = 'c1:1') => clinic.sendRequest('PUT', `/${id}`, { _if_purge_state: purgeState, ...members });
+  const { json: { rev: firstRev } } = await putDocument('');
+  await clinic.fetchJson('DELETE', `/c1:1?rev=${firstRev}`);
+
+  for (const isWholePurge of [false, true, false]) {
+    const purgeState = await readState();
+    const { status, json: { rev } } = await putDocument(purgeState, { _attachments: { scan: { data: btoa('scan') } } });
+    await database.fetchJson('POST', '/_purge', { 'c1:1': isWholePurge ? '*' : [rev] });
+    assert.deepEqual([status, (await putDocument(purgeState, { _attachments: { scan: { data: btoa('scan') } } })).status, await listNotes(clinic)], [201, 409, []]);
+  }
+  const invalidWrites = [putDocument(1), putDocument('', { _rev: firstRev }), putDocument('', {}, '_local/a')];
+  assert.deepEqual((await Promise.all(invalidWrites)).map(({ status }) => status), [400, 400, 400]);
 });
 
 defineTest('RxDB keeps no erased body in an unsent tombstone that follows a synced one', async ({ context, clinic }) => {

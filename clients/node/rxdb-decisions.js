@@ -24,6 +24,9 @@ const WITHHELD_REASON = 'A purge or an erasure order may include the document, b
 /** Stands for a revision that the server has not named. */
 const UNKNOWN_HASH = '0'.repeat(32);
 
+/** A server before release 0.6.0 reports no state, and has a row only after a purge. */
+const UNKNOWN_PURGE_STATE = 'unknown';
+
 /** @type {DiffRow} */
 const UNAFFECTED_ROW = { purged: [], refused: [], leaves: [], purge_state: '' };
 
@@ -33,8 +36,7 @@ async function decideActions(store, endpoint, entries) {
   const rows = await fetchDiff(endpoint, new Map(questions.map(({ serverId, base, local, merged }) => [serverId, [base, local, ...merged].filter(Boolean)])));
   await markOtherUploads(store, questions.filter(({ entry, serverId }) => entry.doc && !isSynced(entry) && rows.has(serverId)).map(({ entry }) => entry));
   return questions.map((question) => {
-    // A server before release 0.6.0 reports no state, and has a row only after a purge.
-    const row = { purge_state: 'unknown', ...rows.get(question.serverId) ?? UNAFFECTED_ROW };
+    const row = { purge_state: UNKNOWN_PURGE_STATE, ...rows.get(question.serverId) ?? UNAFFECTED_ROW };
     const { entry, serverId, isEdited, base } = question;
     const action = selectAction(question, row);
     // The user resolves a withheld document by deleting it.
@@ -131,4 +133,4 @@ function recordDenial(record, { entry, row }) {
   record.denial = { digest: entry.digest, localRev: entry.doc._rev, isStanding: row.standing || isRefusedByOrder(entry, record.denial) };
 }
 
-module.exports = { UNKNOWN_HASH, WITHHELD_REASON, applyPushModifier, decideActions, recordDenial, toServerBody, toServerForm };
+module.exports = { UNKNOWN_HASH, UNKNOWN_PURGE_STATE, WITHHELD_REASON, applyPushModifier, decideActions, recordDenial, toServerBody, toServerForm };

@@ -7,7 +7,7 @@ const { couchDBDocToRxDocData, couchSwapPrimaryToId } = require('rxdb/plugins/re
 const { reportDenial, retryChangedDocuments } = require('./purge-checks');
 const { isolateInvalidItems, postJson } = require('./purge-diff');
 const { findAttachmentChanges, findObsoleteRemovals, mergeAttachments } = require('./rxdb-attachments');
-const { WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
+const { UNKNOWN_PURGE_STATE, WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
 const { addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
 const { createResend, hasLostBase } = require('./rxdb-resends');
 const { acceptStoredDownload, descendsFrom, isUnsentCreation, setBase, supersedesRevision } = require('./rxdb-store');
@@ -176,7 +176,8 @@ class RxDbUploader {
     stored.forEach(([{ entry }]) => this.#unsentIds.delete(entry.id));
     const conflicting = results.filter(([, row]) => row.error === 'conflict');
     const denied = results.filter(([, row]) => PERMANENT_ERRORS.has(row.error));
-    await this.#forgetUploads([...conflicting, ...denied].map(([write]) => write));
+    // A creation may conflict with its own repetition, or with the purge of that, so its record stays.
+    await this.#forgetUploads([...conflicting.filter(([write]) => !isCreation(write)), ...denied].map(([write]) => write));
     await this.#denyWrites(denied);
     const [, failure] = results.find((result) => ![stored, conflicting, denied].some((group) => group.includes(result))) ?? [];
     if (failure) throw new Error(`POST _bulk_docs returned the error ${failure.error}: ${failure.reason}`);
@@ -219,7 +220,7 @@ class RxDbUploader {
     const { store } = this;
     const docs = writes.map(({ serverDoc }) => serverDoc);
     try {
-      if (!isResend(writes[0])) return await postJson(store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
+      if (!isResend(writes[0])) return await this.#postUpdates(writes);
       const errors = await postJson(store.replication, '_bulk_docs', { docs, new_edits: false }, UPLOAD_INIT);
       return docs.map(({ _id, _rev }) => errors.find(({ id, error }) => id === _id && error) ?? { ok: true, rev: _rev });
     } catch (error) {
@@ -227,6 +228,19 @@ class RxDbUploader {
       // RxDB repeats the request until the user may write again.
       if (error.status === 403) await this.#denyWrites(writes.map((write) => [write, { reason: error.message }]));
       throw error;
+    }
+  }
+
+  /** A delayed creation must not follow the purge of its repetition, so it names the purge state of its decision. @param {EncodedWrite[]} writes */
+  async #postUpdates(writes) {
+    const postDocs = (docs) => postJson(this.store.replication, '_bulk_docs', { docs }, UPLOAD_INIT);
+    const hasCondition = (write) => isCreation(write) && write.row.purge_state !== UNKNOWN_PURGE_STATE;
+    try {
+      return await postDocs(writes.map((write) => (hasCondition(write) ? { ...write.serverDoc, _if_purge_state: write.row.purge_state } : write.serverDoc)));
+    } catch (error) {
+      // A node before release 0.6.0 stores nothing of such a request. The next one may reach a later node.
+      if (error.status !== 400 || !error.message.includes('Bad special document member: _if_purge_state')) throw error;
+      return postDocs(writes.map(({ serverDoc }) => serverDoc));
     }
   }
 
@@ -268,6 +282,11 @@ function describeOrigin({ doc, record: { base, uploads } }) {
 /** @param {Pick<EncodedWrite, 'serverDoc'>} write */
 function isResend({ serverDoc }) {
   return '_revisions' in serverDoc;
+}
+
+/** @param {Pick<EncodedWrite, 'serverDoc'>} write */
+function isCreation({ serverDoc }) {
+  return serverDoc._rev === undefined;
 }
 
 module.exports = { RxDbUploader };

@@ -11,3 +11,5 @@
 **Test.** `conformance/rxdb-purges.test.js`. The test "does not write a purged document back after a lost response or a reset checkpoint" required the removal. It now requires the report, and no upload after another reset, an edit and a deletion. The model has lost its exemption.
 
 **Cost.** A device that loses a response before an erasure keeps the record, and stays unconfirmed until the application deletes it. The test "expected failure D156" shows that.
+
+The condition of [D377](D377-delayed-rxdb-creation-follows-purge.md) does not decide it. The purge state changes in the same way whether the purged creation was the device's or another client's, and a purge of an absent id changes it too.

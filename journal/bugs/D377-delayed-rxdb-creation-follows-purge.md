@@ -4,15 +4,16 @@
 
 **Symptom.** Two replications pushed one creation. One waited for `_purge_diff` while the other uploaded it and a plain `_purge` removed it. The first then sent it again.
 
-**Cause.** The push acted on a decision that preceded the other upload.
+**Cause.** The push acted on a decision that preceded the other upload. If the `_bulk_docs` request itself was delayed, the server took it for a new creation under a purged id.
 
-**Fix.** Partial. The write that records an upload also compares the record with that of the decision. If it has changed, or the document is erased, the push starts again.
+**Fix.** The write that records an upload compares the record with that of the decision, and the push starts again if it has changed.
+A creation also names the `purge_state` of its decision in `_if_purge_state`, and is a conflict after a later purge. The record of a conflicting creation stays, because a repetition may have stored it.
 
-**Test.** `conformance/rxdb-purges.test.js`: "RxDB does not send a creation that another replication has uploaded". "a delayed _bulk_docs of RxDB does not create a purged document again" is expected to fail.
+No message changes. A copy stores a creation only in the state that its assumption names, and the first assumption is that of an id without purges. The coordinator tests the condition before it accepts another one.
 
-**Cost.** None.
+**Rejected.** A lock across tabs, because a request can arrive after its sender has given up. A header, which a browser would send only if each node's CORS policy allowed it.
 
-**Open.** The document still returns if the other upload and the purge both occur while the `_bulk_docs` request itself is delayed, or if the other upload gets no response, so that the record stays the same.
-For the server, that request is a new creation under a purged id. A standing order refuses it.
+**Test.** `conformance/rxdb-purges.test.js`: "a delayed _bulk_docs of RxDB does not create a purged document again" and its variants, "RxDB does not repeat a creation that conflicted with its own duplicate before a purge", and "_if_purge_state admits a creation only until the next purge".
 
-A lock across tabs is not enough, because a request can arrive after its sender has given up. What remains to try is a condition on the write: the creation names the `purge_state` of its decision, and the server refuses it if that has changed.
+**Cost.** One more quorum read for a creation over a purge or a tombstone. A valid creation whose id is purged during its upload stays on the device, and is reported.
+A node of 0.5.0 refuses the member with 400. The helper then repeats the request without it, and that request has no protection.

@@ -17,10 +17,22 @@ public sealed interface Edit {
     };
   }
 
-  /** An ordinary write. Without {@code parent} it creates the document or extends a tombstone. */
-  record Update(byte[] id, @Nullable Revision parent, Content content) implements Edit {
+  /**
+   * An ordinary write. Without {@code parent} it creates the document or extends a tombstone.
+   *
+   * @param expectedPurgeState makes such a write a conflict if the document has purges and another
+   *     {@link ExternalLeafStatus#formatPurgeState purge state}. No message carries it: the
+   *     coordinator tests it before it accepts another {@link EditAssumptions assumption}
+   */
+  record Update(
+      byte[] id, @Nullable Revision parent, Content content, @Nullable String expectedPurgeState)
+      implements Edit {
+    public Update(byte[] id, @Nullable Revision parent, Content content) {
+      this(id, parent, content, null);
+    }
+
     public Update withContent(Content replacement) {
-      return new Update(id, parent, replacement);
+      return new Update(id, parent, replacement, expectedPurgeState);
     }
   }
 

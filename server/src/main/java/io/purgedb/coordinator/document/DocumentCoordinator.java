@@ -100,6 +100,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         (worker, replicaSet) ->
             new EditForwarding(
                     worker.getContext(),
+                    worker.getReader(),
                     replicaSet,
                     routing,
                     key,

@@ -4,9 +4,11 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.ExternalLeafStatus;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
@@ -21,6 +23,7 @@ final class EditForwarding implements PeerHealth.Watcher {
   private static final long BYPASS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private final QuorumContext context;
+  private final DocumentReader reader;
   private final ReplicaSet replicaSet;
   private final PeerHealth health;
   private final WriteRouting routing;
@@ -47,12 +50,14 @@ final class EditForwarding implements PeerHealth.Watcher {
 
   EditForwarding(
       QuorumContext context,
+      DocumentReader reader,
       ReplicaSet replicaSet,
       WriteRouting routing,
       DocumentKey key,
       Edit edit,
       long holdVersion) {
     this.context = context;
+    this.reader = reader;
     this.replicaSet = replicaSet;
     this.health = context.getForwardingHealth();
     this.routing = routing;
@@ -128,20 +133,54 @@ final class EditForwarding implements PeerHealth.Watcher {
     switch (response) {
       case EditProtocol.Saved(EditResult saved) -> result.complete(saved);
       case EditProtocol.Resend(long currentAssumption) -> {
-        if (attempt == attemptNumber && !result.isDone()) {
-          assumption = currentAssumption;
-          if (edit instanceof Edit.PurgeAll purge) {
-            // Every attempt that can have an effect names this epoch.
-            edit = new Edit.PurgeAll(edit.id(), Math.toIntExact(assumption), key, purge.orderId());
-          }
-          sendTo(targetIndex);
+        if (edit instanceof Edit.Update update && update.expectedPurgeState() != null) {
+          checkPurgeState(attempt, currentAssumption, update.expectedPurgeState());
+        } else {
+          resendEdit(attempt, currentAssumption);
         }
       }
     }
   }
 
+  /**
+   * The read follows the state that {@code currentAssumption} names, so it includes its purges. A
+   * later purge invalidates that assumption. The first assumption holds only without any purge.
+   */
+  private void checkPurgeState(int attempt, long currentAssumption, String expectedPurgeState) {
+    context.handleOutcome(
+        reader.readDocument(replicaSet, key, edit.id(), false),
+        document -> {
+          String purgeState = ExternalLeafStatus.formatPurgeState(document);
+          if (purgeState.isEmpty() || purgeState.equals(expectedPurgeState)) {
+            resendEdit(attempt, currentAssumption);
+          } else {
+            receiveError(
+                attempt,
+                DatabaseException.createConflict(
+                    "The purge state of the document differs from `_if_purge_state`."));
+          }
+        },
+        error -> receiveError(attempt, error));
+  }
+
+  private void resendEdit(int attempt, long currentAssumption) {
+    if (!isCurrentAttempt(attempt)) {
+      return;
+    }
+    assumption = currentAssumption;
+    if (edit instanceof Edit.PurgeAll purge) {
+      // Every attempt that can have an effect names this epoch.
+      edit = new Edit.PurgeAll(edit.id(), Math.toIntExact(assumption), key, purge.orderId());
+    }
+    sendTo(targetIndex);
+  }
+
+  private boolean isCurrentAttempt(int attempt) {
+    return attempt == attemptNumber && !result.isDone();
+  }
+
   private void receiveError(int attempt, DatabaseException error) {
-    if (attempt != attemptNumber || result.isDone()) {
+    if (!isCurrentAttempt(attempt)) {
       return;
     }
     if (error.getStatus() < 500) {

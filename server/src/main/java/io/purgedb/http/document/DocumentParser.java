@@ -47,6 +47,7 @@ public final class DocumentParser {
   private @Nullable Revision revision;
   private List<Revision> history = List.of();
   private byte[] attachments = NO_ATTACHMENTS;
+  private @Nullable String expectedPurgeState;
   private boolean isDeleted;
   private boolean hasLocalRevision;
 
@@ -108,7 +109,11 @@ public final class DocumentParser {
       throw DatabaseException.createBadRequest("`_rev` differs from the first of `_revisions`.");
     }
     return new ParsedDocument(
-        id, history, hasLocalRevision, new Content(isDeleted, body, attachments));
+        id,
+        history,
+        hasLocalRevision,
+        new Content(isDeleted, body, attachments),
+        expectedPurgeState);
   }
 
   private void parseMember() {
@@ -156,6 +161,10 @@ public final class DocumentParser {
       case "_deleted" -> isDeleted = scanner.readBoolean(name);
       case "_revisions" -> history = readHistory();
       case "_attachments" -> attachments = Attachment.encodeAll(AttachmentParser.parseAll(scanner));
+      case "_if_purge_state" -> {
+        requireValue(scanner, '"', "`_if_purge_state` must be a string.");
+        expectedPurgeState = scanner.readString();
+      }
       // Reads add these members, and clients send them back.
       case "_conflicts", "_deleted_conflicts", "_revs_info", "_local_seq" -> scanner.skipValue();
       default -> throw createValidationError("Bad special document member: " + name);

@@ -14,11 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param id the valid {@code _id}, if present
  * @param path the revision that the client named and its ancestors, or no revisions
  * @param hasLocalRevision whether {@code _rev} has the form of a local document, {@code 0-N}
+ * @param expectedPurgeState the value of {@code _if_purge_state}, if present
  */
 record ParsedDocument(
-    byte @Nullable [] id, List<Revision> path, boolean hasLocalRevision, Content content) {
+    byte @Nullable [] id,
+    List<Revision> path,
+    boolean hasLocalRevision,
+    Content content,
+    @Nullable String expectedPurgeState) {
   ParsedDocument withId(byte[] newId) {
-    return new ParsedDocument(newId, path, hasLocalRevision, content);
+    return new ParsedDocument(newId, path, hasLocalRevision, content, expectedPurgeState);
   }
 
   /** Adds the revision from the URL or {@code If-Match}, which must agree with the body's. */
@@ -27,7 +32,8 @@ record ParsedDocument(
       return this;
     }
     if (path.isEmpty()) {
-      return new ParsedDocument(id, List.of(revision), hasLocalRevision, content);
+      return new ParsedDocument(
+          id, List.of(revision), hasLocalRevision, content, expectedPurgeState);
     }
     if (!path.getFirst().equals(revision)) {
       throw DatabaseException.createBadRequest(
@@ -38,6 +44,10 @@ record ParsedDocument(
 
   /** {@code isNewEdit} is CouchDB's {@code new_edits}. A new edit without an id gets one. */
   Edit toEdit(boolean isNewEdit) {
+    if (expectedPurgeState != null && (!path.isEmpty() || (id != null && Document.isLocalId(id)))) {
+      throw DatabaseException.createBadRequest(
+          "`_if_purge_state` cannot be combined with a revision or the id of a local document.");
+    }
     if (id != null && Document.isLocalId(id)) {
       if (content.hasAttachments()) {
         throw DatabaseException.createBadRequest("A local document cannot have attachments.");
@@ -52,7 +62,8 @@ record ParsedDocument(
       return new Edit.Update(
           id != null ? id : DocumentIds.generate(),
           parent,
-          AttachmentParser.clearAssignedMembers(content));
+          AttachmentParser.clearAssignedMembers(content),
+          expectedPurgeState);
     }
     if (id == null || path.isEmpty()) {
       throw DatabaseException.createBadRequest(
