@@ -36,11 +36,11 @@ async function saveOrder(endpoint, ids, members) {
 }
 
 /** Returns a collection, and a function that starts its replication. With `migrateDocument`, its schema has the next version. */
-async function createRxDbDevice(context, clinic, { name = clinic.name, storage = getRxStorageMemory(), migrateDocument, conflictHandler, attachments } = {}) {
+async function createRxDbDevice(context, clinic, { name = clinic.name, storage = getRxStorageMemory(), migrateDocument, autoMigrate, conflictHandler, attachments } = {}) {
   const device = await createRxDatabase({ name, storage, multiInstance: false });
   context.after(() => device.close());
   const schema = { version: migrateDocument ? 1 : 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } }, ...attachments && { attachments } };
-  const { records } = await device.addCollections({ records: { schema, conflictHandler, ...migrateDocument && { migrationStrategies: { 1: migrateDocument } } } });
+  const { records } = await device.addCollections({ records: { schema, conflictHandler, ...migrateDocument && { migrationStrategies: { 1: migrateDocument }, autoMigrate } } });
   const sendRequest = (url, init) => fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } });
   const startReplication = (options) => replicateCouchDB({
     replicationIdentifier: 'clinic', collection: records, url: `${clinic.url}/`, live: true, pull: {}, push: {}, fetch: sendRequest, ...options,

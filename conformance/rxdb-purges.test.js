@@ -5,6 +5,7 @@
 const assert = require('node:assert/strict');
 const crypto = require('node:crypto');
 const { test } = require('node:test');
+const { setTimeout: sleep } = require('node:timers/promises');
 const { addRxPlugin, defaultConflictHandler } = require('rxdb');
 const { RxDBAttachmentsPlugin } = require('rxdb/plugins/attachments');
 const { RxDBMigrationSchemaPlugin } = require('rxdb/plugins/migration-schema');
@@ -25,11 +26,11 @@ async function createDevice(context, clinic, settings) {
     sendRequest,
     startReplication,
     deniedIds: new Set(),
-    startSync(options) {
+    startSync({ isAwaited = true, ...options } = {}) {
       device.replication = startReplication({ retryTime: 20, ...options });
       device.follower = followRxDbPurges(device.replication, { deviceName: 'tablet', onDenied: ({ id }) => device.deniedIds.add(id) });
       device.follower.cancel();
-      return device.replication.awaitInSync();
+      return isAwaited && device.replication.awaitInSync();
     },
     async syncOnce(options) {
       await device.startSync(options);
@@ -708,6 +709,127 @@ defineTest('RxDB does not upload a refused match after a schema migration and th
   await device.syncOnce({ replicationIdentifier: 'migrated' });
 
   assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [[], 'secret']);
+});
+
+/** Returns `formerDevice` with the next schema version. */
+async function migrateDevice(context, clinic, formerDevice, migrateDocument, settings) {
+  addRxPlugin(RxDBMigrationSchemaPlugin);
+  const { database } = formerDevice.records;
+  await database.close();
+  return createDevice(context, clinic, { name: database.name, migrateDocument, ...settings });
+}
+
+const addStatus = (doc) => ({ ...doc, status: 'open' });
+
+for (const replicationIdentifier of ['clinic', 'migrated']) {
+  defineTest(`after a schema migration, the RxDB replication ${replicationIdentifier} uploads only the unsent edit`, async ({ context, clinic }) => {
+    await clinic.fetchJson('POST', '/_bulk_docs', { docs: ['c1:edited', 'c1:pulled1', 'c1:pulled2'].map((_id) => ({ _id, note: 'first' })) });
+    const formerDevice = await createDevice(context, clinic);
+    await formerDevice.syncOnce();
+    await formerDevice.setNote('c1:pushed', 'first');
+    await formerDevice.syncOnce();
+    await formerDevice.setNote('c1:edited', 'edit');
+    const device = await migrateDevice(context, clinic, formerDevice, addStatus);
+
+    await device.syncWithCheck({ replicationIdentifier });
+    await device.syncWithCheck({ replicationIdentifier });
+
+    const { rows } = await clinic.fetchJson('GET', '/_all_docs?include_docs=true');
+    assert.deepEqual(rows.map(({ doc }) => [doc.note, doc.status]), [['edit', 'open'], ...Array(3).fill(['first', undefined])]);
+  });
+}
+
+for (const isEditedBefore of [false, true]) {
+  defineTest(`the conflict handler of RxDB gets the migrated state for an edit ${isEditedBefore ? 'before' : 'after'} a schema migration`, async ({ context, clinic }) => {
+    const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+    const formerDevice = await createDevice(context, clinic);
+    await formerDevice.syncOnce();
+    if (isEditedBefore) await formerDevice.setNote('c1:1', 'edit');
+    const assumedNotes = [];
+    const resolve = ({ assumedMasterState, realMasterState }) => assumedNotes.push(assumedMasterState?.note) && realMasterState;
+    const device = await migrateDevice(context, clinic, formerDevice, addStatus, { conflictHandler: { ...defaultConflictHandler, resolve } });
+    await device.startSync({ autoStart: false, isAwaited: false });
+    await device.runCheck();
+    await device.replication.cancel();
+    await clinic.fetchJson('PUT', '/c1:1', { _rev: rev, note: 'other client' });
+    if (!isEditedBefore) await device.setNote('c1:1', 'edit');
+
+    await device.syncOnce();
+
+    assert.deepEqual(assumedNotes, ['first']);
+  });
+}
+
+defineTest('after a schema migration and a restore, RxDB does not replace the later edit of another device', async ({ context, database, clinic }) => {
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await createBackup();
+  await clinic.fetchJson('PUT', '/c1:1', { _rev: rev, note: 'second' });
+  const [formerDevice, laterDevice] = [await createDevice(context, clinic), await createDevice(context, clinic, { name: `${clinic.name}-later` })];
+  for (const device of [formerDevice, laterDevice]) await device.syncOnce();
+  await laterDevice.setNote('c1:1', 'third');
+  await laterDevice.syncOnce();
+  const migratedDevice = await migrateDevice(context, clinic, formerDevice, addStatus);
+  await restoreBackup();
+
+  for (const device of [migratedDevice, laterDevice, migratedDevice]) await device.syncWithCheck();
+
+  assert.deepEqual([await listNotes(clinic), await migratedDevice.getNote('c1:1'), await laterDevice.getNote('c1:1')], [['third'], 'third', 'third']);
+});
+
+defineTest('after a schema migration, RxDB recognizes its upload without a response', async ({ context, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const formerDevice = await createDevice(context, clinic);
+  await formerDevice.syncOnce();
+  await formerDevice.setNote('c1:1', 'mistaken');
+  await formerDevice.loseResponse({ pull: undefined });
+  await formerDevice.setNote('c1:1', 'first');
+  const device = await migrateDevice(context, clinic, formerDevice, addStatus);
+
+  await device.syncWithCheck();
+
+  assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['first'], 'first']);
+});
+
+for (const isSyncedBefore of [false, true]) {
+  defineTest(`a creation of RxDB conflicts with a document that a schema migration has dropped, ${isSyncedBefore ? 'after' : 'before'} a sync`, async ({ context, clinic }) => {
+    await clinic.fetchJson('PUT', '/c1:1', { note: 'valid' });
+    const formerDevice = await createDevice(context, clinic);
+    await formerDevice.syncOnce();
+    const device = await migrateDevice(context, clinic, formerDevice, () => null);
+    if (isSyncedBefore) await device.syncOnce();
+    await device.records.insert({ id: 'c1:1', note: 'empty' });
+
+    await device.syncOnce();
+
+    assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['valid'], 'valid']);
+  });
+}
+
+defineTest('a check of RxDB waits for a schema migration, and then removes an erased document and its unsent edit', async ({ context, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const formerDevice = await createDevice(context, clinic);
+  await formerDevice.syncOnce();
+  await formerDevice.setNote('c1:1', 'secret edit');
+  await saveOrder(clinic, ['c1:1']);
+  const device = await migrateDevice(context, clinic, formerDevice, addStatus, { autoMigrate: false });
+  await device.startSync({ autoStart: false, isAwaited: false });
+  const check = device.runCheck();
+  await Promise.race([check, sleep(500)]);
+
+  await device.records.migratePromise();
+
+  assert.deepEqual([await check, await device.getNote('c1:1')], [true, undefined]);
+});
+
+defineTest('a check of RxDB fails after a failed schema migration', async ({ context, clinic }) => {
+  const formerDevice = await createDevice(context, clinic);
+  await formerDevice.setNote('c1:1', 'valid');
+  const device = await migrateDevice(context, clinic, formerDevice, () => assert.fail('invalid strategy'), { autoMigrate: false });
+  await assert.rejects(device.records.migratePromise());
+  await device.startSync({ autoStart: false, isAwaited: false });
+
+  await assert.rejects(device.runCheck(), /schema version 1/);
 });
 
 defineTest('RxDB does not upload the edit of a purged revision that has won a conflict', async ({ context, database, clinic }) => {

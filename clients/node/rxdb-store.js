@@ -6,6 +6,7 @@
 const { addConnectedStorageToCollection, createRevision, deepEqual, getAllCollectionDocuments, getFromMapOrCreate, getHeightOfRevision, normalizeMangoQuery, now, prepareQuery, stripAttachmentsDataFromDocument } = require('rxdb');
 const { runWithLock } = require('./purge-checks');
 const { parseRevision } = require('./purge-diff');
+const { migrateDigests, recordObservations, waitForMigration } = require('./rxdb-migrations');
 
 /**
  * @typedef {object} Version A server revision.
@@ -36,6 +37,8 @@ const { parseRevision } = require('./purge-diff');
  * @property {'synced' | 'unknown'} [origin] Describes a document that is older than the records.
  * @property {boolean} [mayBeCreation] Whether an unsent write that is older than the records may have created the document again.
  * @property {{digest: string, localRev: string, isStanding?: boolean}} [denial] The last content that could not be uploaded.
+ * @property {import('./rxdb-migrations').Observation} [observedDoc] The document at the last update of the record.
+ * @property {import('./rxdb-migrations').Observation} [observedState] The same for its replication state.
  *
  * @typedef {object} Entry
  * @property {string} id
@@ -126,6 +129,7 @@ class RxDbStore {
     const entries = await this.#readEntries(storage, ids);
     entries.forEach(modifyRecord);
     entries.forEach(acceptStoredDownload);
+    entries.forEach(recordObservations);
     const changed = entries.filter(({ record, stored }) => !deepEqual(copyJson(record), stored.record?.checkpointData ?? {}));
     const conflictIds = await this.#writeRows(storage, changed.map(({ id, stored, record }) => createMetaRow(id, '1', stored.record, { checkpointData: copyJson(record) })));
     return conflictIds.size === 0 ? entries : [...entries.filter(({ id }) => !conflictIds.has(id)), ...await this.updateRecords([...conflictIds], modifyRecord)];
@@ -156,6 +160,7 @@ class RxDbStore {
       const replaced = entries.filter(({ id }) => !changedIds.has(id) && !invalidIds.has(id));
       const changedStateIds = await this.#replaceStates(replaced, downloadsById);
       await this.#replaceRecords(recordStorage, replaced, downloadsById);
+      await this.updateRecords(replaced.map(({ id }) => id).filter((id) => downloadsById.has(id)));
       return { changedIds: [...changedIds, ...changedStateIds], invalidIds: [...invalidIds].filter((id) => !changedIds.has(id)) };
     });
   }
@@ -169,6 +174,7 @@ class RxDbStore {
   /** Gives the documents of `entries` a new local revision, which starts a push. A conflict means that they have one. @param {Entry[]} entries */
   async touchDocuments(entries) {
     await this.#writeRows(this.documentStorage, entries.map(({ doc }) => ({ previous: doc, document: { ...doc, _meta: { ...doc._meta, lwt: now() } } })), 'purgedb-touch');
+    await this.updateRecords(entries.map(({ id }) => id));
   }
 
   /**
@@ -276,7 +282,7 @@ class RxDbStore {
         if (!version && laterDownloads.length === 0) return createMetaRow(row.itemId, '1', row, { _deleted: true });
         const record = version ? copyJson(row.checkpointData) : { serverId: row.checkpointData.serverId };
         if (version) setBase(record, version);
-        return createMetaRow(row.itemId, '1', row, { checkpointData: copyJson({ ...record, obsoleteRevs, obsoleteRemovals: undefined, downloads: laterDownloads.length > 0 ? laterDownloads : undefined }) });
+        return createMetaRow(row.itemId, '1', row, { checkpointData: copyJson({ ...record, obsoleteRevs, obsoleteRemovals: undefined, observedDoc: undefined, observedState: undefined, downloads: laterDownloads.length > 0 ? laterDownloads : undefined }) });
       }))];
     }
   }
@@ -365,6 +371,7 @@ class RxDbStore {
 
   /** The records have the form of checkpoints, so RxDB migrates and removes them with the collection. */
   async #openRecordStorage() {
+    await waitForMigration(this.collection);
     const name = await this.#getRecordStorageName();
     const storage = await this.#openStorage(name);
     this.collection.onClose.push(() => storage.close());
@@ -382,13 +389,36 @@ class RxDbStore {
       });
     }
     await this.#cleanUpStorages(storage);
+    if (this.collection.schema.version > 0) await this.runBetweenErasures(() => this.#migrateRecords(storage));
     if ((await storage.findDocumentsById([`${INITIALIZATION_ID}|1`], false)).length === 0) {
       const entries = (await readEntries(docs)).filter((entry) => entry.doc?._meta.lwt < this.startTimeMs);
       const createRecord = (entry) => ({ origin: isSynced(entry) || !this.replication.push ? 'synced' : 'unknown', ...mayBeCreatedAgain(entry) && { mayBeCreation: true } });
       await this.#writeRows(storage, entries.map((entry) => createMetaRow(entry.id, '1', undefined, { checkpointData: createRecord(entry) })));
-      await this.#writeRows(storage, [createMetaRow(INITIALIZATION_ID, '1', undefined, { checkpointData: {} })]);
+      await this.#writeRows(storage, [createMetaRow(INITIALIZATION_ID, '1', undefined, { checkpointData: { schemaVersion: this.collection.schema.version } })]);
     }
     return storage;
+  }
+
+  /** Adapts the records to a schema migration. A repetition after a crash changes none twice. */
+  async #migrateRecords(storage) {
+    const schemaVersion = this.collection.schema.version;
+    const [initialization] = await storage.findDocumentsById([`${INITIALIZATION_ID}|1`], false);
+    if (!initialization || initialization.checkpointData.schemaVersion === schemaVersion) return;
+    const ids = (await listRows(storage)).map(({ itemId }) => itemId).filter((id) => id !== INITIALIZATION_ID);
+    const otherStates = await this.#useOtherStorages(STATE_STORAGE_PREFIX, listRows);
+    const otherStateIds = new Set(otherStates.flat().filter(({ isCheckpoint, _deleted }) => isCheckpoint === '0' && !_deleted).map(({ itemId }) => itemId));
+    await this.#writeRows(storage, (await this.#readEntries(storage, ids)).map((entry) => {
+      const { id, doc, assumedState, record, stored } = entry;
+      // A strategy that returns null drops the document and its states. The application may have created another one since.
+      const isDropped = record.base && !assumedState && !otherStateIds.has(id) && (!doc || isLaterCreation(entry));
+      if (isDropped && !doc) return createMetaRow(id, '1', stored.record, { _deleted: true });
+      if (isDropped) Object.assign(record, { base: undefined, mergedRevs: undefined });
+      migrateDigests(entry);
+      recordObservations(entry);
+      return createMetaRow(id, '1', stored.record, { checkpointData: copyJson(record) });
+    }));
+    await cleanUpStorage(storage);
+    await this.#writeRows(storage, [createMetaRow(INITIALIZATION_ID, '1', initialization, { checkpointData: { schemaVersion } })]);
   }
 }
 
@@ -438,6 +468,12 @@ function isUnsentCreation({ doc, record }) {
   const creationId = doc?._meta.purgedbCreation;
   // A document from before the helper has no such member.
   return creationId === undefined ? record.base?.digest === DELETED_DIGEST && doc?._deleted === false : creationId !== null && creationId !== record.storedCreationId;
+}
+
+/** As `isUnsentCreation`, and also for a creation while the helper did not run, which lacks the `_meta` of its predecessor. @param {Entry} entry */
+function isLaterCreation(entry) {
+  const { doc, record } = entry;
+  return isUnsentCreation(entry) || (doc._meta.purgedbCreation === undefined && (record.storedPullId ?? record.storedCreationId) !== undefined);
 }
 
 /** Returns whether a document from before the helper may be a creation over its replication state, instead of an edit. @param {Entry} entry */

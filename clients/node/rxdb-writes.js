@@ -24,7 +24,8 @@ function guardWrites(store) {
   let lastRead = Promise.resolve();
 
   storage.bulkWrite = async (rows, context) => {
-    if (context === HELPER_CONTEXT) return writeRows(rows, context);
+    const isMigration = context === 'replication-master-write' && store.collection.migrationInProgress;
+    if (context === HELPER_CONTEXT || isMigration) return writeRows(rows, context);
     const isPull = context.startsWith('replication-downstream-');
     const pulledRows = [];
     // RxDB builds its result from these objects.

@@ -1,0 +1,13 @@
+# D413: an RxDB creation replaces a document that a migration has dropped, without a conflict
+
+**Found by** an independent test, run by a model. It was a regression, and in no release.
+
+**Symptom.** A migration strategy returned null. A later insert with that id replaced the server's body and deleted its attachments.
+
+**Cause.** The record outlived its document, so the creation counted as the successor of the server's winner.
+
+**Fix.** The first start after a migration removes the base from each record that has no replication state, and no document or only a later creation.
+
+**Test.** `conformance/rxdb-purges.test.js`: "a creation of RxDB conflicts with a document that a schema migration has dropped".
+
+**Cost.** None.
