@@ -10,7 +10,7 @@ document or an edit of a leaf, and a device could store it. Release 0.4.0 refuse
 | Record the superseded matches when the order runs | Compaction has already removed most of their bodies |
 | Mark the highest discarded leaf of each document in its covers | Chosen |
 
-A replicated match below that leaf's generation gets an exemption only if it is that leaf or descends from it. An ordinary write is stored, with an exemption from that generation on, which no older branch inherits.
+A replicated match below that leaf's generation gets an exemption only if it is that leaf, descends from it, or [inherits one of its exemptions](bugs/D380-markers-apply-to-earlier-orders.md). An ordinary write is stored, with an exemption from that generation on, which no older branch inherits.
 
 **Cost** (not measured). Only a database with a selector order pays. The last pass of its restore, and its deletion, read every document. Each discarded document with an ancestor leaves a registry entry.
 

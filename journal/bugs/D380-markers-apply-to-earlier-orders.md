@@ -8,9 +8,12 @@
 
 **Fix.** `RestoreSource` uploads the markers of all documents only if a selector order was saved after the backup, has failed, or is unfinished.
 
-**What remains.** With such an order, the markers also apply to the earlier orders. By the code, so do those that `restore --replace` and a deletion take from the former database, as in 0.5.0. The device keeps its record, and an ordinary write stores it.
-Without the markers, a device could store an erased revision, which is worse. The fix left to try is a marker that names the oldest order to which it applies. That changes the format of covers and their merge.
+**Second fix.** With such an order, and after `restore --replace` or a deletion, the markers still refused the record. A marker now comes with the exemptions of its leaf:
+for each order, a keyed hash of that order's id and of the revision from which the leaf is exempt. A descendant of that revision inherits the exemption, as it did in the former database.
+The hash is stored as a discarded leaf that matches no revision, so 0.5.0 reads it, and it needs no feature level.
 
-**Test.** `LaterOrderRestoreTest.orderThatPrecededTheBackupRefusesNoLaterRecord`. Its case with a later order is an expected failure.
+**Rejected, on paper.** A marker that names the oldest order to which it applies. It orders ids by clocks, a deletion cannot know which backup will be restored, and it still refuses the records that followed the release of a later order.
 
-**Cost.** None.
+**Tests.** `LaterOrderRestoreTest.orderThatPrecededTheBackupRefusesNoLaterRecord` and `RestoredRuleTest.releasedOrderAdmitsTheDiscardedRevisionsThatFollowedItsRelease`.
+
+**Cost** (from the encoding). About 20 bytes for each exemption of an edited document, in a registry export and in the registry entry of a discarded leaf.

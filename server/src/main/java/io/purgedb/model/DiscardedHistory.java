@@ -1,7 +1,13 @@
 package io.purgedb.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.model.PurgeMarker.MarkerType;
+import io.purgedb.model.PurgeMarker.RevisionMarker;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -9,11 +15,15 @@ import java.util.stream.Stream;
  * released erasure order needs that to tell a superseded revision on a device from a new one.
  */
 public final class DiscardedHistory {
+  /** Stands for the origin of an exemption of generation 0, which every revision inherits. */
+  private static final Revision ANY_ROOT = new Revision(1, 0, 0);
+
   private DiscardedHistory() {}
 
   /**
-   * Returns a registry entry that marks every leaf of {@code document}, if one of them may have
-   * superseded another revision. Store only its {@link #selectMissingLeaves}.
+   * Returns a registry entry that marks every leaf of {@code document} and its exemptions, if one
+   * of them may have superseded another revision. Store only its {@link #selectMissingLeaves}.
+   * Needs full history.
    */
   public static Optional<Document> markLeaves(Document document) {
     return document.leaves().stream().allMatch(leaf -> leaf.revision().generation() == 1)
@@ -21,16 +31,60 @@ public final class DiscardedHistory {
         : createEntry(
             document.key(),
             document.leaves().stream()
-                .map(
-                    leaf ->
-                        PurgeMarker.MarkerType.DISCARDED_LEAF.createMarker(
-                            document.id(), leaf.revision(), leaf.epoch()))
+                .flatMap(leaf -> createMarkers(document.id(), leaf))
                 .toList());
+  }
+
+  private static Stream<PurgeMarker> createMarkers(byte[] id, Leaf leaf) {
+    return Stream.concat(
+        Stream.of(MarkerType.DISCARDED_LEAF.createMarker(id, leaf.revision(), leaf.epoch())),
+        leaf.exemptions().stream()
+            .filter(exemption -> exemption.generation() <= leaf.revision().generation())
+            .map(
+                exemption ->
+                    new RevisionMarker(
+                        hashExemption(id, exemption.ruleId(), findOrigin(leaf, exemption)),
+                        leaf.epoch(),
+                        MarkerType.LEAF_EXEMPTION)));
+  }
+
+  /** Returns the oldest known revision of {@code leaf} whose descendants have {@code exemption}. */
+  private static Revision findOrigin(Leaf leaf, Exemption exemption) {
+    return exemption.generation() == 0
+        ? ANY_ROOT
+        : leaf.getAncestor(
+            Math.min(
+                leaf.revision().generation() - exemption.generation(), leaf.getAncestorCount()));
+  }
+
+  private static Revision hashExemption(byte[] id, RuleId ruleId, Revision origin) {
+    return ExactCover.computeKeyedHash(
+        ruleId.toString().getBytes(UTF_8), ExactCover.computeKeyedHash(id, origin));
+  }
+
+  /**
+   * Returns the exemption from {@code ruleId} that {@code write} inherits from a discarded leaf.
+   */
+  public static Optional<Exemption> findExemption(
+      Covers covers, Mutation.AddLeaf write, RuleId ruleId) {
+    Set<Revision> hashes =
+        listMarkers(covers).map(PurgeMarker::keyedHash).collect(Collectors.toSet());
+    if (hashes.contains(hashExemption(write.id(), ruleId, ANY_ROOT))) {
+      return Optional.of(new Exemption(ruleId, 0));
+    }
+    Set<Integer> generations =
+        hashes.stream().map(Revision::generation).collect(Collectors.toSet());
+    return write.path().stream()
+        .filter(revision -> generations.contains(revision.generation()))
+        .filter(revision -> hashes.contains(hashExemption(write.id(), ruleId, revision)))
+        .findFirst()
+        .map(origin -> new Exemption(ruleId, origin.generation()));
   }
 
   /**
    * Returns {@code entry} with only the highest of the marked leaves that {@code successor} lacks,
-   * if it lacks any. Needs the full history of {@code successor}.
+   * and the exemptions up to their generation, if it lacks any. Needs the full history of {@code
+   * successor}.
    */
   public static Optional<Document> selectMissingLeaves(Document entry, Document successor) {
     List<PurgeMarker> missing =
@@ -42,9 +96,20 @@ public final class DiscardedHistory {
                             leaf -> leaf.findDistance(successor.id(), marker.keyedHash()) < 0))
             .toList();
     int generation = findGeneration(Covers.createMarkers(missing));
+    Stream<PurgeMarker> exemptions =
+        entry.covers().markers().stream()
+            .filter(marker -> marker.getTag() == MarkerType.LEAF_EXEMPTION.tag)
+            .filter(marker -> marker.keyedHash().generation() <= generation)
+            .map(
+                marker ->
+                    new RevisionMarker(
+                        marker.keyedHash(), marker.epoch(), MarkerType.DISCARDED_LEAF));
     return createEntry(
         entry.key(),
-        missing.stream().filter(marker -> marker.keyedHash().generation() == generation).toList());
+        Stream.concat(
+                missing.stream().filter(marker -> marker.keyedHash().generation() == generation),
+                exemptions)
+            .toList());
   }
 
   private static Optional<Document> createEntry(DocumentKey key, List<PurgeMarker> markers) {
@@ -89,6 +154,6 @@ public final class DiscardedHistory {
   }
 
   private static boolean isDiscardedLeaf(PurgeMarker marker) {
-    return marker.getTag() == PurgeMarker.MarkerType.DISCARDED_LEAF.tag;
+    return marker.getTag() == MarkerType.DISCARDED_LEAF.tag;
   }
 }

@@ -106,7 +106,7 @@ final class LegacyCovers {
               case SUBTREE_INTENT -> 0xFD;
               case OMISSION -> 0xF8;
               case EMPTY_SUBTREE -> 0xF6;
-              case DISCARDED_LEAF ->
+              case DISCARDED_LEAF, LEAF_EXEMPTION ->
                   throw new IllegalArgumentException("no legacy format has the type " + type);
             };
     return covers.findExactCover(key, revision) != null;

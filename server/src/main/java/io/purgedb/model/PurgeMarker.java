@@ -52,7 +52,13 @@ public sealed interface PurgeMarker extends Comparable<PurgeMarker> {
     OMISSION(4),
 
     /** A restore or a deletion of the database discarded the leaf; see {@link DiscardedHistory}. */
-    DISCARDED_LEAF(16);
+    DISCARDED_LEAF(16),
+    /**
+     * An exemption of a leaf in the result of {@link DiscardedHistory#markLeaves}. A database
+     * stores it as a {@link #DISCARDED_LEAF} that matches no revision, which release 0.5.0 can
+     * read.
+     */
+    LEAF_EXEMPTION(17);
 
     final int tag;
 

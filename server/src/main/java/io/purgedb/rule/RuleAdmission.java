@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which edits the {@code rules} of a copy permit, and the exemptions of new leaves. */
@@ -122,11 +123,11 @@ public record RuleAdmission(RuleSet rules) {
   }
 
   /**
-   * Returns {@code write} with the exemptions that it inherits from its newest stored ancestor. The
-   * first leaf of a document, and a descendant of a leaf, also get one for each RELEASED rule that
-   * they match, unless they are replicated and may branch from a {@link DiscardedHistory}, or one
-   * of the rule's {@link RestoreRepetitions} stands. Needs full history if {@link
-   * Mutation#needsFullHistory} says so.
+   * Returns {@code write} with the exemptions that it inherits from its newest stored ancestor, or
+   * from a discarded leaf. The first leaf of a document, and a descendant of a leaf, also get one
+   * for each RELEASED rule that they match, unless they are replicated and may branch from a {@link
+   * DiscardedHistory}, or one of the rule's {@link RestoreRepetitions} stands. Needs full history
+   * if {@link Mutation#needsFullHistory} says so.
    */
   public Mutation.AddLeaf addExemptions(Document document, Mutation.AddLeaf write) {
     if (!rules.hasSelector() && !hasExemption(document)) {
@@ -146,19 +147,24 @@ public record RuleAdmission(RuleSet rules) {
           .forEach(exemptions::add);
     }
     boolean isNewRevision = !write.path().getFirst().equals(junction);
-    if (rules.hasReleasedSelector()
-        && isNewRevision
-        && (parent != null || document.leaves().isEmpty())) {
-      int generation =
-          Math.max(junctionGeneration, DiscardedHistory.findGeneration(document.covers()));
-
-      if (generation == junctionGeneration
-          || !write.isReplicated()
-          || DiscardedHistory.continuesHistory(document.covers(), write)) {
+    if (rules.hasReleasedSelector() && isNewRevision) {
+      int discardedGeneration = DiscardedHistory.findGeneration(document.covers());
+      int generation = Math.max(junctionGeneration, discardedGeneration);
+      boolean extendsLeaf =
+          (parent != null || document.leaves().isEmpty())
+              && (generation == junctionGeneration
+                  || !write.isReplicated()
+                  || DiscardedHistory.continuesHistory(document.covers(), write));
+      if (extendsLeaf || discardedGeneration > 0) {
         rules.findMissingExemptions(toRevision(write), List.copyOf(exemptions)).stream()
             .filter(ruleId -> rules.findPhase(ruleId) == RulePhase.RELEASED)
             .filter(ruleId -> findStandingRepetition(ruleId, write) == null)
-            .forEach(ruleId -> exemptions.add(new Exemption(ruleId, generation)));
+            .flatMap(
+                ruleId ->
+                    extendsLeaf
+                        ? Stream.of(new Exemption(ruleId, generation))
+                        : DiscardedHistory.findExemption(document.covers(), write, ruleId).stream())
+            .forEach(exemptions::add);
       }
     }
     return exemptions.isEmpty() ? write : write.withExemptions(List.copyOf(exemptions));

@@ -106,6 +106,33 @@ class RestoredRuleTest extends RestoreTestBase {
     assertThat(tryPushMatch("edited", new Revision(3, 1, 1), editedMatch, root)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasedOrderAdmitsTheDiscardedRevisionsThatFollowedItsRelease(boolean isDeleted) {
+    startCluster(1);
+    RestoreFixture.Backup empty = restores.takeBackup();
+    Revision erased = pushRevision("corrected", MATCH);
+    Revision correction = pushRevision("corrected", "{}", erased);
+    releaseOrder(saveSelectorOrder());
+    Revision readmitted = pushRevision("corrected", MATCH, correction, erased);
+    pushRevision("corrected", MATCH, readmitted, correction, erased);
+    Revision created = pushRevision("created", MATCH);
+    pushRevision("created", MATCH, pushRevision("created", MATCH, created), created);
+    if (isDeleted) {
+      restores.deleteDatabase();
+    }
+
+    restores.restoreBackup(empty);
+
+    assertThat(tryPushMatch("created", new Revision(2, 1, 1), created)).isTrue();
+    assertThat(tryPushMatch("corrected", erased)).isFalse();
+    assertThat(tryPushMatch("corrected", new Revision(3, 1, 1), new Revision(2, 1, 1), erased))
+        .as("an edit of the erased match")
+        .isFalse();
+    assertThat(tryPushMatch("corrected", readmitted, correction, erased)).isTrue();
+    assertThat(tryPushMatch("corrected", new Revision(2, 2, 2), erased)).isFalse();
+  }
+
   @SeededTest
   void matchThatWasAdmittedAfterTheReleaseIsRestored(long seed) {
     startCluster(seed);
