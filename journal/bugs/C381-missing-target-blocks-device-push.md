@@ -6,7 +6,7 @@
 
 **Cause.** A write waits for a deferred purge, which used to follow the hold's release at once. Before that release, the hold answered 403, but it covers no document without a leaf.
 
-**Fix.** `RuleAdmission` answers 403 with the order's id if the target lacks its latest leaf. Storing the revision was rejected: the order would purge an acknowledged write that no hold covers. `_purge_diff` answers as before.
+**Fix.** `RuleAdmission` answers 403 with the order's id if the target lacks its latest leaf. Storing the revision was rejected: the order would purge an acknowledged write that no hold covers.
 
 **Test.** `RestoredHoldTest.releasedOrderForbidsWritesOfAMissingTargetUntilItsPurge`.
 

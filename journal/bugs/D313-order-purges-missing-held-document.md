@@ -10,8 +10,12 @@
 A purge may be that of another order, after the target's own hold ended. The further keys that a reshard gives a target count once.
 [D382](D382-order-purges-target-of-another-hold.md) extends this to later holds and to earlier revisions, and [C381](C381-missing-target-blocks-device-push.md) answers the writes of such a target.
 
-**What remains** (reasoned, not reproduced). A hold by selector or partition does not retain a missing target whose id had an earlier purge. An order that was still running at the backup names no hold yet.
+**Second fix.** That missed a target whose id had an earlier purge, and an order that was still running at the export, whose record names no hold.
+The first is among the [recorded missing states](D382-order-purges-target-of-another-hold.md). For the second, every hold counts.
 
-**Test.** `RestoredHoldTest.orderRetainsAHeldTargetThatTheRestoredBackupLacks`.
+**What remains** (reasoned, not reproduced). An order that was running when the `--registry` file was taken purges a missing target if it had not tried that purge yet, or if the file is a backup and the order is by ids, so that it repeats its purges.
+A new order or `_purge` of that id does the same, because a hold covers only a document with a revision.
+
+**Tests.** `RestoredHoldTest.orderRetainsAHeldTargetThatTheRestoredBackupLacks`, `selectorHoldRetainsATargetWhoseHeldRevisionIsMissing` and `orderThatWasRunningAtTheExportRetainsAMissingTarget`.
 
 **Cost.** One read of each deferred target whenever a hold of the order changes, or its job restarts.

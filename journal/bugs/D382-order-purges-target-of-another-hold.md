@@ -4,16 +4,30 @@
 
 **Symptom.** After the restore of an earlier backup, the `held` order became `erased` under a hold, and the next repository backup destroyed the held revision.
 
-| Case | Cause | Fix in `MissingTargets` |
+| Case | Cause | First fix, in `MissingTargets` |
 |---|---|---|
 | The operator placed a new hold, and released the old one | Only the holds in the order's record counted, and no copy names a hold of a missing target | Each hold that followed the order counts too. An earlier one that covers a target is in the record |
 | The backup has an earlier revision, which the hold's selector does not match | Any leaf counted as the held one | The restore records the [discarded leaf](../discarded-history.md) of each deferred target, also for an order by ids. A target whose leaves are all below that one counts as missing |
 
-**What remains** (reasoned, not reproduced). The second case needs a source with leaf markers, so not an export from before feature level 6. It misses a held branch whose generation is not above those of the backup's leaves.
+**Second fix.** The first one compared creation times and generations. It needed leaf markers, and missed a held branch whose generation was not above those of the backup's leaves.
+From feature level 6, each attempt to purge the retained targets stores `HoldFindings` in the order's record:
 
-**Suspected, by reading.** Under a standing order, `_purge_diff` may report a missing held target as erased, so that a device drops its last instance.
+| Finding | Use |
+|---|---|
+| The holds by selector or partition that covered no target | Every other hold counts for a missing target. Only a record without findings still compares creation times |
+| The state of each target that no hold covers, although the restored database has every hold that the record names | At the last attempt, one of those holds covered it. It counts as missing until a restore or a purge changes that state |
+| The states of all targets, if one of those holds covers none of them and the others cover them all | Any may lack the revision that this hold matched |
 
-**Tests.** `RestoredHoldTest.replacementOfAHoldRetainsAMissingTarget` and `LaterOrderRestoreTest.orderRetainsATargetWhoseRestoredRevisionPrecedesItsHold`.
+| Rejected, on paper | Reason |
+|---|---|
+| A hash of every retained target's leaves in the record | Every held order would pay for it, and an export of 0.5.0 lacks it |
+| A count of targets for each hold | It does not say which target is missing, so the release of another hold would no longer purge the intact ones |
 
-**Cost.** No selector can be tested against missing content, so any later hold by selector or partition retains a missing target, and the receipt names it. That includes a target that an earlier restore reverted to a lower generation.
-A registry export reads every document once a hold has retained a target.
+**What remains** (reasoned, not reproduced). A target under two holds is purged with the release of the one that covers its restored revision, if the other is by selector,
+the order has a further target that is missing or under that other hold, and no leaf marker has a higher generation. A cluster below feature level 6 stores no findings, so there the release of any of the order's holds has only the first fix.
+
+**Tests.** In `RestoredHoldTest`: `replacementOfAHoldRetainsAMissingTarget`, `selectorHoldRetainsATargetWhoseHeldRevisionIsMissing`, `laterHoldThatCoveredNoTargetRetainsNoMissingOne` and `releaseOfAHoldPurgesItsRestoredTargetWhileAnotherIsMissing`.
+With leaf markers: `LaterOrderRestoreTest.orderRetainsATargetWhoseRestoredRevisionPrecedesItsHold`.
+
+**Cost.** No selector can be tested against missing content, so a hold by selector or partition that retains another target, or follows the restore, also retains a missing one, and the receipt names it.
+The record grows by about 20 bytes for each missing target, and for each unrelated hold by selector or partition. A registry export reads every document once a hold has retained a target.

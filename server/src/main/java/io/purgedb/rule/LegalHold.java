@@ -27,7 +27,7 @@ public record LegalHold(
     HoldScope scope) {
   public static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final Pattern QUOTED_NAME = Pattern.compile("`(" + NAME_PATTERN + ")`");
-  private static final int MAX_REPORTED_NAME_COUNT = 16;
+  public static final int MAX_REPORTED_NAME_COUNT = 16;
 
   public static LegalHold parseJson(String json) {
     return JsonMapper.shared().readValue(json, LegalHold.class);

@@ -150,9 +150,13 @@ public final class RuleMatchEvaluator
       return null;
     }
     boolean isSuperseded = document.findDescendant(revision) != null;
-    if (admission.findStandingOrder(document) != null) {
-      // Only a legal hold retains the leaves of a target.
-      Outcome outcome = document.leaves().isEmpty() ? Outcome.ERASED : Outcome.REFUSED;
+    RuleAdmission.Forbidden byTarget = admission.findStandingOrder(document);
+    if (byTarget != null) {
+      // A legal hold retains a target until its purge, even if a restored backup lacks it.
+      Outcome outcome =
+          document.leaves().isEmpty() && document.covers().orderIds().contains(byTarget.ruleId())
+              ? Outcome.ERASED
+              : Outcome.REFUSED;
       return isSuperseded ? null : new Match(probe.key(), revision, outcome, true);
     }
     if (!probe.hasContent()) {

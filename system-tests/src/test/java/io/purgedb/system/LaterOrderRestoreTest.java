@@ -3,7 +3,6 @@ package io.purgedb.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.Launcher;
-import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -278,13 +277,33 @@ class LaterOrderRestoreTest extends BackupTestBase {
 
     node.runCommand(0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
 
-    int status = pushRevision("visit", record, rootRevision);
-    Runnable assertion = () -> assertThat(status).isEqualTo(201);
-    if (hasLaterOrder) {
-      KnownBugs.expectFailure("D380", assertion);
-    } else {
-      assertion.run();
-    }
+    assertThat(pushRevision("visit", record, rootRevision)).isEqualTo(201);
+  }
+
+  @Test
+  void purgeDiffReportsAMissingHeldTargetAsRefusedUntilItsPurge() {
+    node.runCommand(0, "backup", name, backup);
+    Map<String, Object> record = Map.of("patient", 1);
+    String revision = putRevision("chart", null, record);
+    sendRequest("PUT", "_legal_holds/case", Map.of("selector", record), 201);
+    String path = submitOrder(record);
+    waitForReceipt(path, "held");
+    String registry = directory.resolve(name + ".registry").toString();
+    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    sendRequest("DELETE", "_legal_holds/case", null, 200);
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    node.runCommand(0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
+    Object leaf = Map.of("start", 1, "ids", List.of(revision.substring(2)), "doc", record);
+    Object request = Map.of("chart", List.of(leaf));
+
+    JsonNode retained = sendRequest("POST", "_purge_diff", request, 200).path("chart");
+    sendRequest("DELETE", "_legal_holds/case", null, 200);
+    waitForReceipt(path, "erased");
+    JsonNode erased = sendRequest("POST", "_purge_diff", request, 200).path("chart");
+
+    assertThat(retained.path("purged")).isEmpty();
+    assertThat(retained.path("refused")).map(JsonNode::asString).containsExactly(revision);
+    assertThat(erased.path("purged")).map(JsonNode::asString).containsExactly(revision);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DiscardedHistory;
@@ -9,7 +10,9 @@ import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.runtime.Futures;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -32,37 +37,80 @@ final class MissingTargets {
   /** {@code idHashes} is sorted, and empty for a hold by content or partition. */
   private record NamedHold(String name, long[] idHashes) {}
 
+  private record MissingTarget(long stateHash, List<String> holdNames) {}
+
   private final OrderResources resources;
   private final OrderRecords records;
   private final OrderRecord order;
+  private final boolean isRestored;
   private final HoldSet currentHolds;
   private final List<NamedHold> holds;
-  private final Map<DocumentKey, List<String>> holdNamesByMissingKey =
-      new ConcurrentSkipListMap<>();
-  private final Set<Long> foundIdHashes = ConcurrentHashMap.newKeySet();
 
-  MissingTargets(OrderResources resources, OrderRecords records, OrderRecord order) {
+  /** Whether no hold has ended since the last attempt, when each unpurged target had one. */
+  private final boolean hasAllRecordedHolds;
+
+  private final Set<Long> recordedStateHashes;
+  private final Map<DocumentKey, MissingTarget> missingTargetsByKey = new ConcurrentSkipListMap<>();
+  private final Set<Long> foundIdHashes = ConcurrentHashMap.newKeySet();
+  private final Set<Long> coveredStateHashes = ConcurrentHashMap.newKeySet();
+  private final Set<String> coveringHoldNames = ConcurrentHashMap.newKeySet();
+
+  /** {@code isRestored} says whether a restore has brought {@code order} into the database. */
+  MissingTargets(
+      OrderResources resources, OrderRecords records, OrderRecord order, boolean isRestored) {
     this.resources = resources;
     this.records = records;
     this.order = order;
+    this.isRestored = isRestored;
     currentHolds = records.getCurrentDatabase().getHolds();
     holds =
         currentHolds.listHolds().stream()
-            .filter(hold -> mayCoverTarget(hold, order))
+            .filter(this::mayCoverTarget)
             .map(MissingTargets::decodeHold)
             .toList();
+    OrderRecord.Retention retention = order.getRetention();
+    hasAllRecordedHolds =
+        !retention.holdNames().isEmpty()
+            && retention.holdNames().stream().allMatch(name -> currentHolds.findHold(name) != null);
+    HoldFindings findings = retention.findings();
+    recordedStateHashes = findings == null ? Set.of() : Set.copyOf(findings.missingStateHashes());
   }
 
   /**
-   * The record names each hold that preceded {@code order} and covers a target. It cannot name a
-   * later hold of a missing target, such as the replacement of a named one.
+   * No selector can be tested against a missing revision, so each hold counts that no attempt has
+   * found to cover no target. A record from before feature level 6 has no such findings, but names
+   * each hold that preceded the order and covers a target.
    */
-  private static boolean mayCoverTarget(LegalHold hold, OrderRecord order) {
+  private boolean mayCoverTarget(LegalHold hold) {
     List<String> names = order.getRetention().holdNames();
+    if (names.isEmpty()) {
+      return isRestored;
+    }
+    HoldFindings findings = order.getRetention().findings();
     return names.contains(hold.name())
-        || (!names.isEmpty()
-            && Instant.parse(hold.createdAt()).toEpochMilli()
-                >= OrderIds.getEpochMillis(order.getId()));
+        || (findings == null
+            ? Instant.parse(hold.createdAt()).toEpochMilli()
+                >= OrderIds.getEpochMillis(order.getId())
+            : Collections.binarySearch(findings.unrelatedHoldHashes(), hashHold(hold)) < 0);
+  }
+
+  /** A released name can be used again. */
+  private long hashHold(LegalHold hold) {
+    return hashText(hold.name() + " " + hold.createdAt());
+  }
+
+  /** Changes with each purge of the target, and with each restore of other leaves. */
+  private long hashState(Document state) {
+    return hashText(
+        state.leaves().stream()
+            .map(leaf -> leaf.revision().toString())
+            .collect(
+                Collectors.joining(
+                    " ", state.key().low() + " " + state.covers().getRootEpoch() + " ", "")));
+  }
+
+  private long hashText(String text) {
+    return DocumentKey.compute(records.database().hashKey(), text.getBytes(UTF_8)).low();
   }
 
   private static NamedHold decodeHold(LegalHold hold) {
@@ -87,28 +135,44 @@ final class MissingTargets {
                                     .thenAccept(this::classifyState))
                         .toList()))
         .thenApply(
-            _ -> keys.stream().filter(key -> !holdNamesByMissingKey.containsKey(key)).toList());
+            _ -> keys.stream().filter(key -> !missingTargetsByKey.containsKey(key)).toList());
   }
 
-  /** A target of which no hold names the id may have been purged since its own hold ended. */
   private void classifyState(Document state) {
+    if (state.covers().orderIds().contains(order.getRuleId())) {
+      return;
+    }
     long idHash = state.key().low();
+    long stateHash = hashState(state);
+    List<String> coveringNames = currentHolds.findHoldNames(state);
+    coveringHoldNames.addAll(coveringNames);
+    boolean isKnownMissing =
+        recordedStateHashes.contains(stateHash)
+            || (isRestored && hasAllRecordedHolds && coveringNames.isEmpty());
+    boolean hasNoLeaf = state.leaves().isEmpty();
+    boolean mayBeMissing =
+        isKnownMissing || hasNoLeaf || (isRestored && DiscardedHistory.lacksLatestLeaf(state));
+    // Another order may have purged the target since its own hold ended.
+    boolean mayBePurged =
+        !isKnownMissing && hasNoLeaf && DiscardedHistory.hasPurges(state.covers());
     List<String> names =
-        holds.stream()
-            .filter(
-                hold ->
-                    hold.idHashes.length == 0
-                        ? !state.leaves().isEmpty() || !DiscardedHistory.hasPurges(state.covers())
-                        : Arrays.binarySearch(hold.idHashes, idHash) >= 0)
-            .map(NamedHold::name)
-            .toList();
-    if (names.isEmpty()
-        || !DiscardedHistory.lacksLatestLeaf(state)
-        || currentHolds.coversDocument(state)
-        || state.covers().orderIds().contains(order.getRuleId())) {
+        !mayBeMissing
+            ? List.of()
+            : holds.stream()
+                .filter(
+                    hold ->
+                        hold.idHashes.length == 0
+                            ? !mayBePurged
+                            : Arrays.binarySearch(hold.idHashes, idHash) >= 0)
+                .map(NamedHold::name)
+                .toList();
+    if (!names.isEmpty()) {
+      missingTargetsByKey.put(state.key(), new MissingTarget(stateHash, names));
+    } else if (!hasNoLeaf) {
       foundIdHashes.add(idHash);
-    } else {
-      holdNamesByMissingKey.put(state.key(), names);
+      if (!coveringNames.isEmpty()) {
+        coveredStateHashes.add(stateHash);
+      }
     }
   }
 
@@ -118,7 +182,7 @@ final class MissingTargets {
    * #removeMissingKeys}.
    */
   List<DocumentKey> listUnusedKeys() {
-    return holdNamesByMissingKey.keySet().stream()
+    return missingTargetsByKey.keySet().stream()
         .filter(key -> foundIdHashes.contains(key.low()))
         .toList();
   }
@@ -128,8 +192,52 @@ final class MissingTargets {
    */
   Map<DocumentKey, List<String>> collectHoldNames() {
     Set<Long> countedIdHashes = new HashSet<>(foundIdHashes);
-    Map<DocumentKey, List<String>> holdNamesByKey = new TreeMap<>(holdNamesByMissingKey);
-    holdNamesByKey.keySet().removeIf(key -> !countedIdHashes.add(key.low()));
+    Map<DocumentKey, List<String>> holdNamesByKey = new TreeMap<>();
+    missingTargetsByKey.forEach(
+        (key, target) -> {
+          if (countedIdHashes.add(key.low())) {
+            holdNamesByKey.put(key, target.holdNames);
+          }
+        });
     return holdNamesByKey;
+  }
+
+  /**
+   * Returns the recorded holds that cover no target, although other holds cover them all. Any of
+   * those targets may lack a held revision. Call it like {@link #listUnusedKeys}.
+   */
+  List<String> listUnmatchedHoldNames() {
+    return isRestored
+            && hasAllRecordedHolds
+            && !coveredStateHashes.isEmpty()
+            && collectHoldNames().isEmpty()
+        ? order.getRetention().holdNames().stream()
+            .filter(name -> !coveringHoldNames.contains(name))
+            .toList()
+        : List.of();
+  }
+
+  /**
+   * Call it after the purges.
+   *
+   * @param isUnrelated tests whether the hold of a name retains no target
+   */
+  HoldFindings createFindings(Predicate<String> isUnrelated) {
+    List<Long> stateHashes = new ArrayList<>();
+    missingTargetsByKey.forEach(
+        (key, target) -> {
+          if (!foundIdHashes.contains(key.low())) {
+            stateHashes.add(target.stateHash);
+          }
+        });
+    if (!listUnmatchedHoldNames().isEmpty()) {
+      stateHashes.addAll(coveredStateHashes);
+    }
+    return new HoldFindings(
+        currentHolds.listHolds().stream()
+            .filter(hold -> hold.scope().idHashes().isEmpty() && isUnrelated.test(hold.name()))
+            .map(this::hashHold)
+            .toList(),
+        stateHashes);
   }
 }

@@ -2,8 +2,6 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.cluster.DatabaseProperty;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.job.Job;
 import io.purgedb.coordinator.job.JobStore;
 import io.purgedb.model.DocumentKey;
@@ -270,20 +268,12 @@ final class OrderJob
         : completedFuture(null);
   }
 
-  /**
-   * A restore cannot test a selector that is already erased. A promotion is no restore, although it
-   * changes the instance too.
-   */
+  /** A restore cannot test a selector that is already erased. */
   private boolean mayHaveRestoredMatches(OrderRecord order) {
     return order.submission().isLeavesOnly()
         && order.outcome().error() == null
         && order.phase() instanceof OrderRecord.Saved saved
-        && RestoreRules.isRestored(records.database())
-        && !records
-            .getCurrentDatabase()
-            .properties()
-            .containsKey(DatabaseProperty.PROMOTION_VERSION.getPropertyName())
-        && !records.computeDatabaseInstance().equals(saved.databaseInstance());
+        && records.isRestoredFrom(saved.databaseInstance());
   }
 
   private CompletableFuture<Event> purgeDocuments(OrderRecord order) {

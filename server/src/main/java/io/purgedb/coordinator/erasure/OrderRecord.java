@@ -133,16 +133,18 @@ record OrderRecord(
    * @param heldAt when an audit found all but these targets erased; null before that
    * @param hasOnlyHashedHolds true if no hold that retained a target had a selector as text, which
    *     can name an id in the metadata; null otherwise, and below feature level 6
+   * @param findings null without retained targets, and below feature level 6
    */
   record Retention(
       long retainedCount,
       List<String> holdNames,
       @Nullable String heldAt,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasOnlyHashedHolds) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasOnlyHashedHolds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable HoldFindings findings) {
     static final Retention NONE = new Retention(0, List.of(), null);
 
     Retention(long retainedCount, List<String> holdNames, @Nullable String heldAt) {
-      this(retainedCount, holdNames, heldAt, null);
+      this(retainedCount, holdNames, heldAt, null, null);
     }
 
     /**
@@ -157,11 +159,12 @@ record OrderRecord(
           later.heldAt == null && other.retainedCount == retainedCount
               ? other.heldAt
               : later.heldAt,
-          other.hasOnlyHashedHolds == null ? null : hasOnlyHashedHolds);
+          other.hasOnlyHashedHolds == null ? null : hasOnlyHashedHolds,
+          later.retainedCount == 0 ? null : HoldFindings.mergeFindings(findings, other.findings));
     }
 
     Retention withHeldAt(String time) {
-      return new Retention(retainedCount, holdNames, time, hasOnlyHashedHolds);
+      return new Retention(retainedCount, holdNames, time, hasOnlyHashedHolds, findings);
     }
   }
 

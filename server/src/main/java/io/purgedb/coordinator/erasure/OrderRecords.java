@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseProperty;
 import io.purgedb.cluster.LinkRules;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.cluster.lifecycle.LinkPhase;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
@@ -120,6 +122,18 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** Returns a value that differs for a restored database and for a retained registry. */
   String computeDatabaseInstance() {
     return queries.computeInstanceStartTime(database);
+  }
+
+  /**
+   * Returns whether a restore or a reshard has created the database, and it is not {@code
+   * instance}. A promotion is no restore, although it changes the instance too.
+   */
+  boolean isRestoredFrom(@Nullable String instance) {
+    return RestoreRules.isRestored(database)
+        && !getCurrentDatabase()
+            .properties()
+            .containsKey(DatabaseProperty.PROMOTION_VERSION.getPropertyName())
+        && !computeDatabaseInstance().equals(instance);
   }
 
   /** Read it before the purges that it is to precede. */

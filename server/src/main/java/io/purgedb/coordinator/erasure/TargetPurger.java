@@ -22,16 +22,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Purges the targets of one order by edits, which the copies refuse under a legal hold. Every call
  * is idempotent. Thread-safe.
+ *
+ * @param databaseInstance identifies the database that accepted or saved the order; null if unknown
  */
-record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord order) {
+record TargetPurger(
+    OrderResources resources,
+    OrderRecords records,
+    OrderRecord order,
+    @Nullable String databaseInstance) {
   /** A target that the holds {@code holdNames} cover. */
   private record HeldTarget(DocumentKey key, List<String> holdNames) {}
 
   private static final int MAX_CONCURRENT_SHARD_COUNT = 4;
+
+  TargetPurger(OrderResources resources, OrderRecords records, OrderRecord order) {
+    this(
+        resources,
+        records,
+        order,
+        order.phase() instanceof OrderRecord.Saved saved ? saved.databaseInstance() : null);
+  }
 
   /** Throws status 503 if this node lacks a hold that preceded {@code request}. */
   static TargetPurger createForRequest(
@@ -41,7 +57,10 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
       throw DatabaseException.createUnavailable("The node lacks a change of the legal holds.");
     }
     return new TargetPurger(
-        resources, records, request.order().withShardCount(records.database().getShardCount()));
+        resources,
+        records,
+        request.order().withShardCount(records.database().getShardCount()),
+        request.databaseInstance());
   }
 
   /**
@@ -61,7 +80,8 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
    */
   CompletableFuture<OrderRecord.Retention> purgeDeferredTargets() {
     StepLimiter limiter = new StepLimiter(resources.loop(), MAX_CONCURRENT_SHARD_COUNT);
-    MissingTargets missing = new MissingTargets(resources, records, order);
+    MissingTargets missing =
+        new MissingTargets(resources, records, order, records.isRestoredFrom(databaseInstance));
     return Futures.concatenateAll(
             order.submission().listRuleShards().stream()
                 .map(index -> limiter.submitStep(() -> purgeDeferredTargets(index, missing)))
@@ -75,7 +95,7 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
                           missing
                               .collectHoldNames()
                               .forEach((key, names) -> held.add(new HeldTarget(key, names)));
-                          return createRetention(held);
+                          return createRetention(held, missing);
                         }));
   }
 
@@ -83,17 +103,31 @@ record TargetPurger(OrderResources resources, OrderRecords records, OrderRecord 
     return purgeTargets(keys.stream().map(key -> new Target(key, null, null)).toList(), Map.of());
   }
 
-  private OrderRecord.Retention createRetention(List<HeldTarget> held) {
+  private OrderRecord.Retention createRetention(List<HeldTarget> held, MissingTargets missing) {
     List<String> names =
-        held.stream().flatMap(target -> target.holdNames.stream()).distinct().sorted().toList();
+        Stream.concat(
+                held.stream().flatMap(target -> target.holdNames.stream()),
+                missing.listUnmatchedHoldNames().stream())
+            .distinct()
+            .sorted()
+            .toList();
     ClusterMetadata state = records.queries().getMetadata().getCurrent();
     HoldSet holds = state.getCurrentState(records.database()).getHolds();
+    boolean hasLevel6 = state.hasFeatureLevel(FeatureLevels.LEVEL_6);
     boolean hasOnlyHashedHolds =
-        state.hasFeatureLevel(FeatureLevels.LEVEL_6)
+        hasLevel6
             && names.stream()
                 .map(holds::findHold)
                 .allMatch(hold -> hold != null && !hold.scope().hasPlainSelector());
-    return new OrderRecord.Retention(held.size(), names, null, hasOnlyHashedHolds ? true : null);
+    boolean hasAllNames =
+        held.stream()
+            .allMatch(target -> target.holdNames.size() < LegalHold.MAX_REPORTED_NAME_COUNT);
+    return new OrderRecord.Retention(
+        held.size(),
+        names,
+        null,
+        hasOnlyHashedHolds ? true : null,
+        hasLevel6 ? missing.createFindings(name -> hasAllNames && !names.contains(name)) : null);
   }
 
   private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(

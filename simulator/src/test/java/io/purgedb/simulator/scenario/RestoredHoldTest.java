@@ -3,12 +3,18 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.RestoredOrders;
+import io.purgedb.model.Document;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Selector;
+import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +121,134 @@ final class RestoredHoldTest extends RestoreTestBase {
     assertThat(saveDocument("a", null, "{}")).isIn(readRevisions("a"));
   }
 
+  /** How the restored backup differs from the held document. */
+  enum RestoredState {
+    PURGED_ID,
+    ANCESTOR,
+    OTHER_TREE
+  }
+
+  /** The registry has no leaf markers, like an export from before feature level 6. */
+  @ParameterizedTest
+  @CsvSource({
+    "PURGED_ID,false",
+    "ANCESTOR,false",
+    "OTHER_TREE,false",
+    "ANCESTOR,true",
+    "OTHER_TREE,true"
+  })
+  void selectorHoldRetainsATargetWhoseHeldRevisionIsMissing(
+      RestoredState state, boolean hasIdHold) {
+    startCluster(1);
+    RestoreFixture.Backup empty = restores.takeBackup();
+    Revision root = saveDocument("a", null, "{}");
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    if (state == RestoredState.PURGED_ID) {
+      purgeId("a");
+    } else if (state == RestoredState.OTHER_TREE) {
+      restores.restoreBackup(empty);
+    }
+    Revision held = saveDocument("a", state == RestoredState.ANCESTOR ? root : null, MATCH);
+    placeHold("case", true);
+    if (hasIdHold) {
+      placeHold("ids", false);
+    }
+    String orderId = saveIdOrder("a");
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    RestoreFixture.Backup later = restores.takeBackup();
+    restoreInNewDatabase(earlier, later);
+
+    if (hasIdHold) {
+      releaseHold("ids");
+    }
+    placeHold("replacement", true);
+    releaseHold("case");
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.HELD).retainedCount()).isEqualTo(1);
+    restores.restoreBackup(later);
+    assertThat(readRevisions("a")).containsExactly(held);
+    releaseHold("replacement");
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @Test
+  void releaseOfAHoldPurgesItsRestoredTargetWhileAnotherIsMissing() {
+    startCluster(1);
+    Revision intact = saveDocument("intact", null, "{}");
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    saveDocument("a", null, MATCH);
+    placeHold("case", true);
+    placeHold("ids", List.of("intact"), null);
+    String orderId = saveOrder(new ErasureService.IdScope(List.of("a", "intact")));
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    restoreInNewDatabase(earlier, restores.takeBackup());
+    assertThat(readRevisions("intact")).containsExactly(intact);
+
+    releaseHold("ids");
+
+    assertThat(readRevisions("intact")).isEmpty();
+    assertThat(fixture.waitForState(orderId, Receipt.State.HELD).retainedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void laterHoldThatCoveredNoTargetRetainsNoMissingOne() {
+    startCluster(1);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    saveDocument("a", null, MATCH);
+    placeHold("case", false);
+    String orderId = saveIdOrder("a");
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    placeHold("unrelated", List.of(), "{\"patient\":2}");
+    scheduler.runFor(Duration.ofSeconds(30));
+    restoreInNewDatabase(earlier, restores.takeBackup());
+
+    releaseHold("case");
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).error()).isNull();
+  }
+
+  @Test
+  void orderThatWasRunningAtTheExportRetainsAMissingTarget() {
+    startCluster(1);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Revision held = saveDocument("a", null, MATCH);
+    placeHold("case", true);
+    String orderId = saveIdOrder("a");
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    RestoreFixture.Backup later = restores.takeBackup();
+    releaseHold("case");
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    // The erased receipt names no hold, like that of a running order.
+    List<Document> runningReceipts =
+        restores.scanStates(StateScan.Scope.ERASURE_RECORDS).stream()
+            .filter(RegistryRecords::isReceipt)
+            .map(
+                receipt ->
+                    RestoredOrders.resetIfSavedAfter(
+                        receipt, Instant.EPOCH, later.source().hashKey()))
+            .toList();
+
+    restoreInNewDatabase(
+        earlier,
+        new RestoreFixture.Backup(later.source(), later.number(), later.rules(), runningReceipts));
+
+    restores.restoreBackup(later);
+    assertThat(readRevisions("a")).containsExactly(held);
+  }
+
+  /** The holds of {@code registry} apply, and its leaves are not marked. */
+  private void restoreInNewDatabase(RestoreFixture.Backup backup, RestoreFixture.Backup registry) {
+    cluster.getDatabase().getHolds().listHolds().forEach(hold -> releaseHold(hold.name()));
+    restores.eraseDatabase();
+    long id = restores.beginRestore(registry, false);
+    restores.uploadRegistry(id, registry);
+    restores.uploadDocuments(id, backup);
+    restores.finishRestore(id);
+    scheduler.runFor(Duration.ofSeconds(30));
+  }
+
   private record RetainedTarget(String orderId, Revision revision, RestoreFixture.Backup backup) {}
 
   /** The hold "case" covers the target, and the hold "unrelated" covers nothing. */
@@ -127,14 +261,7 @@ final class RestoredHoldTest extends RestoreTestBase {
     String orderId = saveSelectorOrder();
     fixture.waitForState(orderId, Receipt.State.HELD);
     RestoreFixture.Backup later = restores.takeBackup();
-    releaseHold("case");
-    releaseHold("unrelated");
-    restores.eraseDatabase();
-    long id = restores.beginRestore(later, false);
-    restores.uploadRegistry(id, later);
-    restores.uploadDocuments(id, earlier);
-    restores.finishRestore(id);
-    scheduler.runFor(Duration.ofSeconds(30));
+    restoreInNewDatabase(earlier, later);
     return new RetainedTarget(orderId, held, later);
   }
 

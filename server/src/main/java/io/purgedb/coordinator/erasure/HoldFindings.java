@@ -1,0 +1,33 @@
+package io.purgedb.coordinator.erasure;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the attempts to purge the retained targets of an order have recorded for {@link
+ * MissingTargets}. Both lists hold keyed hashes, are sorted and only grow. Needs feature level 6.
+ *
+ * @param unrelatedHoldHashes the holds by selector or partition that covered no target
+ * @param missingStateHashes the states of targets that lack a held revision
+ */
+record HoldFindings(List<Long> unrelatedHoldHashes, List<Long> missingStateHashes) {
+  HoldFindings {
+    unrelatedHoldHashes = unrelatedHoldHashes.stream().sorted().distinct().toList();
+    missingStateHashes = missingStateHashes.stream().sorted().distinct().toList();
+  }
+
+  static @Nullable HoldFindings mergeFindings(
+      @Nullable HoldFindings first, @Nullable HoldFindings second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return new HoldFindings(
+        concatenateLists(first.unrelatedHoldHashes, second.unrelatedHoldHashes),
+        concatenateLists(first.missingStateHashes, second.missingStateHashes));
+  }
+
+  private static List<Long> concatenateLists(List<Long> first, List<Long> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}
