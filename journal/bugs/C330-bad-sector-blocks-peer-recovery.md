@@ -20,10 +20,10 @@ with the other peer alone (`RecoveryRelay`). A current peer needs only the lates
 **Limit.** If node 1 needs the unreadable record too, the recovery waits until the block is readable, because that record may be a saved change. A restart of node 0 that replays the block leads to the rules for a start.
 It also waits for a record that was never saved. The expected failure is `TransientReadErrorTest.expectedFailureCopyRecoversAlthoughOnePeerCannotReadAnUnsavedUpdate`.
 
-**Open, without a test.** A further independent test, run by a model, showed the same wait in the replacement of a node that was removed as lost. The pre-copy needs a round with every live holder,
-and `RecoveryRelay` excludes incoming copies. A restart of the damaged node then left the shard waiting for `accept-loss`.
+**The replacement of a lost holder** waited in the same way, as a further independent test, run by a model, showed: its cut-over needed a round with every live holder. After 20 failed rounds it now suffices that the other holder
+completes a round with that one. The target then recovers through the relay. Other moves still wait, because their cut-over takes a voting copy away. A restart of the damaged node before the move ends can still need `accept-loss`.
 
-**Suspected, by reasoning.** A wiped copy could recover without a saved write if the relay is rolled back undetected, and the source is then declared lost. That takes three faults.
-Requiring the source again when the relay's incarnation changes should close it.
+The first version of the relay could lose a write ([D430](D430-relay-loses-a-saved-write.md)).
 
 **Tests.** `TransientReadErrorTest.copyRecoversAlthoughOnePeerCannotReadAPurgeRecord` failed on all 8 seeds. `recoveryWaitsForAWriteThatOnlyThePeerWithABadSectorHolds` tests the limit.
+`lostHolderIsReplacedAlthoughOnePeerCannotReadItsRegistry` failed on all 8 seeds, and `replacementDoesNotCutOverWhileTheRelayCannotReachTheSource` is its control.

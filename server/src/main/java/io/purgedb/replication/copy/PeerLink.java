@@ -81,6 +81,15 @@ public final class PeerLink {
   private int acknowledgedIncarnation;
 
   // Volatile fields.
+  /**
+   * Whether the pending round with the other peer replaces the one with this peer. The link is
+   * stored as required, so a restart ends the replacement.
+   */
+  boolean isRelayed;
+
+  /** On a pre-copy: whether the other peer completed a round with this one at the last request. */
+  private boolean hasRelay;
+
   /** As {@link #acknowledgedUpdateSequence}, including the cursor of a recovering peer. */
   private long pulledUpdateSequence;
 
@@ -183,6 +192,14 @@ public final class PeerLink {
 
   public void resetFailureCount() {
     failureCount = 0;
+  }
+
+  public boolean hasRelay() {
+    return hasRelay;
+  }
+
+  public void setHasRelay(boolean hasRelay) {
+    this.hasRelay = hasRelay;
   }
 
   long getPendingCount() {
@@ -303,6 +320,7 @@ public final class PeerLink {
   public void recordPage(SyncProtocol.Page page, boolean lacksManyChanges) {
     copy.markBusy();
     resetFailureCount();
+    hasRelay = false;
     pendingCount = page.pendingCount();
     hasPendingPurges = pendingCount > 0 && page.changes().length == 0 && !page.purges().isEmpty();
     if (isReseeding()) {
@@ -336,6 +354,7 @@ public final class PeerLink {
   public void markUnreachable() {
     isUnreachable = true;
     isPeerIntact = false;
+    hasRelay = false;
     state = State.UNCONFIRMED;
     recordFailure();
     resetFailureCount();
@@ -488,12 +507,17 @@ public final class PeerLink {
     voidRound();
   }
 
+  void requireRound() {
+    isSyncRequired = true;
+    isRelayed = false;
+  }
+
   void write(ByteBuf buffer) {
     writeVarLong(buffer, incarnation);
     writeVarLong(buffer, updateCursor);
     writeVarLong(buffer, purgeCursor);
     writeVarLong(buffer, registryCursor + 1);
-    buffer.writeBoolean(isSyncRequired);
+    buffer.writeBoolean(isSyncRequired || isRelayed);
   }
 
   void read(ByteBuf buffer) {

@@ -344,7 +344,7 @@ public final class ShardCopy {
         : new CopyState.PullingDocuments();
   }
 
-  /** Repeats the phases of an unfinished recovery, because the placement changed. */
+  /** Repeats the phases of an unfinished recovery with both peers. */
   void restartRecoveryPhases() {
     if (isRecovering() && !awaitsIncarnation() && role.getKind() == CopyRole.Kind.HOLDER) {
       enterState(createFirstPullState());
@@ -369,7 +369,7 @@ public final class ShardCopy {
     }
     activity.reportRecovery();
     for (PeerLink link : Stream.concat(links.stream(), Stream.of(role.sourceLink)).toList()) {
-      link.isSyncRequired = true;
+      link.requireRound();
       link.voidRound();
       if (hasLostRecords) {
         link.resetCursors();
@@ -385,7 +385,7 @@ public final class ShardCopy {
    */
   void requireRoundsIfRecovering() {
     if (isRecovering()) {
-      links.forEach(link -> link.isSyncRequired = true);
+      links.forEach(PeerLink::requireRound);
       save();
     }
   }
@@ -424,6 +424,7 @@ public final class ShardCopy {
   public void observeIncarnation(PeerLink link, Incarnation peerIncarnation) {
     if (peerIncarnation.number() > link.getIncarnation()) {
       link.adoptIncarnation(peerIncarnation);
+      cancelRelay(link);
       updateVote();
       save();
     }
@@ -433,6 +434,9 @@ public final class ShardCopy {
   public void releaseLink(PeerLink link) {
     if (link.isSyncRequired) {
       link.isSyncRequired = false;
+      if (isRelay(link)) {
+        links.forEach(each -> each.isRelayed = false);
+      }
       finishSync();
     }
   }
@@ -443,10 +447,26 @@ public final class ShardCopy {
    */
   public void replaceRequiredLink(PeerLink source, PeerLink relay) {
     source.isSyncRequired = false;
-    relay.isSyncRequired = true;
+    source.isRelayed = true;
+    relay.requireRound();
     relay.voidRound();
     enterState(createFirstPullState());
     save();
+  }
+
+  /**
+   * Undoes {@link #replaceRequiredLink} if {@code link} is its relay, because that peer may have
+   * lost the source's changes.
+   */
+  public void cancelRelay(PeerLink link) {
+    if (isRelay(link)) {
+      restartRecoveryPhases();
+    }
+  }
+
+  private boolean isRelay(PeerLink link) {
+    return links.contains(link)
+        && links.stream().anyMatch(other -> other.isRelayed && !other.equals(link));
   }
 
   /** Returns where a reader of the changes must resume, given a sequence of this copy index. */

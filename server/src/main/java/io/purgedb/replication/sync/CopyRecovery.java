@@ -102,6 +102,9 @@ public final class CopyRecovery {
   }
 
   private static int releaseLinks(ShardCopy copy, List<Integer> nodeIds) {
+    copy.links.stream()
+        .filter(link -> nodeIds.contains(link.getNodeId()))
+        .forEach(copy::cancelRelay);
     if (copy.role.getPulledLinks().stream()
         .anyMatch(link -> copy.role.awaitsHandover(link) && nodeIds.contains(link.getNodeId()))) {
       copy.recordLoss();

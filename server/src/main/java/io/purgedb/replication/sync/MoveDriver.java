@@ -169,14 +169,21 @@ public final class MoveDriver {
   private boolean isReadyForCutOver(ShardCopy copy) {
     for (PeerLink link : copy.role.getPulledLinks()) {
       boolean isCurrent =
-          (link.isCurrentWithServingPeer()
-                  || link.rounds.getCompletionLogicalTime() >= checkLogicalTimes.element())
-              && link.isPeerServing()
-              && context.rpc().isResponsive(link.getNodeId());
+          isCurrent(link)
+              || (link.hasRelay()
+                  && context.rpc().isResponsive(link.getNodeId())
+                  && copy.links.stream().anyMatch(this::isCurrent));
       if (!isCurrent && !copies.getLostNodeIds().contains(link.getNodeId())) {
         return false;
       }
     }
     return copy.isActive();
+  }
+
+  private boolean isCurrent(PeerLink link) {
+    return (link.isCurrentWithServingPeer()
+            || link.rounds.getCompletionLogicalTime() >= checkLogicalTimes.element())
+        && link.isPeerServing()
+        && context.rpc().isResponsive(link.getNodeId());
   }
 }

@@ -2,6 +2,7 @@ package io.purgedb.replication.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.Move;
 import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.CopyState;
 import io.purgedb.replication.copy.LocalCopies;
@@ -29,6 +30,10 @@ import org.slf4j.LoggerFactory;
  *   <li>The relay completes a round with the source, and syncs.
  *   <li>The copy repeats its recovery phases with the relay.
  * </ol>
+ *
+ * <p>The copy requires the source again if the relay takes a new incarnation or is declared lost
+ * before the end of step 3. The pre-copy that replaces a lost holder needs only step 2 for its
+ * cut-over, and all three steps afterwards.
  */
 public final class RecoveryRelay {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryRelay.class);
@@ -53,11 +58,15 @@ public final class RecoveryRelay {
     for (ShardCopy copy : copies.activity.listBusyCopies()) {
       for (PeerLink source : copy.links) {
         if (source.getFailureCount() >= MIN_FAILURE_COUNT
-            && canRelay(source)
+            && (canRelay(source) || replacesLostHolder(copy))
             && context.hasLevel6()
             && relayingCopies.add(copy)) {
           source.resetFailureCount();
-          startRelay(source);
+          if (canRelay(source)) {
+            startRelay(source);
+          } else {
+            probeRelay(source);
+          }
         }
       }
     }
@@ -72,9 +81,44 @@ public final class RecoveryRelay {
         && !(copy.getState() instanceof CopyState.TestingLeaves);
   }
 
+  /** The cut-over of any other move would take a voting copy away. */
+  private boolean replacesLostHolder(ShardCopy copy) {
+    Move move = copy.role.findIncomingMove();
+    return move != null
+        && copy.role.getKind() == CopyRole.Kind.INCOMING
+        && copy.links.size() == 2
+        && copies.getLostNodeIds().contains(move.sourceNodeId());
+  }
+
+  private void probeRelay(PeerLink source) {
+    context.handleOutcome(
+        requestPull(source, source.copy.role.getGeneration()).exceptionally(_ -> false),
+        hasPulled -> {
+          relayingCopies.remove(source.copy);
+          source.setHasRelay(hasPulled);
+        },
+        _ -> relayingCopies.remove(source.copy));
+  }
+
+  private static PeerLink getRelay(PeerLink source) {
+    return source.copy.links.get(1 - source.copy.links.indexOf(source));
+  }
+
+  /** Returns whether the relay has completed and synced a new round with {@code source}. */
+  private CompletableFuture<Boolean> requestPull(PeerLink source, int generation) {
+    return context
+        .rpc()
+        .call(
+            getRelay(source).getNodeId(),
+            SyncProtocol.PULL_FROM_PEER,
+            new IncarnationRequest(source.copy.getShard(), source.peerIndex, generation),
+            SyncProtocol.TIMEOUT_NANOS);
+  }
+
   private void startRelay(PeerLink source) {
     ShardCopy copy = source.copy;
-    PeerLink relay = copy.links.get(1 - copy.links.indexOf(source));
+    PeerLink relay = getRelay(source);
+    int relayIncarnation = relay.getIncarnation();
     int incarnation = copy.getIncarnation().number();
     int generation = copy.role.getGeneration();
     context.handleOutcome(
@@ -88,19 +132,13 @@ public final class RecoveryRelay {
             .thenCompose(
                 response ->
                     response.observed().incarnation() == incarnation
-                        ? context
-                            .rpc()
-                            .call(
-                                relay.getNodeId(),
-                                SyncProtocol.PULL_FROM_PEER,
-                                new IncarnationRequest(
-                                    copy.getShard(), source.peerIndex, generation),
-                                SyncProtocol.TIMEOUT_NANOS)
+                        ? requestPull(source, generation)
                         : completedFuture(false)),
         hasPulled -> {
           relayingCopies.remove(copy);
           if (hasPulled
               && canRelay(source)
+              && relay.getIncarnation() == relayIncarnation
               && copy.getIncarnation().number() == incarnation
               && copy.role.getGeneration() == generation) {
             LOGGER.warn(

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import io.purgedb.cluster.NodeInfo;
 import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
@@ -17,11 +19,13 @@ import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.simulator.workload.Contents;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 class TransientReadErrorTest {
   private final List<SimulatedNode> haltedNodes = new ArrayList<>();
@@ -172,6 +176,78 @@ class TransientReadErrorTest {
   }
 
   @SeededTest
+  void wipedCopyReportsALossIfItsRelayIsRolledBackAndItsSourceIsLost(long seed) {
+    SimulatedFileSystem.Snapshot snapshot = startRelayOfSavedUpdate(seed);
+    scenario.first.crashProcess();
+    scenario.second.restoreDisk(snapshot);
+    scenario.second.cutPower();
+    scenario.network.heal();
+    scenario.startNode(scenario.second);
+    scenario.first.declareLost();
+    scenario.runForSeconds(30);
+
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+    scenario.first.declareLost();
+    scenario.runForSeconds(5);
+    assertThat(getCopy(scenario.third).status()).matches(CopyStatus::hasUnacceptedLoss);
+  }
+
+  @SeededTest
+  void rebootedCopyRequiresItsSourceAgainIfItsRelayIsLost(long seed) {
+    saveRevision(seed);
+    scenario.third.cutPower();
+    saveUnreadablePurge();
+    startThirdNodeUntilRelay();
+
+    scenario.second.crashProcess();
+    scenario.second.declareLost();
+    scenario.runForSeconds(5);
+
+    assertThat(getCopy(scenario.third).status().awaitedNodeIds())
+        .containsExactly(scenario.first.id);
+  }
+
+  @SeededTest
+  void restartedCopyRequiresItsSourceAgainInsteadOfItsRelay(long seed) {
+    startRelayOfSavedUpdate(seed);
+    scenario.runForSeconds(1);
+    scenario.second.crashProcess();
+    scenario.third.crashProcess();
+
+    scenario.startNode(scenario.third);
+
+    assertThat(getCopy(scenario.third).status().awaitedNodeIds()).contains(scenario.first.id);
+    scenario.startNode(scenario.second);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void lostHolderIsReplacedAlthoughOnePeerCannotReadItsRegistry(long seed) {
+    SimulatedNode target = removeThirdNodeAfterUnreadableRegistry(seed);
+
+    scenario.runForSeconds(60);
+
+    assertThat(scenario.simulation.cluster.getDatabase().moves()).isEmpty();
+    assertThat(Scenario.getState(target)).isEqualTo(CopyStatus.State.SERVING);
+    scenario.third.start();
+    scenario.assertConvergesTo(revision);
+    assertThat(haltedNodes).isEmpty();
+  }
+
+  @SeededTest
+  void replacementDoesNotCutOverWhileTheRelayCannotReachTheSource(long seed) {
+    removeThirdNodeAfterUnreadableRegistry(seed);
+    scenario.network.block(scenario.first.id, scenario.second.id);
+
+    scenario.runForSeconds(60);
+
+    assertThat(scenario.simulation.cluster.getDatabase().moves().get(0).isCutOver()).isFalse();
+    scenario.third.start();
+    scenario.assertConvergesTo(revision);
+    assertThat(haltedNodes).isEmpty();
+  }
+
+  @SeededTest
   void badSectorThatFailsAMergeIsRepairedOnceBothPeersAnswer(long seed) {
     saveRevision(seed);
     scenario.first.getProcess().setHaltHandler(_ -> haltedNodes.add(scenario.first));
@@ -211,9 +287,86 @@ class TransientReadErrorTest {
     scheduler.await(node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit)));
   }
 
+  /**
+   * Saves an update on the first and the third copy, and wipes the third. Returns once that has
+   * chosen the second copy as its relay, and before it has pulled the update.
+   *
+   * @return the files of the second node without the update
+   */
+  private SimulatedFileSystem.Snapshot startRelayOfSavedUpdate(long seed) {
+    saveRevision(seed);
+    scenario.third.crashProcess();
+    saveUnreadablePurge();
+    scenario.network.isolate(scenario.second.id);
+    scenario.runForSeconds(10);
+    SimulatedFileSystem.Snapshot snapshot = scenario.second.disk.createSnapshot();
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(1);
+    revision = scenario.saveUpdate(scenario.first, revision);
+    scenario.third.crashProcess();
+    scenario.third.eraseDisk();
+    scenario.network.heal();
+    startThirdNodeUntilRelay();
+    assertThat(hasMarker(scenario.third, revision)).isFalse();
+    return snapshot;
+  }
+
+  /** Isolates the third node once it waits for the second instead of the first. */
+  private void startThirdNodeUntilRelay() {
+    scenario.startNode(scenario.third);
+    scenario.scheduler.runUntil(
+        () -> !getCopy(scenario.third).status().awaitedNodeIds().contains(scenario.first.id));
+    scenario.network.isolate(scenario.third.id);
+  }
+
+  /** Returns the node that replaces the third one, whose reseed the first cannot serve. */
+  private SimulatedNode removeThirdNodeAfterUnreadableRegistry(long seed) {
+    saveRevision(seed, /* spareCount= */ 1);
+    while (listRegistryFiles(scenario.first).isEmpty()) {
+      scenario.savePurges(scenario.first, 1);
+      scenario.runForSeconds(10);
+    }
+    scenario.third.crashProcess();
+    scenario.third.markLost();
+    scenario.runForSeconds(10);
+    scenario.first.getProcess().setHaltHandler(_ -> haltedNodes.add(scenario.first));
+    SimulatedFileSystem disk = scenario.first.disk;
+    for (Path path : listRegistryFiles(scenario.first)) {
+      IntStream.range(0, disk.readAllBytes(path).length)
+          .forEach(offset -> disk.injectReadError(path, offset));
+    }
+    SimulatedCluster cluster = scenario.simulation.cluster;
+    SimulatedNode target = cluster.nodes.getLast();
+    NodeInfo added = new NodeInfo(target.id, "", "target", 1, false);
+    cluster
+        .metadata
+        .submit(new ChangeNodes(List.of(added), List.of(scenario.third.id), true))
+        .join();
+    return target;
+  }
+
+  private static List<Path> listRegistryFiles(SimulatedNode node) {
+    return node.disk.listAllFiles().stream()
+        .filter(path -> path.toString().endsWith(".registry"))
+        .toList();
+  }
+
   private void saveRevision(long seed) {
+    saveRevision(seed, /* spareCount= */ 0);
+  }
+
+  private void saveRevision(long seed, int spareCount) {
     haltedNodes.clear();
-    scenario = new Scenario(seed);
+    scenario =
+        new Scenario(
+            seed,
+            random -> {
+              ClusterConfig base = ClusterConfig.createSingleShard(random);
+              return spareCount == 0
+                  ? base
+                  : new ClusterConfig(
+                      3, spareCount, 1, 1, base.revsLimit(), base.routing(), base.worker());
+            });
     nodes = List.of(scenario.first, scenario.second, scenario.third);
     revision = scenario.saveUpdate(scenario.first, null);
     scenario.awaitEqualCopies();
