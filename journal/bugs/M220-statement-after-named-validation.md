@@ -10,4 +10,4 @@
 
 **Test.** `FunctionSemanticsTest.callsTheLastExpressionOfTheSource`.
 
-**Cost.** Any other statement after the function still runs, and the source does not compile if it throws.
+**Cost.** Any other statement after the function still runs, and a new source does not compile if it throws.

@@ -16,7 +16,7 @@ and a source whose only candidate was a helper still admitted every write.
 | What remains | New design document | Stored one |
 |---|---|---|
 | One function | Runs | Runs |
-| Only helpers | 400 | 500 |
+| Only helpers, or an error while the source runs | 400 | The fallback below |
 | Two, or one and an unused rival | 400, ambiguous | 0.5.0's function runs, and a write must pass the other candidate too |
 
 A validation is ambiguous even if one of two functions that can throw uses the other, because it may catch the exception.
@@ -25,16 +25,31 @@ A validation is ambiguous even if one of two functions that can throw uses the o
 Every source that is accepted as new refuses the invalid document and admits the valid one. So do all 108 that 0.5.0 enforces, if they are stored; 30 of those are refused as new.
 Of the 426 that CouchDB enforces, about 60 are refused as new. Each has a second function that throws.
 
-**Open.** 21 admit an invalid document if they are stored, and neither reference enforces them: the source ends with an unused helper that throws conditionally, as in `function validate(doc) {…} function check(value) {…}`.
-With the two names exchanged, that is a validation which works and has dead code before it. Running both would stop such a database's writes at the upgrade, so only the author can decide.
+**Fallback.** Sources that 0.5.0 ran still answered 500: one whose function other code uses, one with a later statement that throws, and `function create(limit) {…}(1)`.
+One rule now covers them: a stored source that does not compile is evaluated by 0.5.0's own algorithm, or else as in CouchDB. That function may be a helper ([Q11](Q11-helper-runs-in-place-of-function.md)),
+so `FallbackProgram` makes a write pass each function that could be the validation in its place. A `TypeError` of such a function refuses nothing, because `validateAll(documents)` takes other arguments.
+The fallback is withheld only where the function that emits or throws would not run. A new map function is now accepted beside a helper that calls it and does not emit.
 
-A stored validation that other code uses, as in `function validate(doc) {…} validate({});` or after an unused `validateAll`, answers 500 although 0.5.0 ran it. It has the form of a helper whose
-caller is the validation, and running such a helper admits every write ([Q11](Q11-helper-runs-in-place-of-function.md)).
+**Second comparison.** 1,584 generated validations, half of them with a trailing call, ran on the same three runtimes. Stored, 446 of the 460 that 0.5.0 enforces refuse the invalid document and admit the valid one, as do 380 of the 418 that CouchDB enforces.
+Four of the others run in 0.5.0 only because it read `function id(x) {…} (function …)` as a call, and end with a statement that throws. The rest have a form of the table below.
+
+**No fix is possible** for sources that differ only in their names, and whose meanings differ:
+
+| Source | Meanings | Choice |
+|---|---|---|
+| `function a(…) {…} function b(…) {…}`, both throw, neither is used | Either is the validation, and the other is dead code | `b` runs, as 0.5.0 documents. CouchDB refuses the source |
+| `a = function …; function b(…) {…}`, both throw, neither is used | CouchDB runs `a`, and 0.5.0 runs `b` | A write must pass both, so dead code can fail a valid write with 500 |
+| The same, and `b` calls `a` | The same | `b` runs, which admits too much if it only wraps the validation `a` |
+
+Each is refused in a new design document, with the advice to end it with the function's name.
+
+**Directive comments.** An independent test, run by a model, found that `//# sourceMappingURL=…` broke a function: the parser counts such a comment as part of the preceding statement.
+`ProgramRewriter` now parses a copy in which it is an ordinary comment.
 
 **Parameters of arrow functions.** A further independent test, run by a model, found that `const keys = (map) => …` counted as a use of `map`: the parser's `Scope.inFunction` is false in a top-level arrow function.
 Every scope below the global one now counts as local.
 
 **Cost.** A validation with an unused function that throws needs its name at the end when its design document is written again. So does `function create(limit) {…}(1)`, which CouchDB refuses.
-A stored map function that an unused function with a parameter calls counts as its helper. A new one that calls a helper which calls it is refused as ambiguous.
+A source that takes the fallback is evaluated up to three times for each call, and again for each further function.
 
-**Tests.** `FunctionSemanticsTest`, with three expected failures, and the generated sources of `conformance/views.test.js`.
+**Tests.** `FunctionSemanticsTest` and the generated sources of `conformance/views.test.js`.

@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -57,36 +58,71 @@ final class ProgramRewriter {
           .privateFieldsIn(true)
           .build();
 
+  /** The arguments of {@code runtime.js}. {@code fallbackBody} is a {@link FallbackProgram}. */
+  record Bodies(String factoryBody, String fallbackBody) {}
+
+  private final Script.Kind kind;
   private final String source;
+  private final List<Statement> statements;
   private final FunctionNode program;
   private final @Nullable EntryDeclaration entry;
   private final UsageGraph usage;
 
   private ProgramRewriter(Script script, FunctionNode program) {
+    this.kind = script.kind();
     this.source = script.source();
     this.program = program;
-    List<Statement> statements = new ArrayList<>(program.getBody().getStatements());
+    statements = new ArrayList<>(program.getBody().getStatements());
     statements.sort(Comparator.comparingInt(Statement::getFinish));
     entry = EntryDeclaration.findEntry(statements);
     usage = new UsageGraph(script.kind(), statements);
   }
 
-  static String createFactoryBody(Script script) {
+  static Bodies createBodies(Script script) {
     String source = script.source();
+    // The parser counts a directive comment as part of the preceding statement. Offsets stay equal.
+    String parsedSource = source.replace("//# ", "//  ").replace("//@ ", "//  ");
     try {
       FunctionNode program =
           new Parser(
-                  SYNTAX, Source.sourceFor("source", source), new ErrorManager.ThrowErrorManager())
+                  SYNTAX,
+                  Source.sourceFor("source", parsedSource),
+                  new ErrorManager.ThrowErrorManager())
               .parse();
-      return new ProgramRewriter(script, program).rewriteProgram();
+      ProgramRewriter rewriter = new ProgramRewriter(script, program);
+      return new Bodies(rewriter.rewriteProgram(), rewriter.createFallbackBody());
     } catch (ParserException | StackOverflowError _) {
       // The engine reports the error, unless the source is valid as an expression.
-      return "$record('EXPLICIT', (" + source + "\n))";
+      return new Bodies("$record('EXPLICIT', (" + source + "\n))", FallbackProgram.UNGUARDED_BODY);
     }
   }
 
   static int getStart(ExpressionStatement statement) {
     return Token.descPosition(Token.withDelimiter(statement.getToken()));
+  }
+
+  /** Release 0.5.0 took the first function without a name, and otherwise the last declaration. */
+  private String createFallbackBody() {
+    List<ExpressionStatement> expressions =
+        statements.stream()
+            .filter(ExpressionStatement.class::isInstance)
+            .map(ExpressionStatement.class::cast)
+            .toList();
+    return expressions.stream()
+        .filter(this::beginsWithFunctionKeyword)
+        .map(Statement.class::cast)
+        .findFirst()
+        .or(() -> Optional.ofNullable(entry).map(EntryDeclaration::declaration))
+        .or(() -> expressions.reversed().stream().findFirst())
+        .map(statement -> FallbackProgram.createBody(kind, statement, usage, rewriteStatements()))
+        .orElse(FallbackProgram.UNGUARDED_BODY);
+  }
+
+  private boolean beginsWithFunctionKeyword(ExpressionStatement statement) {
+    return FUNCTION_KEYWORD
+        .matcher(source)
+        .region(getStart(statement), source.length())
+        .lookingAt();
   }
 
   private String rewriteProgram() {
@@ -173,7 +209,7 @@ final class ProgramRewriter {
   }
 
   private boolean isExplicit(ExpressionStatement statement) {
-    return FUNCTION_KEYWORD.matcher(source).region(getStart(statement), source.length()).lookingAt()
+    return beginsWithFunctionKeyword(statement)
         || isLiteralOrReference(statement.getExpression())
         || ((entry == null || entry.precedes(statement))
             && statement.getExpression() instanceof CallNode call

@@ -74,11 +74,16 @@ final class ScriptEngine {
   private Instance createInstance(Script script) {
     Context context =
         Context.newBuilder("js").engine(engine).sandbox(SandboxPolicy.CONSTRAINED).build();
+    ProgramRewriter.Bodies bodies = ProgramRewriter.createBodies(script);
     Value function =
         context
             .eval(runtime)
             .execute(
-                script.kind().name(), ProgramRewriter.createFactoryBody(script), script.modules());
+                script.kind().name(),
+                script.source(),
+                bodies.factoryBody(),
+                bodies.fallbackBody(),
+                script.modules());
     return new Instance(context, function, new BuiltInSnapshot(context));
   }
 

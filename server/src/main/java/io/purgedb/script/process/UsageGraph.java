@@ -87,6 +87,31 @@ final class UsageGraph {
     return helpers.get(statements.indexOf(statement));
   }
 
+  /** Returns whether the top-level {@code statement} can have the effect, also indirectly. */
+  boolean mayHaveEffect(Statement statement) {
+    int index = statements.indexOf(statement);
+    return hasEffect(index)
+        || usedSets.get(index).stream().anyMatch(used -> summaries.get(used).hasIndirectCall());
+  }
+
+  /** Returns the statements that name a function of which {@code statement} may be a helper. */
+  List<Statement> listPossibleEntries(Statement statement) {
+    int index = statements.indexOf(statement);
+    boolean mayHaveEffect = mayHaveEffect(statement);
+    return rivals.stream()
+        .filter(other -> other != index && (!mayHaveEffect || canUse(other, index)))
+        .mapToObj(statements::get)
+        .toList();
+  }
+
+  /** Returns whether a function without a name has the effect, and may be the entry instead. */
+  boolean hasAnonymousRival(Statement statement) {
+    int firstIndex = mayHaveEffect(statement) ? statements.indexOf(statement) + 1 : 0;
+    return IntStream.range(firstIndex, statements.size())
+        .filter(index -> summaries.get(index).getDefinedKeys().isEmpty())
+        .anyMatch(index -> summaries.get(index).hasFunction() && hasEffect(index));
+  }
+
   /** Returns the role for {@code statement}, or for the top-level statement that contains it. */
   Role computeRole(Statement statement) {
     int index =
@@ -95,9 +120,7 @@ final class UsageGraph {
                 .limit(statements.size() - 1L)
                 .takeWhile(other -> other.getFinish() < statement.getFinish())
                 .count();
-    boolean mayHaveEffect =
-        hasEffect(index)
-            || usedSets.get(index).stream().anyMatch(used -> summaries.get(used).hasIndirectCall());
+    boolean mayHaveEffect = mayHaveEffect(statements.get(index));
     if (helpers.get(index)) {
       return mayHaveEffect ? Role.USED : Role.HELPER;
     }
@@ -121,7 +144,9 @@ final class UsageGraph {
             .anyMatch(
                 other ->
                     kind == Script.Kind.VALIDATION
-                        || (isDeclaration && (other > index || canUse(other, index))))
+                        || (isDeclaration
+                            && (other > index
+                                || (canUse(other, index) && effectfulStatements.get(other)))))
         ? Role.CONTESTED
         : Role.ENTRY;
   }

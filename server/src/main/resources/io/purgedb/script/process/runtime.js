@@ -1,7 +1,7 @@
 // Creates the function that calls one script with a JSON array of arguments. That function returns
 // the output that `Script.Kind` describes, or the members of a `ScriptResult` for a failure.
-// `factoryBody` is a result of `ProgramRewriter`.
-(function createCaller(kind, factoryBody, modulesJson) {
+// `factoryBody` and `fallbackBody` are the results of `ProgramRewriter`.
+(function createCaller(kind, source, factoryBody, fallbackBody, modulesJson) {
   'use strict';
   const MAX_ROW_COUNT = 10000;
   const MAX_REASON_LENGTH = 4096;
@@ -16,6 +16,8 @@
   const modules = parse(modulesJson, (_, value) => Object.freeze(value));
   const moduleFactories = { __proto__: null };
   let createFunction = null;
+  let createFallback = null;
+  let createRivals = null;
   let loadedModules = null;
   let rows = '';
   let rowCount = 0;
@@ -167,27 +169,76 @@
     };
   }
 
+  // Returns the function that evaluates the source. In release 0.5.0 that was an expression, or it
+  // ended with its last top-level function. Any other has the value of its last statement.
+  function compileFallback() {
+    try {
+      return compileFactory('', `return (${source}\n)`);
+    } catch {
+      for (const { index } of [...source.matchAll(/\bfunction\b/g)].reverse()) {
+        try {
+          new SystemFunction(source.slice(0, index));
+          return compileFactory('', `${source.slice(0, index)}\n;return ${source.slice(index)}`);
+        } catch {
+          // This function is not at the top level.
+        }
+      }
+      return () => () => {
+        let lastValue;
+        createFunction()((_, value) => { lastValue = value; });
+        return lastValue;
+      };
+    }
+  }
+
+  // A stored source that does not compile runs as `FallbackProgram` describes.
+  function selectStoredFunctions() {
+    try {
+      return selectFunctions();
+    } catch (thrown) {
+      try {
+        createRivals ??= compileFactory('$record', fallbackBody);
+        const rivals = createRivals()(() => {});
+        createFallback ??= compileFallback();
+        clearCallState();
+        const entry = createFallback()();
+        if (rivals && typeof entry === 'function') {
+          return { functions: [entry, ...rivals], isFallback: true };
+        }
+      } catch {
+        // The first error describes the source better.
+      }
+      throw thrown;
+    }
+  }
+
   function describeCompileError(thrown) {
     return { status: 'ABORTED', output: `The function does not compile: ${describeValue(thrown)}` };
   }
 
-  function callOtherValidations(functionCount, argumentsJson) {
-    try {
-      for (let index = 1; index < functionCount; index++) {
+  function callOtherValidations({ functions, isFallback }, argumentsJson) {
+    for (let index = 1; index < functions.length; index++) {
+      try {
         // An earlier call may have changed its arguments, and the source's variables and modules.
         loadedModules = null;
-        selectFunctions().functions[index].apply(modules, parse(argumentsJson));
+        selectStoredFunctions().functions[index].apply(modules, parse(argumentsJson));
+      } catch (thrown) {
+        if (!isFallback) {
+          return describeCompileError(AMBIGUITY_REASON);
+        }
+        // A caller such as `validateAll(documents)` takes other arguments than a validation.
+        if (!(thrown instanceof TypeError)) {
+          return describeException(thrown);
+        }
       }
-      return '';
-    } catch {
-      return describeCompileError(AMBIGUITY_REASON);
     }
+    return '';
   }
 
   function callScript(argumentsJson) {
     let selection;
     try {
-      selection = selectFunctions();
+      selection = argumentsJson === '' ? selectFunctions() : selectStoredFunctions();
     } catch (thrown) {
       return describeCompileError(thrown);
     }
@@ -206,7 +257,7 @@
         return encodeValue(result);
       }
       if (kind === 'VALIDATION') {
-        return callOtherValidations(selection.functions.length, argumentsJson);
+        return callOtherValidations(selection, argumentsJson);
       }
       return kind === 'FILTER' && result ? 'true' : '';
     } catch (thrown) {
