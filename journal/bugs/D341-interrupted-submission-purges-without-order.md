@@ -6,11 +6,8 @@
 
 **Cause.** The fix of [P37](P37-stalled-order-retains-purged-ids.md) purged the ids without a revision before it stored the order.
 
-**Fix.** The submission stores the order first, and those purges name it. Until the job starts, the accepting node reports it as running, so that no other node resumes it and purges the ids without their text.
-
-**Cost.** An interrupted submission may [omit those ids from the feed](N402-order-omits-a-purged-id-from-the-feed.md).
+**Fix.** No id is purged before the order is stored. At first the submission purged them afterwards, and could [omit them from the feed](N402-order-omits-a-purged-id-from-the-feed.md). It now logs them beforehand, under unused keys.
 
 **Rejected** (on paper). An early purge that requires "no leaf" can reach one copy only, and later remove a document that the other two have saved.
-Not tried: a purge record whose marker covers nothing, and which does not count as a purge of the id. It could precede the order, but changes the format of covers, which backups and standbys share.
 
 **Tests.** `FeedIdRetentionTest.interruptedSubmissionPurgesOnlyForAListedOrder` and `noNodeResumesAnOrderDuringItsSubmission`.

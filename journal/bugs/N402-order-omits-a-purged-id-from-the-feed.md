@@ -16,11 +16,18 @@ The first version of that exemption ignored which revision the other purge cover
 **The 410.** Such a record had an id on no copy, so a consumer read all three, and got 410 if one had rebooted: 8 of 8 seeds. The proposal now gives the record a hidden id,
 which the feed skips. Two copies agreed that there was no leaf, so every saved revision has an earlier record.
 
-**In 0.6.0.** While the database has a consumer, the submission [purges the ids without a revision](P37-stalled-order-retains-purged-ids.md) before its 202, so they are delivered although another node resumes the order.
-Storing them in the request was tried first, and kept them beyond `erasure_deadline`. The check now requires every id of an order by ids, unless another order may have purged it: delivering that id would store it again.
+**In 0.6.0.** While the database has a consumer, the submission logs the ids without a revision before it stores the order (`FeedIdLogger`). So every stored order has delivered them, whichever node resumes it.
+Each record purges an unused key in the shard of its id. It changes no document, and the order's audit covers it. Release 0.5.0 applies such a purge too, because an edit names its key.
+The check requires every id of an order by ids, unless another order may have purged it: delivering that id would store it again.
 
-**What remains.** If the accepting node fails or is unreachable during the submission, another node resumes the order without those ids. No removed revision is missed.
-Purging them before the order is stored [was worse](D341-interrupted-submission-purges-without-order.md), and that file names what is left to try.
-The expected failure is `FeedIdRetentionTest.expectedFailureInterruptedSubmissionDeliversIdsWithoutARevision`.
+| Earlier attempt | Result |
+|---|---|
+| The ids in the request | They outlasted `erasure_deadline` in a [stalled order](P37-stalled-order-retains-purged-ids.md) |
+| Purging the ids before the order is stored | [A purge without a receipt](D341-interrupted-submission-purges-without-order.md) |
+| Purging them between the storage of the order and its 202 | A node that failed in between omitted them |
 
-**Tests.** `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision`, `orderDeliversIdsThatWereAlreadyPurged` and `feedContinuesPastARepeatedOrderAndAReboot`.
+**Cost** (reasoned). With a consumer, each id without a revision takes one more read and purge, and one more entry in the registry. The feed may deliver the ids of a submission that failed.
+The read omits an id that another order has purged since the plan, but not one that it purges between that read and the record.
+
+**Tests.** `FeedIdRetentionTest.submissionThatIsInterruptedOnceItsOrderIsStoredDeliversIdsWithoutARevision` and `submissionOmitsAnIdThatAnotherOrderPurgedAfterItsPlan`;
+`PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision`, `orderDeliversIdsThatWereAlreadyPurged` and `feedContinuesPastARepeatedOrderAndAReboot`.

@@ -9,7 +9,7 @@
 | Text in the request | Fix |
 |---|---|
 | The id of a stored document | The request has only its key. Each copy takes the id for its purge record from the document |
-| An id without a revision, which no copy can supply to the purge feed | If the database has a consumer, the submission purges the id from memory, after it has stored the request and before the 202. Only that purge record holds it, as long as a checkpoint needs it |
+| An id without a revision, which no copy can supply to the purge feed | If the database has a consumer, the submission logs the id from memory, before it stores the request. Only that purge record holds it, as long as a checkpoint needs it |
 | An equality in a `leaves_only` selector | From feature level 6 it is hashed, as in a legal hold (`PartlyHashedSelectors`) |
 
 The first version purged those ids before it stored the order, which [could purge a document without a receipt](D341-interrupted-submission-purges-without-order.md).
@@ -24,7 +24,7 @@ The first version purged those ids before it stored the order, which [could purg
 
 Receipts [wait for such orders](N37-later-order-holds-id.md).
 
-**Cost** (reasoned). With a consumer, each id without a revision is purged before the 202, and read once more by the job. A `leaves_only` scan hashes the members that its equalities read.
+**Cost** (reasoned). A `leaves_only` scan hashes the members that its equalities read.
 
 **Tests.** `FeedIdRetentionTest.stalledOrderRetainsNoIdThatItsConsumerHasCommitted`, the `stalled` tests of `OrderEvidenceTest`, and the `partlyHashed` tests of `RuleSetTest`.
 The remainder is `OrderEvidenceTest.expectedFailureStalledLeavesOnlyOrderRetainsNoPurgedIdInARange`.

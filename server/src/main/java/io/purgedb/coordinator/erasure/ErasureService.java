@@ -399,29 +399,24 @@ public final class ErasureService {
         order.scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR);
     return completedFuture(createPlanner(records))
         .thenCompose(planner -> planner.planOrder(orderId, order))
+        .thenCompose(
+            plan ->
+                new FeedIdLogger(documents, records.database())
+                    .logIds(plan.feedIds())
+                    .thenApply(_ -> plan))
         .thenComposeAsync(
             plan -> records.createOrder(plan.request()).thenApply(_ -> plan),
             createExecutor(WorkClass.CONTROL))
         .whenCompleteAsync(
-            (_, failure) -> {
+            (plan, failure) -> {
               if (failure != null) {
                 scheduler.cancelReservation(orderId);
+              } else {
+                scheduler.startOrder(records, orderId, plan);
               }
             },
             createExecutor(WorkClass.WRITE))
-        .thenCompose(plan -> startStoredOrder(records, plan));
-  }
-
-  /** Starts the job even if the purges for the feed fail, because it repeats them. */
-  private CompletableFuture<Receipt> startStoredOrder(
-      OrderRecords records, OrderPlanner.Plan plan) {
-    OrderRecord order = plan.request().order();
-    return new TargetPurger(scheduler.resources, records, order)
-        .purgeFeedTargets(plan)
-        .whenCompleteAsync(
-            (_, _) -> scheduler.startOrder(records, order.getId(), plan),
-            createExecutor(WorkClass.WRITE))
-        .thenApply(_ -> Receipt.describeOrder(order));
+        .thenApply(plan -> Receipt.describeOrder(plan.request().order()));
   }
 
   /** Replaces the stored obligations of saved orders by those of their owners' last audits. */

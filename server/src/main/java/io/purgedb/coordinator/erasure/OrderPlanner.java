@@ -40,12 +40,14 @@ record OrderPlanner(
    * An order to store.
    *
    * @param feedIdsByKey the ids that no copy can supply to the purge feed, without those that an
-   *     earlier order erases
-   * @param feedTargets the targets of those ids, if the feed has a consumer. No file may keep the
-   *     ids for a stalled order, so the submission purges them before its response
+   *     earlier order erases. It is empty if the feed has a consumer
+   * @param feedIds those ids if the feed has a consumer, for the {@link FeedIdLogger}
    */
-  record Plan(
-      OrderRequest request, Map<DocumentKey, String> feedIdsByKey, List<Target> feedTargets) {}
+  record Plan(OrderRequest request, Map<DocumentKey, String> feedIdsByKey, List<String> feedIds) {
+    List<Target> feedTargets() {
+      return List.of();
+    }
+  }
 
   /** A target and the state of its id. */
   record Candidate(Target target, IdState state, boolean hasEarlierOrder) {
@@ -159,11 +161,13 @@ record OrderPlanner(
     boolean hasConsumer =
         records.database().properties().keySet().stream()
             .anyMatch(name -> name.startsWith(MetadataCommand.SetConsumer.PROPERTY_PREFIX));
-    return new Plan(
-        request,
-        feedCandidates.stream()
-            .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())),
-        hasConsumer ? feedCandidates.stream().map(Candidate::target).toList() : List.of());
+    return hasConsumer
+        ? new Plan(request, Map.of(), listIds(feedCandidates, _ -> true))
+        : new Plan(
+            request,
+            feedCandidates.stream()
+                .collect(Collectors.toMap(each -> each.target.key(), each -> each.state.id())),
+            List.of());
   }
 
   private Target createStoredTarget(Candidate candidate) {

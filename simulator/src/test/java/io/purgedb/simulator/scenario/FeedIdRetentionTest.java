@@ -13,22 +13,22 @@ import io.purgedb.node.Worker;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.KnownBugs;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 
 /** An order delivers the ids without a revision to the purge feed, and stores none of them. */
 class FeedIdRetentionTest {
   private static final int PROPOSE_METHOD_ID = 1;
   private static final String CONSUMER = "cache";
+  private static final String REFERENCE = "qzreference";
 
-  /** The submission purges them in two consecutive groups. */
+  /** The submission logs them in two consecutive groups. */
   private static final List<String> ABSENT_IDS =
       IntStream.range(0, 300).mapToObj("qzabsent%04d"::formatted).toList();
 
@@ -111,27 +111,62 @@ class FeedIdRetentionTest {
     fixture.network.holdMessagesUnless((_, _, _) -> true);
     fixture.runForSeconds(30);
 
-    assertThat(fixture.readDocument(ABSENT_IDS.getFirst()).covers().isEmpty()).isFalse();
-    List<Receipt> receipts =
-        fixture.callErasures(
-            1, service -> service.listReceipts(fixture.getDatabase(), null, ReceiptFilter.NONE, 9));
-    assertThat(receipts).map(Receipt::state).containsExactly(Receipt.State.SAVED);
+    assertThat(listReceipts()).isEmpty();
+    assertThat(ABSENT_IDS).allMatch(id -> fixture.readDocument(id).covers().isEmpty());
   }
 
-  @Test
-  void expectedFailureInterruptedSubmissionDeliversIdsWithoutARevision() {
-    fixture = new ErasureFixture(1, 3);
+  @SeededTest
+  void submissionThatIsInterruptedOnceItsOrderIsStoredDeliversIdsWithoutARevision(long seed) {
+    fixture = new ErasureFixture(seed, 3);
     var cursor =
         fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), CONSUMER));
-    startSubmissionAndHoldPurge(ABSENT_IDS.getLast());
+    startSubmission();
+    while (fixture.findNodesWithMarker(REFERENCE).isEmpty()) {
+      fixture.scheduler.runFor(Duration.ofMillis(1));
+    }
 
     fixture.getNode(3).crashProcess();
     fixture.runForSeconds(30);
 
+    assertThat(listReceipts()).map(Receipt::state).containsExactly(Receipt.State.SAVED);
+    assertThat(ABSENT_IDS).noneMatch(id -> fixture.readDocument(id).covers().isEmpty());
     var batch =
         fixture.callFeed(1, feed -> feed.readBatch(fixture.getDatabase(), CONSUMER, cursor, 9000));
-    assertThat(batch.ids()).contains(ABSENT_IDS.getFirst());
-    KnownBugs.expectFailure("N402", () -> assertThat(batch.ids()).contains(ABSENT_IDS.getLast()));
+    assertThat(batch.ids()).containsExactlyInAnyOrderElementsOf(ABSENT_IDS);
+
+    fixture.restartNode(3);
+    fixture.runForSeconds(30);
+    assertThat(listReceipts()).map(Receipt::state).containsExactly(Receipt.State.SAVED);
+    fixture.callFeed(
+        1,
+        feed ->
+            feed.commitCheckpoint(fixture.getDatabase(), CONSUMER, batch.cursor())
+                .thenApply(_ -> true));
+    fixture.runForSeconds(30);
+    assertThat(listReceipts()).map(Receipt::state).containsExactly(Receipt.State.ERASED);
+    assertThat(fixture.findNodesWithMarker("qzabsent")).isEmpty();
+  }
+
+  @SeededTest
+  void submissionOmitsAnIdThatAnotherOrderPurgedAfterItsPlan(long seed) {
+    fixture = new ErasureFixture(seed, 3);
+    fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), CONSUMER));
+    startSubmissionAndHoldPurge(ABSENT_IDS.getFirst());
+    submitOrder(ABSENT_IDS.getLast());
+    fixture.runForSeconds(1);
+
+    fixture.network.releaseHeldMessages();
+    fixture.runForSeconds(30);
+
+    assertThat(listReceipts()).hasSize(2);
+    assertThat(
+            fixture.cluster.getCopies().stream()
+                .flatMap(
+                    copy ->
+                        fixture.scheduler.await(copy.store().getPurgeLog().read(0, 9000)).stream())
+                .filter(record -> new String(record.id(), UTF_8).equals(ABSENT_IDS.getLast())))
+        .as("one record on each copy")
+        .hasSize(3);
   }
 
   @SeededTest
@@ -172,18 +207,28 @@ class FeedIdRetentionTest {
             });
   }
 
-  /** Submits {@link #ABSENT_IDS} through node 3, which has no copy. */
   private void startSubmissionAndHoldPurge(String id) {
     fixture.network.holdMessagesUnless(
         (_, _, message) ->
             Scenario.getMethodId(message) != EditProtocol.EDIT.id()
                 || !new String(message, ISO_8859_1).contains(id));
+    startSubmission();
+    fixture.scheduler.runUntil(fixture.network::hasHeldMessages);
+  }
+
+  /** Submits {@link #ABSENT_IDS} through node 3, which has no copy. */
+  private void startSubmission() {
     ErasureService.Scope scope = new ErasureService.IdScope(ABSENT_IDS);
     fixture.callErasures(
         3,
         service ->
-            completedFuture(List.of(service.submitOrder(fixture.getDatabase(), scope, "", ""))));
-    fixture.scheduler.runUntil(fixture.network::hasHeldMessages);
+            completedFuture(
+                List.of(service.submitOrder(fixture.getDatabase(), scope, REFERENCE, ""))));
+  }
+
+  private List<Receipt> listReceipts() {
+    return fixture.callErasures(
+        1, service -> service.listReceipts(fixture.getDatabase(), null, ReceiptFilter.NONE, 9));
   }
 
   private void blockPurgesOfNewDocument(String id) {
