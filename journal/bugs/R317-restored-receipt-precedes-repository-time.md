@@ -8,8 +8,9 @@
 
 **Fix.** Before the switch, the restore lowers those times to the second before the earliest order that only its files have audited (`RepositoryTimeLimit`). The next backup raises them again.
 
-**What remains** (reasoned, not reproduced). The times are not lowered if the database was deleted first, and its retained registry has them. Before the next backup, a `repository restore --replace` in the same cluster registers the repository's own time again.
+The first fix covered only a replacement. A second independent test showed that a failed `repository backup` then registered the time of the manifest again, as `repository restore --replace` did.
+Those commands now register the earlier of the two times, and a restore after a deletion compares its files with the retained registry.
 
-**Test.** `RestoredReceiptTest.repositoryTimePrecedesOnlyAnOrderThatTheFileAdds`.
+**Tests.** `RestoredReceiptTest.repositoryTimePrecedesOnlyAnOrderThatTheFileAdds` and `RepositoryDecisionTest.unresolvedBackupKeepsTheTimeThatARestoreHasLowered`.
 
 **Cost.** With a repository, the last pass of a restore reads the receipts of both databases. The times stay lowered if the restore then fails.

@@ -21,24 +21,24 @@ record RepositoryRegistration(ApiClient client, String database, String location
 
   /**
    * Returns the time before which {@code manifest} has the purges of the database of {@code
-   * listing}. A backup from another cluster or term may lack some, as that of a former primary
+   * listing}. The listed time is the earlier one if a restore has added orders since the last
+   * backup. A backup from another cluster or term may lack any purge, as that of a former primary
    * does.
    */
   Instant computePurgedThrough(Manifest manifest, RepositoryRoutes.Listing listing) {
     Instant time = getPurgedThrough(manifest);
     Manifest.Status status = manifest.status();
-    if (status == null
-        || (status.clusterId().equals(listing.clusterId())
-            && Objects.equals(status.linkTerm(), listing.linkTerm()))) {
-      return time;
-    }
+    boolean isSameSource =
+        status == null
+            || (status.clusterId().equals(listing.clusterId())
+                && Objects.equals(status.linkTerm(), listing.linkTerm()));
     RepositoryProperties.Repository own = new RepositoryProperties.Repository(location, id, "");
     Instant listedTime =
         listing.repositories().stream()
             .filter(own::isSameRepository)
             .map(entry -> Instant.parse(entry.purgedThrough()))
             .min(Comparator.naturalOrder())
-            .orElse(Instant.EPOCH);
+            .orElse(isSameSource ? time : Instant.EPOCH);
     return listedTime.isBefore(time) ? listedTime : time;
   }
 

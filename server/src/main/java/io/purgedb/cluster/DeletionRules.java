@@ -56,6 +56,12 @@ public final class DeletionRules {
         .toList();
   }
 
+  /** Returns whether a retained registry has {@code hashKey}, even an empty one. */
+  public static boolean hasRetained(ClusterMetadata state, byte[] hashKey) {
+    return listByKey(state, hashKey).stream()
+        .anyMatch(each -> each.getState() instanceof DatabaseState.Retained);
+  }
+
   public static boolean isEmptyRegistry(DatabaseInfo retained) {
     return retained.properties().containsKey(DatabaseProperty.EMPTY_REGISTRY.getPropertyName());
   }

@@ -104,6 +104,23 @@ final class RepositoryDecisionTest extends RepositoryTestBase {
   }
 
   @Test
+  void unresolvedBackupKeepsTheTimeThatARestoreHasLowered() throws Exception {
+    node.revsLimit = 2;
+    node.saveDocument("a", "first");
+    runBackup();
+    node.repositoryEntries =
+        "{\"location\":\"%s\",\"purged_through\":\"1970-01-01T00:00:00Z\"}"
+            .formatted(options.formatAbsoluteLocation());
+    purgeLaterRevision("a");
+
+    assertThat(runBackup()).isEqualTo(1);
+
+    try (Repository repository = openRepository()) {
+      assertThat(repository.getManifest().status().purgedThrough()).isZero();
+    }
+  }
+
+  @Test
   void entryOfAnEarlierReleaseIdentifiesNoRestoredCopy() throws Exception {
     runBackup();
     try (Repository repository = openRepository()) {

@@ -19,21 +19,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * The repositories of the frozen database {@code replaced} lack the purges of the orders that only
- * the files in {@code staging} have finished. Their times must precede those orders. Idempotent.
+ * The repositories of a replaced or deleted database lack the purges of the orders that only the
+ * files in {@code staging} have finished. Their times must precede those orders. Idempotent.
+ *
+ * @param formerShards those of the frozen, replaced database, or of the retained registries
+ * @param owner the database whose properties the restored one will have
  */
-record RepositoryTimeLimit(BackupContext context, DatabaseInfo replaced, DatabaseInfo staging) {
-  /** Changes the properties of {@code replaced}, which its successor inherits. */
+record RepositoryTimeLimit(
+    BackupContext context,
+    List<StateReader.Source> formerShards,
+    DatabaseInfo owner,
+    DatabaseInfo staging) {
   CompletableFuture<?> limitTimes() {
-    if (RepositoryProperties.parseEntries(replaced).isEmpty()) {
+    if (RepositoryProperties.parseEntries(owner).isEmpty()) {
       return completedFuture(null);
     }
     Map<String, Receipt> addedReceiptsById = new HashMap<>();
-    return visitAuditedReceipts(staging, receipt -> addedReceiptsById.put(receipt.id(), receipt))
+    return visitAuditedReceipts(
+            StateReader.listShards(staging),
+            receipt -> addedReceiptsById.put(receipt.id(), receipt))
         .thenCompose(
             _ ->
                 visitAuditedReceipts(
-                    replaced,
+                    formerShards,
                     known ->
                         addedReceiptsById.computeIfPresent(
                             known.id(),
@@ -51,7 +59,7 @@ record RepositoryTimeLimit(BackupContext context, DatabaseInfo replaced, Databas
 
   private CompletableFuture<Void> lowerTimes(long maxEpochSecond) {
     List<String> names =
-        RepositoryProperties.parseEntries(replaced).entrySet().stream()
+        RepositoryProperties.parseEntries(owner).entrySet().stream()
             .filter(
                 entry ->
                     Instant.parse(entry.getValue().purgedThrough()).getEpochSecond()
@@ -65,16 +73,16 @@ record RepositoryTimeLimit(BackupContext context, DatabaseInfo replaced, Databas
                 .metadata()
                 .submit(
                     new MetadataCommand.SetDatabaseProperty(
-                        replaced.id(), name, Long.toString(maxEpochSecond))));
+                        owner.id(), name, Long.toString(maxEpochSecond))));
   }
 
   /** Calls {@code visitor} on the loop. A later audit gives every other receipt a later time. */
   private CompletableFuture<?> visitAuditedReceipts(
-      DatabaseInfo database, Consumer<Receipt> visitor) {
+      List<StateReader.Source> shards, Consumer<Receipt> visitor) {
     return context
         .reader()
         .scanSources(
-            StateReader.listShards(database),
+            shards,
             StateScan.Scope.ERASURE_RECORDS,
             (_, records) -> {
               records.stream()

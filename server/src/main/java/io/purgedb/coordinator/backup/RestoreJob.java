@@ -194,10 +194,7 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
   private CompletableFuture<Event> mergeRegistries(DatabaseInfo staging, Staging state) {
     ClusterMetadata cluster = metadata.getCurrent();
     DatabaseInfo replaced = RestoreRules.findReplacedDatabase(cluster, staging);
-    List<StateReader.Source> retainedShards =
-        DeletionRules.listRetained(cluster, staging.hashKey()).stream()
-            .flatMap(retained -> StateReader.listShards(retained).stream())
-            .toList();
+    List<StateReader.Source> retainedShards = listRetainedShards(cluster, staging);
     List<StateReader.Source> replacedShards =
         replaced == null ? List.of() : StateReader.listShards(replaced);
     RegistryTransfer transfer = context.transfer();
@@ -211,6 +208,13 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
                     state
                         .withRuleDigest(rules.getRuleDigest())
                         .withPhase(RestorePhase.RECEIVING_REGISTRY)));
+  }
+
+  private static List<StateReader.Source> listRetainedShards(
+      ClusterMetadata cluster, DatabaseInfo staging) {
+    return DeletionRules.listRetained(cluster, staging.hashKey()).stream()
+        .flatMap(retained -> StateReader.listShards(retained).stream())
+        .toList();
   }
 
   private CompletableFuture<Event> startReshard(DatabaseInfo staging, Staging state) {
@@ -248,16 +252,12 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
             _ ->
                 replaced == null
                     ? completedFuture(null)
-                    : new HeldDocumentTransfer(context, replaced, staging)
-                        .copyDocuments()
-                        .thenCompose(
-                            _ ->
-                                StepRetries.callWithRetries(
-                                    context.loop(),
-                                    () ->
-                                        new RepositoryTimeLimit(context, replaced, staging)
-                                            .limitTimes()
-                                            .thenApply(_ -> true))))
+                    : new HeldDocumentTransfer(context, replaced, staging).copyDocuments())
+        .thenCompose(
+            _ ->
+                StepRetries.callWithRetries(
+                    context.loop(),
+                    () -> limitRepositoryTimes(replaced, staging).thenApply(_ -> true)))
         .thenCompose(
             _ ->
                 replaced == null
@@ -265,6 +265,19 @@ final class RestoreJob implements Job<DatabaseState, RestoreJob.Effect, RestoreJ
                     : new DeviceTransfer(context)
                         .copyDevices(StateReader.listShards(replaced), staging)
                         .thenApply(_ -> closeReplacedDatabase(state)));
+  }
+
+  private CompletableFuture<?> limitRepositoryTimes(
+      @Nullable DatabaseInfo replaced, DatabaseInfo staging) {
+    if (replaced != null) {
+      return new RepositoryTimeLimit(context, StateReader.listShards(replaced), replaced, staging)
+          .limitTimes();
+    }
+    ClusterMetadata cluster = metadata.getCurrent();
+    return DeletionRules.hasRetained(cluster, staging.hashKey())
+        ? new RepositoryTimeLimit(context, listRetainedShards(cluster, staging), staging, staging)
+            .limitTimes()
+        : completedFuture(null);
   }
 
   private Event closeReplacedDatabase(Staging state) {

@@ -15,7 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores files whose receipts differ from those of the replaced database. */
 final class RestoredReceiptTest extends RestoreTestBase {
@@ -53,8 +53,8 @@ final class RestoredReceiptTest extends RestoreTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void repositoryTimePrecedesOnlyAnOrderThatTheFileAdds(boolean addsOrder) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void repositoryTimePrecedesOnlyAnOrderThatTheFileAdds(boolean addsOrder, boolean isDeleted) {
     startCluster(1);
     RestoreFixture.Backup earlier = restores.takeBackup();
     Receipt receipt = fixture.waitForState(saveIdOrder("a"), Receipt.State.ERASED);
@@ -70,6 +70,9 @@ final class RestoredReceiptTest extends RestoreTestBase {
                 RepositoryProperties.formatName("/backups", null),
                 Long.toString(backupTime.getEpochSecond())))
         .join();
+    if (isDeleted) {
+      restores.deleteDatabase();
+    }
 
     restores.restoreBackup(later);
 
