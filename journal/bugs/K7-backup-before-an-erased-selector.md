@@ -20,6 +20,8 @@ If it lies between the bounds, one must refuse it and the other must accept it. 
 Hashing the equalities alone would refuse valid records outside the range. A selector that hashes can express needs no `leaves_only`.
 
 A [remounted directory](K7-remounted-directory-returns-unsaved-match.md) meets the same lack of a test.
+So does a repository backup, as an independent test, run by a model, has shown: it keeps the key of a match that was deleted or corrected before the order, while the manual claimed otherwise.
+Only the manual was corrected. A `--selector` for `repository backup` could destroy that key, and was not built.
 
 **Cost** (not measured). A restore reads the receipts and the rules up to three more times.
 
