@@ -1044,19 +1044,96 @@ defineTest("after a conflict, RxDB removes only the attachments that it has held
   assert.deepEqual([await readServerScans(), [...device.deniedIds]], [['added', 'replaced', 'returned'], []]);
 });
 
-defineTest('after a conflict, RxDB removes an attachment that it has uploaded and its pull modifier omits (expected failure)', async ({ context, clinic }) => {
-  const { device, options, putScan, removeScan, putServerScan, readServerScans } = await createAttachmentDevice(context, clinic, DEVICE_WINS);
-  await putScan('removed', 'own');
-  await device.syncOnce({ ...options, pull: undefined });
-  await removeScan('removed');
-  await putServerScan('added', 'added');
+const OMITTING_PULL = { modifier: (doc) => ({ ...doc, _attachments: {} }) };
 
-  await device.syncOnce({ ...options, pull: { modifier: (doc) => ({ ...doc, _attachments: {} }) } });
+for (const note of ['first', 'edit']) {
+  defineTest(`after a conflict, RxDB removes an attachment that it has uploaded and its pull modifier omits, with the note ${note}`, async ({ context, clinic }) => {
+    const { device, options, putScan, removeScan, putServerScan, readServerScans } = await createAttachmentDevice(context, clinic, DEVICE_WINS);
+    await putScan('removed', 'own');
+    await device.syncOnce({ ...options, pull: undefined });
+    await removeScan('removed');
+    await device.setNote('c1:1', note);
+    await putServerScan('added', 'added');
 
-  const scans = await readServerScans();
-  assert.ok(scans.includes('added'));
-  expectFailure('D372', () => assert.deepEqual(scans, ['added']));
+    await device.syncOnce({ ...options, pull: OMITTING_PULL });
+
+    assert.deepEqual(await readServerScans(), ['added']);
+    // The removal has ended, so an equal attachment of another client stays.
+    await device.setNote('c1:1', 'later edit');
+    await putServerScan('removed', 'own');
+    await device.syncOnce({ ...options, pull: OMITTING_PULL });
+    assert.deepEqual([await listNotes(clinic), await readServerScans()], [['later edit'], ['added', 'own']]);
+  });
+}
+
+for (const isAddedAgain of [false, true]) {
+  defineTest(`RxDB retains an attachment that its pull modifier omits, if its removal ${isAddedAgain ? 'was reverted' : 'has lost a conflict'}`, async ({ context, clinic }) => {
+    const resolve = ({ realMasterState }) => ({ ...realMasterState, ...isAddedAgain && { note: 'merged' } });
+    const { device, options, putScan, removeScan, putServerScan, readServerScans } = await createAttachmentDevice(context, clinic, { conflictHandler: { ...defaultConflictHandler, resolve } });
+    await putScan('removed', 'own');
+    await device.syncOnce({ ...options, pull: undefined });
+    await removeScan('removed');
+    if (isAddedAgain) await putScan('removed', 'own');
+    await device.setNote('c1:1', 'edit');
+    await putServerScan('added', 'added');
+
+    await device.syncOnce({ ...options, pull: OMITTING_PULL });
+    await device.setNote('c1:1', 'later edit');
+    await device.syncOnce({ ...options, pull: OMITTING_PULL });
+
+    assert.deepEqual([await listNotes(clinic), await readServerScans()], [['later edit'], ['added', 'own']]);
+  });
+}
+
+defineTest("a creation of RxDB that wins a conflict retains the other client's attachments", async ({ context, clinic }) => {
+  const device = await createDevice(context, clinic, DEVICE_WINS);
+  await device.syncOnce();
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'other client', _attachments: { scan: { data: btoa('scan') } } });
+  await device.setNote('c1:1', 'device');
+
+  await device.syncOnce();
+
+  const { note, _attachments = {} } = await clinic.fetchJson('GET', '/c1:1');
+  assert.deepEqual([note, Object.keys(_attachments)], ['device', ['scan']]);
 });
+
+defineTest('RxDB uploads another type of an attachment with the same data', async ({ context, clinic }) => {
+  const { device, options, findRecord, putScan } = await createAttachmentDevice(context, clinic);
+  await putScan('a', 'one');
+  await device.syncOnce({ ...options, pull: undefined });
+  await (await findRecord()).putAttachment({ id: 'a', type: 'text/csv', data: new Blob(['one']) });
+
+  await device.syncOnce({ ...options, pull: undefined });
+
+  assert.equal((await clinic.fetchJson('GET', '/c1:1'))._attachments.a.content_type, 'text/csv');
+});
+
+for (const isDeterministic of [true, false]) {
+  defineTest(`a second delivery of a revision does not revert an upload of RxDB, with a ${isDeterministic ? 'constant' : 'random'} pull modifier`, async ({ context, clinic }) => {
+    const device = await createDevice(context, clinic);
+    const modifier = (doc) => ({ ...doc, token: isDeterministic ? '' : crypto.randomUUID() });
+    await device.startSync({ pull: { modifier }, fetch: (url, init) => (url.includes('feed=longpoll') ? new Promise(() => {}) : device.sendRequest(url, init)) });
+    const { replication } = device;
+    const receiveChanges = () => replication.pull.handler(undefined, 100);
+    const storeChanges = async (changes) => {
+      replication.emitEvent(changes);
+      await waitUntil(() => replication.internalReplicationState.stats.down.downstreamProcessChanges > processedCount);
+      processedCount++;
+      await replication.internalReplicationState.streamQueue.down;
+    };
+    let processedCount = replication.internalReplicationState.stats.down.downstreamProcessChanges;
+    await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+    const [delayedChanges, changes] = [await receiveChanges(), await receiveChanges()];
+    await storeChanges(changes);
+    await device.setNote('c1:1', 'edit');
+    await replication.awaitInSync();
+    await receiveChanges();
+
+    await storeChanges(delayedChanges);
+
+    assert.deepEqual([await listNotes(clinic), await device.getNote('c1:1')], [['edit'], 'edit']);
+  });
+}
 
 for (const isReset of [false, true]) {
   defineTest(`RxDB uploads the removal of an attachment after a ${isReset ? 'reset checkpoint' : 'lost response'}`, async ({ context, clinic }) => {

@@ -3,7 +3,7 @@
 // Derives the attachments of an upload from two records: the attachments of the base, and the removals of the application.
 // RxDB's replication state shows neither after a conflict, a lost response or a restore.
 
-const { getBody } = require('./rxdb-store');
+const { describeAttachment, getBody, holdsAttachment } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
@@ -19,12 +19,13 @@ const { getBody } = require('./rxdb-store');
  *
  * @param {RxDbStore} store @param {Write} write @param {boolean} isBaseLost @returns {Promise<[string, string][]>}
  */
-async function listRemovals(store, { entry: { doc, record: { base, obsoleteRemovals } }, winner }, isBaseLost) {
+async function listRemovals(store, { entry: { doc, record }, winner }, isBaseLost) {
+  const { base, obsoleteRemovals } = record;
   const removals = doc._meta.purgedbRemovals;
   if (!removals || !base) return [];
   const pairs = await Promise.all(Object.keys(winner?._attachments ?? {}).map(async (name) => [name, await store.hashAttachmentName(name)]));
   // Any other attachment with that name is a later one of another client.
-  const wasHeld = (name, nameHash) => base.localAttachments?.[nameHash] && (isBaseLost || base.serverAttachments?.[nameHash] === winner._attachments[name].digest);
+  const wasHeld = (name, nameHash) => holdsAttachment(record, nameHash) && (isBaseLost || base.serverAttachments?.[nameHash] === winner._attachments[name].digest);
   return pairs.filter(([name, nameHash]) => removals[nameHash] && removals[nameHash] !== obsoleteRemovals?.[nameHash] && wasHeld(name, nameHash));
 }
 
@@ -50,7 +51,7 @@ async function findAttachmentChanges(store, write, serverAttachments = {}, isBas
     if (!Object.hasOwn(localAttachments, name) || localAttachments[name].data !== undefined) continue;
     const nameHash = await store.hashAttachmentName(name);
     const isStored = Object.hasOwn(serverAttachments, name)
-      && (!base || base.localAttachments?.[nameHash] === attachment.digest)
+      && (!base || base.localAttachments?.[nameHash] === describeAttachment(attachment))
       && (!isBaseLost || base.serverAttachments?.[nameHash] === serverAttachments[name].digest);
     if (!isStored) loaded.push([name, { ...attachment, data: await store.documentStorage.getAttachmentData(id, name, attachment.digest) }]);
   }

@@ -15,7 +15,7 @@ const { DELETED_DIGEST, descendsFrom, getBody, setBase, supersedesRevision } = r
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
  * @typedef {import('./rxdb-store').SyncRecord} SyncRecord
  * @typedef {import('./rxdb-store').Version} Version
- * @typedef {{id: string, serverId: string, state: any, version: Version}} Download `id` and `state` have the local form.
+ * @typedef {{id: string, serverId: string, state: any, version: Version, inputDigest: string}} Download `id` and `state` have the local form. `inputDigest` precedes the pull modifier.
  */
 
 /** Bounds the record of a document with an unsent edit, for which RxDB stores no download. */
@@ -58,7 +58,7 @@ async function parseDownload(store, { _revisions, ...serverDoc }) {
   const digests = await computeServerDigests(store, serverDoc);
   const state = modifier ? await modifier(structuredClone(serverState)) : serverState;
   const version = { rev: serverDoc._rev, ...await store.computeLocalDigests(state), ...digests, ancestors: listAncestors(_revisions?.ids.slice(1)), isEmpty };
-  return { id: state[store.primaryPath], serverId: serverDoc._id, state, version };
+  return { id: state[store.primaryPath], serverId: serverDoc._id, state, version, inputDigest: modifier ? await store.computeDigest(serverState) : version.digest };
 }
 
 /** @param {RxDbStore} store @param {any} serverDoc @returns {Promise<Pick<Version, 'serverDigest' | 'attachmentDigest' | 'serverAttachments'>>} */

@@ -6,20 +6,41 @@
 const { MAX_DOWNLOAD_COUNT, appendDownload } = require('./rxdb-downloads');
 const { supersedesRevision } = require('./rxdb-store');
 
-/** @typedef {import('./rxdb-store').Version} Version */
+/**
+ * @typedef {import('./rxdb-store').Version} Version
+ * @typedef {{version: Version, inputDigest: string, digests: string[]}} Delivery `digests` has those of the pull modifier's results for it.
+ */
 
 class PullGuard {
-  /** The revisions that RxDB has received and not stored, oldest first. @type {Map<string, Version[]>} */
-  #versionsById = new Map();
+  /** The revisions that RxDB has received and not stored, in the order of their arrival. @type {Map<string, Delivery[]>} */
+  #deliveriesById = new Map();
 
   /** @param {import('./rxdb-store').RxDbStore} store */
   constructor(store) {
     this.store = store;
+    const { pull } = store.replication;
+    if (pull?.modifier) pull.modifier = this.#observeModifier(pull.modifier);
+  }
+
+  /** A modifier that is not deterministic gives RxDB another result than the helper. @param {(serverState: any) => any} modifier */
+  #observeModifier(modifier) {
+    return async (serverState) => {
+      const inputDigest = await this.store.computeDigest(serverState);
+      const state = await modifier(serverState);
+      for (const delivery of this.#deliveriesById.get(state[this.store.primaryPath]) ?? []) {
+        if (delivery.inputDigest !== inputDigest) continue;
+        const digest = await this.store.computeDigest(state);
+        delivery.digests = [...new Set([...delivery.digests, digest])].slice(-MAX_DOWNLOAD_COUNT);
+      }
+      return state;
+    };
   }
 
   /** @param {import('./rxdb-downloads').Download[]} downloads */
   addDownloads(downloads) {
-    for (const { id, version } of downloads) this.#versionsById.set(id, [...this.#versionsById.get(id) ?? [], version].slice(-MAX_DOWNLOAD_COUNT));
+    for (const { id, version, inputDigest } of downloads) {
+      this.#deliveriesById.set(id, [...this.#deliveriesById.get(id) ?? [], { version, inputDigest, digests: [version.digest] }].slice(-MAX_DOWNLOAD_COUNT));
+    }
   }
 
   /** Answers the write of an outdated pull with 409, after which RxDB skips it. @param {any} internalState */
@@ -62,14 +83,14 @@ class PullGuard {
     return { error: [...errors, ...errorsById.values()] };
   }
 
-  /** Returns the received revision with `digest`, and removes it and the earlier ones. @param {string} id @param {string} digest */
+  /** Returns the received revision with `digest`, and removes one delivery of it. RxDB may store an earlier delivery later. @param {string} id @param {string} digest */
   #takeVersion(id, digest) {
-    const versions = this.#versionsById.get(id) ?? [];
-    // No digest matches if the pull modifier is not deterministic.
-    const version = versions.findLast((candidate) => candidate.digest === digest) ?? versions.at(-1);
-    versions.splice(0, versions.indexOf(version) + 1);
-    if (versions.length === 0) this.#versionsById.delete(id);
-    return version;
+    const deliveries = this.#deliveriesById.get(id) ?? [];
+    const index = deliveries.findLastIndex(({ digests }) => digests.includes(digest));
+    // No digest matches if RxDB has started with a modifier that is neither deterministic nor observed.
+    const delivery = (index >= 0 ? deliveries.splice(index, 1) : deliveries.splice(0)).at(-1);
+    if (deliveries.length === 0) this.#deliveriesById.delete(id);
+    return delivery?.version;
   }
 }
 

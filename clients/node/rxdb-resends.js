@@ -10,7 +10,7 @@ const { formatRevision, parseRevision } = require('./purge-diff');
 const { mergeAttachments } = require('./rxdb-attachments');
 const { toServerForm } = require('./rxdb-decisions');
 const { computeServerDigests, parseDownload } = require('./rxdb-downloads');
-const { hasOtherTombstone, isUnsentCreation, supersedesRevision } = require('./rxdb-store');
+const { hasOtherTombstone, inheritsAttachments, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
@@ -36,7 +36,7 @@ async function createResend(store, { entry, winner, pushRow }, update, attachmen
   const hashes = [...[baseHash, ...base.ancestors].slice(0, lostCount), ...winner?._revisions.ids ?? []];
   const withHistory = (doc, _revisions) => ({ ...doc, _rev: formatRevision(_revisions), _revisions });
   const plainDoc = couchSwapPrimaryToId(store.primaryPath, omitAttachments(pushRow.newDocumentState));
-  const baseAttachments = base.attachmentDigest && !plainDoc._deleted && !isUnsentCreation(entry) ? winner?._attachments ?? {} : undefined;
+  const baseAttachments = base.attachmentDigest && !plainDoc._deleted && inheritsAttachments(entry) ? winner?._attachments ?? {} : undefined;
   const hasAttachments = !baseAttachments || (await computeServerDigests(store, { ...plainDoc, _attachments: baseAttachments })).attachmentDigest === base.attachmentDigest;
 
   if (digest !== base.digest) {

@@ -15,7 +15,7 @@ const { migrateDigests, recordObservations, waitForMigration } = require('./rxdb
  * @property {string} [bodyDigest] If it is a tombstone, that of the members of its local form.
  * @property {string} serverDigest That of its body and its attachments on the server.
  * @property {string} [attachmentDigest] That of its attachments, if it has any.
- * @property {Record<string, string>} [localAttachments] The digests of the attachments of its local form, by the hash of their name.
+ * @property {Record<string, string>} [localAttachments] The digests and types of the attachments of its local form, by the hash of their name.
  * @property {Record<string, string>} [serverAttachments] The same for those on the server.
  * @property {string[]} ancestors Their hashes, newest first.
  * @property {boolean} [isEmpty] Whether it is a tombstone without members.
@@ -32,6 +32,8 @@ const { migrateDigests, recordObservations, waitForMigration } = require('./rxdb
  * @property {Upload[]} [uploads] Writes without a response.
  * @property {string[]} [mergedRevs] The former bases of an unsent edit, whose content the conflict handler may have retained.
  * @property {Record<string, number>} [obsoleteRemovals] Those `_meta.purgedbRemovals` whose attachment another client had written at the last conflict.
+ * @property {string[]} [omittedAttachments] The name hashes of the attachments that the document held in a former base, and that only the local form of `base` lacks.
+ * @property {number | null} [conflictingCreationId] The creation of this device at the last conflict.
  * @property {number} [storedCreationId] The last creation of this device that the server has stored.
  * @property {number} [storedPullId] The last `_meta.purgedbPull` that `base` reflects.
  * @property {'synced' | 'unknown'} [origin] Describes a document that is older than the records.
@@ -217,7 +219,7 @@ class RxDbStore {
     return {
       digest: await this.computeDigest(state),
       bodyDigest: state._deleted ? await this.computeHash(getBody(state)) : undefined,
-      localAttachments: await this.indexAttachmentDigests(attachments.map(([name, { digest }]) => [name, digest])),
+      localAttachments: await this.indexAttachmentDigests(attachments.map(([name, attachment]) => [name, describeAttachment(attachment)])),
     };
   }
 
@@ -440,22 +442,50 @@ function setBase(record, version) {
   const versionIndex = record.downloads?.indexOf(version);
   // The pull of a descendant may precede the response to an upload.
   const laterDownloads = record.downloads?.filter((download, index) => (versionIndex < 0 ? supersedesRevision(download, version.rev) : index > versionIndex));
-  const uploads = record.base?.rev === version.rev ? record.uploads : undefined;
-  Object.assign(record, { base: version, downloads: laterDownloads?.length > 0 ? laterDownloads : undefined, uploads, origin: undefined });
+  const { uploads, omittedAttachments } = record.base?.rev === version.rev ? record : {};
+  Object.assign(record, { base: version, downloads: laterDownloads?.length > 0 ? laterDownloads : undefined, uploads, omittedAttachments, origin: undefined });
   record.storedCreationId = version.creationId ?? record.storedCreationId;
 }
 
 /** Makes the latest download whose content RxDB holds, or held before an edit, the base. @param {Entry} entry */
 function acceptStoredDownload({ doc, digest, assumedDigest, record }) {
   const pull = record.serverId && doc?._meta.purgedbPull;
-  const digests = [digest, assumedDigest, ...pull && pull.id !== record.storedPullId ? [pull.digest] : []];
+  const pulledDigest = pull && pull.id !== record.storedPullId ? pull.digest : undefined;
+  const digests = [digest, assumedDigest, pulledDigest];
   if (pull) record.storedPullId = pull.id;
   const download = record.downloads?.findLast((version) => digests.includes(version.digest));
-  if (download) setBase(record, download);
+  if (download) {
+    // A document that the download has replaced holds only its attachments.
+    const omittedHashes = download.digest === pulledDigest ? [] : listOmittedAttachments(record, download);
+    setBase(record, download);
+    record.omittedAttachments = omittedHashes.length > 0 ? omittedHashes : undefined;
+  }
   if (!doc || digest !== record.base?.digest) return;
   Object.assign(record, { mergedRevs: undefined, mayBeCreation: undefined });
   // RxDB writes no pulled document that equals the local one.
   if (!doc._deleted) record.storedCreationId = doc._meta.purgedbCreation ?? undefined;
+}
+
+/** Returns the name hashes of the held attachments that `download` retains, and its local form lacks. @param {SyncRecord} record @param {Version} download */
+function listOmittedAttachments(record, { localAttachments, serverAttachments = {} }) {
+  const isRetained = (nameHash) => holdsAttachment(record, nameHash) && record.base.serverAttachments?.[nameHash] === serverAttachments[nameHash];
+  return Object.keys(serverAttachments).filter((nameHash) => !localAttachments?.[nameHash] && isRetained(nameHash));
+}
+
+/** Returns whether the device has held the attachment of its base with `nameHash`. @param {SyncRecord} record @param {string} nameHash */
+function holdsAttachment({ base, omittedAttachments = [] }, nameHash) {
+  return Boolean(base && (base.localAttachments?.[nameHash] || omittedAttachments.includes(nameHash)));
+}
+
+/** @param {{digest: string, type: string}} attachment */
+function describeAttachment({ digest, type }) {
+  return `${digest} ${type}`;
+}
+
+/** Returns whether the upload retains the winner's attachments. A creation drops those of the document that the device has deleted, but none after a conflict. @param {Entry} entry */
+function inheritsAttachments(entry) {
+  const { conflictingCreationId = null } = entry.record;
+  return !isUnsentCreation(entry) || entry.doc._meta.purgedbCreation === conflictingCreationId;
 }
 
 /** Returns whether the local tombstone may have other members than its base. @param {Entry} entry */
@@ -534,4 +564,4 @@ function copyJson(value) {
   return JSON.parse(JSON.stringify(value));
 }
 
-module.exports = { DELETED_DIGEST, HELPER_CONTEXT, RxDbStore, acceptStoredDownload, descendsFrom, getBody, hasOtherTombstone, hasOutdatedState, isSynced, isUnsentCreation, precedesBase, setBase, supersedesRevision };
+module.exports = { DELETED_DIGEST, HELPER_CONTEXT, RxDbStore, acceptStoredDownload, descendsFrom, describeAttachment, getBody, hasOtherTombstone, hasOutdatedState, holdsAttachment, inheritsAttachments, isSynced, isUnsentCreation, precedesBase, setBase, supersedesRevision };

@@ -10,13 +10,13 @@ const { findAttachmentChanges, findObsoleteRemovals, mergeAttachments } = requir
 const { UNKNOWN_PURGE_STATE, WITHHELD_REASON, decideActions, recordDenial } = require('./rxdb-decisions');
 const { addDownload, computeServerDigests, fetchWinners, isEmptyTombstone, listAncestors, parseDownload, recordDownloads } = require('./rxdb-downloads');
 const { createResend, hasLostBase } = require('./rxdb-resends');
-const { acceptStoredDownload, descendsFrom, isUnsentCreation, setBase, supersedesRevision } = require('./rxdb-store');
+const { acceptStoredDownload, descendsFrom, inheritsAttachments, setBase, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-decisions').Decision} Decision
  * @typedef {{newDocumentState: any, assumedMasterState?: any}} PushRow The states have passed the push modifier.
  * @typedef {Decision & {pushRow: PushRow, winner?: any, loadedOrigin: string}} Write
- * @typedef {Write & {serverDoc: any, version: Omit<import('./rxdb-store').Version, 'rev' | 'ancestors'>}} EncodedWrite
+ * @typedef {Write & {serverDoc: any, removesAttachments: boolean, version: Omit<import('./rxdb-store').Version, 'rev' | 'ancestors'>}} EncodedWrite
  */
 
 /** The errors of a row of `_bulk_docs` that a repetition cannot cure. */
@@ -74,8 +74,8 @@ class RxDbUploader {
       const conflicting = writes.filter((write) => this.#isConflict(write));
       await recordDownloads(this.store, await Promise.all(conflicting.map(({ winner }) => parseDownload(this.store, winner))));
       const removalsByWrite = await Promise.all(conflicting.map(async (write) => [write, await findObsoleteRemovals(this.store, write)]));
-      await this.#updateRecords(removalsByWrite, (record, { entry: { record: { base } } }, obsoleteRemovals) => {
-        record.obsoleteRemovals = obsoleteRemovals;
+      await this.#updateRecords(removalsByWrite, (record, { entry: { doc, record: { base } } }, obsoleteRemovals) => {
+        Object.assign(record, { obsoleteRemovals, conflictingCreationId: doc._meta.purgedbCreation });
         if (base) record.mergedRevs = [...new Set([...record.mergedRevs ?? [], base.rev])];
       });
       conflicts.push(...conflicting.map((write) => this.#getServerState(write)));
@@ -141,8 +141,7 @@ class RxDbUploader {
   async #encodeWrite(write) {
     const { entry, winner, pushRow } = write;
     const { newDocumentState } = pushRow;
-    const inheritsAttachments = winner && !winner._deleted && !newDocumentState._deleted && !isUnsentCreation(entry);
-    const serverAttachments = inheritsAttachments ? winner._attachments : undefined;
+    const serverAttachments = winner && !winner._deleted && !newDocumentState._deleted && inheritsAttachments(entry) ? winner._attachments : undefined;
     const attachmentChanges = await findAttachmentChanges(this.store, write, serverAttachments, hasLostBase(write));
     const _attachments = mergeAttachments(serverAttachments, attachmentChanges);
     const update = couchSwapPrimaryToId(this.store.primaryPath, {
@@ -151,12 +150,13 @@ class RxDbUploader {
     const serverDoc = hasLostBase(write) ? await createResend(this.store, write, update, attachmentChanges) : update;
     const { digest, bodyDigest, localAttachments } = entry;
     const origin = { formerDigest: entry.assumedDigest, creationId: entry.doc._meta.purgedbCreation };
-    return { ...write, serverDoc, version: serverDoc && { digest, bodyDigest, localAttachments, ...await computeServerDigests(this.store, serverDoc), ...origin } };
+    const removesAttachments = Object.keys(serverAttachments ?? {}).some((name) => !Object.hasOwn(_attachments, name));
+    return { ...write, serverDoc, removesAttachments, version: serverDoc && { digest, bodyDigest, localAttachments, ...await computeServerDigests(this.store, serverDoc), ...origin } };
   }
 
   /** Returns the ids whose winner or record has changed. @param {EncodedWrite[]} writes Either all or none are resends. */
   async #sendWrites(writes) {
-    const isBase = ({ entry: { digest, record: { base } }, winner }) => digest === base?.digest && descendsFrom(base, winner._rev);
+    const isBase = ({ entry: { digest, record: { base } }, winner, removesAttachments }) => digest === base?.digest && !removesAttachments && descendsFrom(base, winner._rev);
     const isStored = (write) => write.winner && !hasLostBase(write) && (write.winner._deleted ? write.entry.doc._deleted : isBase(write));
     const unstored = writes.filter((write) => !isStored(write));
     const outdatedIds = await this.#recordUploads(unstored);
@@ -208,7 +208,10 @@ class RxDbUploader {
       if (!doc || ![loadedOrigin, describeOrigin(entry)].includes(describeOrigin(storedEntry))) return void outdatedIds.add(id);
       outdatedIds.delete(id);
       // A record without `serverId` may have been erased since it was loaded.
-      if (entry.record.base && record.serverId && !supersedesRevision(record.base, entry.record.base.rev)) setBase(record, entry.record.base);
+      if (entry.record.base && record.serverId && !supersedesRevision(record.base, entry.record.base.rev)) {
+        setBase(record, entry.record.base);
+        record.omittedAttachments = entry.record.omittedAttachments;
+      }
       const upload = { ...version, purgeState: row.purge_state };
       Object.assign(record, { serverId, uploads: [...record.uploads?.filter(({ digest }) => digest !== entry.digest) ?? [], upload] });
     });

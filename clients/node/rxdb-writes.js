@@ -70,7 +70,10 @@ async function markRemovals(store, row) {
   const { previous, document } = row;
   const names = document._deleted ? [] : Object.keys(previous._attachments ?? {}).filter((name) => !Object.hasOwn(document._attachments ?? {}, name));
   const removals = await Promise.all(names.map(async (name) => [await store.hashAttachmentName(name), document._meta.lwt]));
-  if (removals.length > 0) row.document = withMeta(document, { purgedbRemovals: { ...previous._meta.purgedbRemovals, ...Object.fromEntries(removals) } });
+  if (removals.length === 0 && !previous._meta.purgedbRemovals) return;
+  const presentHashes = await Promise.all(Object.keys(document._attachments ?? {}).map((name) => store.hashAttachmentName(name)));
+  const formerRemovals = Object.entries(previous._meta.purgedbRemovals ?? {}).filter(([nameHash]) => !presentHashes.includes(nameHash));
+  row.document = withMeta(document, { purgedbRemovals: Object.fromEntries([...formerRemovals, ...removals]) });
 }
 
 /** @param {any} document @param {object} members */

@@ -12,7 +12,13 @@
 
 **Cost.** None.
 
-**Open.** If the pull modifier omits attachments, a base that comes from a download has none in its local form. The removal of an attachment that the device has uploaded is then ignored, as after a conflict, and the server keeps it.
-A random load of 360 histories showed it in 2 of the 120 with such a modifier, and in no other. The test "RxDB removes an attachment that it has uploaded and its pull modifier omits" is expected to fail.
+## With a pull modifier that omits attachments
 
-What remains to try is to carry the held attachments from one base to the next, and to end each removal with the upload that contains it. Without that end, it would delete an equal attachment that another client adds later.
+**Symptom.** The removal of an attachment that the device had uploaded was ignored after another client's edit. A random load of 360 histories showed it in 2 of the 120 with such a modifier.
+
+**Cause.** A base that comes from a download has no attachments in its local form, so the device seemed never to have held that one.
+
+**Fix.** The record carries the held attachments to such a base while the server's digest stays the same. That ends with the next upload, or when the server's revision replaces the document, as when it wins a conflict.
+A document that equals its base is uploaded if it has such a removal. Adding an attachment again cancels its removal.
+
+**Test.** "after a conflict, RxDB removes an attachment that it has uploaded and its pull modifier omits". "RxDB retains an attachment that its pull modifier omits" shows the limits of a removal.
