@@ -1108,6 +1108,72 @@ defineTest('RxDB uploads another type of an attachment with the same data', asyn
   assert.equal((await clinic.fetchJson('GET', '/c1:1'))._attachments.a.content_type, 'text/csv');
 });
 
+defineTest('after a conflict, RxDB uploads an edit of a document with an attachment, although its pull modifier is not deterministic', async ({ context, clinic }) => {
+  const { device, options, putServerScan } = await createAttachmentDevice(context, clinic);
+  const randomOptions = {
+    pull: { modifier: async (doc) => ({ ...await options.pull.modifier(doc), token: crypto.randomUUID() }) },
+    push: { modifier: ({ token, ...doc }) => options.push.modifier(doc) },
+  };
+  await putServerScan('a', 'one');
+  await device.syncOnce(randomOptions);
+  await putServerScan('b', 'two');
+  await device.setNote('c1:1', 'conflicting edit');
+  await device.syncOnce(randomOptions);
+  await device.setNote('c1:1', 'later edit');
+
+  await device.syncOnce(randomOptions);
+
+  assert.deepEqual(await listNotes(clinic), ['later edit']);
+});
+
+defineTest('RxDB resolves a second conflict if another client reverts its write while the conflict handler runs', async ({ context, clinic }) => {
+  const putNote = async (note) => clinic.fetchJson('PUT', '/c1:1', { ...await clinic.fetchJson('GET', '/c1:1'), note });
+  let conflictCount = 0;
+  async function resolve({ realMasterState }) {
+    if (conflictCount++ === 0) await putNote('first').then(() => device.replication.pull.handler(undefined, 100));
+    return { ...realMasterState, status: 'edit' };
+  }
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const device = await createDevice(context, clinic, { conflictHandler: { ...defaultConflictHandler, resolve } });
+  await device.syncOnce();
+  await device.records.incrementalUpsert({ id: 'c1:1', note: 'first', status: 'edit' });
+  await putNote('mistaken');
+
+  await device.syncOnce();
+
+  const { note, status } = await clinic.fetchJson('GET', '/c1:1');
+  assert.deepEqual([note, status], ['first', 'edit']);
+});
+
+defineTest('after a restore, RxDB resends no tombstone for a revision that its pull modifier has marked as deleted', async ({ context, database, clinic }) => {
+  const options = { pull: { modifier: (doc) => ({ ...doc, _deleted: doc._deleted || doc.note === 'archived' }) } };
+  const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+  const { createBackup, restoreBackup } = await createBackupActions(context, database);
+  await createBackup();
+  const device = await createDevice(context, clinic);
+  await device.syncOnce(options);
+  await clinic.fetchJson('PUT', '/c1:1', { _rev: rev, note: 'archived' });
+  await device.syncOnce(options);
+  await restoreBackup();
+
+  await device.syncWithCheck(options);
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['first'], ['c1:1']]);
+});
+
+defineTest("RxDB removes the id of a purged document from the records of the collection's other partition", async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const device = await createDevice(context, clinic);
+  await device.syncOnce();
+  await device.syncOnce({ replicationIdentifier: 'other', url: `${database.getPartition('c2').url}/`, push: { modifier: () => null } });
+  const otherStore = new RxDbStore(device.replication);
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+
+  await device.syncWithCheck();
+
+  assert.deepEqual(await otherStore.listIds(), []);
+});
+
 for (const isDeterministic of [true, false]) {
   defineTest(`a second delivery of a revision does not revert an upload of RxDB, with a ${isDeterministic ? 'constant' : 'random'} pull modifier`, async ({ context, clinic }) => {
     const device = await createDevice(context, clinic);

@@ -10,7 +10,7 @@ const { formatRevision, parseRevision } = require('./purge-diff');
 const { mergeAttachments } = require('./rxdb-attachments');
 const { toServerForm } = require('./rxdb-decisions');
 const { computeServerDigests, parseDownload } = require('./rxdb-downloads');
-const { hasOtherTombstone, inheritsAttachments, supersedesRevision } = require('./rxdb-store');
+const { DELETED_DIGEST, hasOtherTombstone, inheritsAttachments, supersedesRevision } = require('./rxdb-store');
 
 /**
  * @typedef {import('./rxdb-store').RxDbStore} RxDbStore
@@ -43,6 +43,8 @@ async function createResend(store, { entry, winner, pushRow }, update, attachmen
     const _attachments = mergeAttachments(baseAttachments, attachmentChanges);
     return hasAttachments ? withHistory({ ...plainDoc, ...Object.keys(_attachments).length > 0 && { _attachments } }, { start: start + 1, ids: [await computeEditHash(store, entry), ...hashes] }) : update;
   }
+  // A pull modifier may have marked a live revision as deleted.
+  if (plainDoc._deleted && base.serverDigest !== DELETED_DIGEST) return undefined;
   if (plainDoc._deleted) return withHistory(hasOtherTombstone(entry) ? { _id: update._id, _deleted: true } : plainDoc, { start, ids: hashes });
   if (!hasAttachments) return undefined;
   for (const doc of [plainDoc, ...winner && !winner._deleted ? [await restoreOmittedMembers(store, plainDoc, winner)] : []]) {

@@ -261,12 +261,26 @@ class RxDbStore {
   /** Returns the ids whose state changed meanwhile. */
   async #replaceStates(entries, downloadsById) {
     const erasedIds = entries.map(({ id }) => id).filter((id) => !downloadsById.has(id));
-    if (erasedIds.length > 0) await this.removeOtherStates(erasedIds);
+    if (erasedIds.length > 0) {
+      await this.removeOtherStates(erasedIds);
+      await this.#removeOtherRecords(erasedIds);
+    }
     return this.#writeStates(entries.flatMap(({ id, stored }) => {
       const state = downloadsById.get(id)?.state;
       const hasState = state && !state._deleted && this.replication.push;
       return hasState ? createMetaRow(id, '0', stored.meta, { docData: stripAttachmentsDataFromDocument(state) }) : createMetaDeletion(id, stored.meta);
     }));
+  }
+
+  /** The server of another record may not know the id. A record with a download stays, because no pull repeats that. @param {string[]} ids */
+  async #removeOtherRecords(ids) {
+    await this.#useOtherStorages(RECORD_STORAGE_PREFIX, async (storage) => {
+      for (let remainingIds = ids; remainingIds.length > 0;) {
+        const rows = (await storage.findDocumentsById(remainingIds.map((id) => `${id}|1`), false)).filter(({ checkpointData }) => !checkpointData.downloads);
+        remainingIds = [...await this.#writeRows(storage, rows.map((row) => createMetaRow(row.itemId, '1', row, { _deleted: true })))];
+      }
+      await cleanUpStorage(storage);
+    });
   }
 
   /**

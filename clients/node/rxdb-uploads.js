@@ -37,6 +37,9 @@ class RxDbUploader {
   /** The documents that the server has not stored, although RxDB gets no conflict for them. @type {Set<string>} */
   #unsentIds = new Set();
 
+  /** The winners that RxDB has not resolved yet. @type {Map<string, {version: import('./rxdb-store').Version, formerBaseRev?: string}>} */
+  #conflictsById = new Map();
+
   /** @param {import('./rxdb-store').RxDbStore} store @param {import('./purge-checks').Options} options @param {() => void} requestCheck */
   constructor(store, options, requestCheck) {
     Object.assign(this, { store, options, requestCheck });
@@ -59,9 +62,30 @@ class RxDbUploader {
       const sentRows = context === 'replication-up-write-meta' ? rows.filter(({ document }) => !this.#unsentIds.delete(document.itemId)) : rows;
       const response = sentRows.length > 0 ? await writeStates(sentRows, context) : { error: [] };
       // Only this state shows that RxDB has resolved a conflict, and `replication.remove()` deletes it.
-      if (context === 'replication-up-write-conflict-meta') await this.store.updateRecords(rows.map(({ document }) => document.itemId));
+      if (context === 'replication-up-write-conflict-meta') await this.#recordResolutions(rows.map(({ document }) => document));
       return response;
     };
+  }
+
+  /**
+   * Makes the winner of each conflict the base. A digest alone does not identify it: RxDB has called the pull modifier again,
+   * and a later revision may equal the former state.
+   *
+   * @param {{itemId: string, docData: any}[]} states
+   */
+  async #recordResolutions(states) {
+    const resolutionsById = new Map(await Promise.all(states.map(async ({ itemId, docData }) => (
+      [itemId, { ...this.#conflictsById.get(itemId), digests: await this.store.computeLocalDigests(docData) }]))));
+    states.forEach(({ itemId }) => this.#conflictsById.delete(itemId));
+    await this.store.updateRecords([...resolutionsById.keys()], ({ id, assumedDigest, record }) => {
+      const { version, formerBaseRev, digests } = resolutionsById.get(id);
+      const { base, downloads = [] } = record;
+      // A check or a pull may have replaced the state since.
+      if (!version || assumedDigest !== digests.digest || (base?.rev === version.rev && base.digest === digests.digest)) return;
+      const index = downloads.findIndex(({ rev }) => rev === version.rev);
+      const laterBases = index < 0 && base && ![formerBaseRev, version.rev].includes(base.rev) ? [base] : [];
+      record.downloads = [{ ...version, ...digests }, ...laterBases, ...downloads.slice(index + 1)];
+    });
   }
 
   /** Returns the server's documents that conflict with `pushRows`. @param {PushRow[]} pushRows */
@@ -72,7 +96,9 @@ class RxDbUploader {
     await retryChangedDocuments([...rowsById.keys()], async (ids) => {
       const writes = await this.#prepareWrites(ids, rowsById);
       const conflicting = writes.filter((write) => this.#isConflict(write));
-      await recordDownloads(this.store, await Promise.all(conflicting.map(({ winner }) => parseDownload(this.store, winner))));
+      const downloads = await Promise.all(conflicting.map(({ winner }) => parseDownload(this.store, winner)));
+      await recordDownloads(this.store, downloads);
+      conflicting.forEach(({ entry: { id, record } }, index) => this.#conflictsById.set(id, { version: downloads[index].version, formerBaseRev: record.base?.rev }));
       const removalsByWrite = await Promise.all(conflicting.map(async (write) => [write, await findObsoleteRemovals(this.store, write)]));
       await this.#updateRecords(removalsByWrite, (record, { entry: { doc, record: { base } } }, obsoleteRemovals) => {
         Object.assign(record, { obsoleteRemovals, conflictingCreationId: doc._meta.purgedbCreation });
