@@ -10,4 +10,4 @@
 
 **Test.** `conformance/rxdb-purges.test.js`: "a creation of RxDB that wins a conflict retains the other client's attachments".
 
-**Cost.** None.
+**Cost.** If the device deletes a document and creates it again while another client edits it, the former attachments stay, as they do with a merging handler.
