@@ -200,12 +200,21 @@ test('routing: a body that flows outlasts failed probes, as in a full connection
   assert.equal(await outcome, `[${' '.repeat(100)}]`);
 });
 
-test('expected failure: a continuous feed fails after a long pause of its node', OPTIONS, async (context) => {
+test('routing: a continuous feed fails after a long pause of its node, and an idle feed in a full connection pool does not', OPTIONS, async (context) => {
   const { body, serverResponse } = await openFeedWithFailingProbes(context);
+  const outcome = body.catch((error) => error.message);
 
-  assert.equal(await Promise.race([body.catch(() => 'failed'), sleep(500, 'waiting')]), 'waiting');
+  await Promise.all([undefined, PouchDB.fetch].map(async (fetch) => {
+    const cluster = await startMockCluster(context, fetch);
+    pauseAfterResponseHead(cluster);
+    const response = await cluster.sendRequest('GET', '_changes?feed=continuous');
+
+    await assert.rejects(response.text());
+
+    assert.deepEqual(await (await cluster.sendRequest('GET', '_changes?feed=continuous')).json(), { results: [1] });
+  }));
   serverResponse.end(']');
-  await body;
+  assert.equal(await outcome, '[]');
 });
 
 test('routing: a read that waits for a paused node returns to the nodes that refused it', OPTIONS, async (context) => {

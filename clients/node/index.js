@@ -4,6 +4,7 @@
 
 const { createHash, randomInt } = require('node:crypto');
 const querystring = require('node:querystring');
+const { BodyWatcher } = require('./body-watch');
 
 /**
  * @typedef {(url: string, init?: RequestInit) => Promise<Response>} Fetch
@@ -38,6 +39,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
   const statesByDatabase = new Map();
   /** @type {Map<string, {result: Promise<boolean>, expiryMs: number}>} */
   const probesByOrigin = new Map();
+  const bodyWatcher = new BodyWatcher(getProbeResult, failoverTimeoutMs);
   const fixedOrigins = typeof urls === 'function' ? [] : urls.map(parseOrigin);
 
   /** @param {string} origin @param {Target} target @param {DatabaseState} state @param {RequestInit} init */
@@ -83,6 +85,14 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
       probesByOrigin.set(origin, probe);
     }
     return probe.result;
+  }
+
+  /** The result retains no response. It avoids `origin`, so the caller's next request goes to another node. @param {string} origin @param {AbortController} attempt */
+  function createAbortAction(origin, attempt) {
+    return (/** @type {Error} */ reason) => {
+      nodeIdsByOrigin.delete(origin);
+      attempt.abort(reason);
+    };
   }
 
   /**
@@ -172,13 +182,15 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
           const signal = AbortSignal.any(signals);
           let response = await fetch(origin + url.pathname + url.search, { ...init, signal });
           // A longpoll waits after its response head, so the attempt lasts until the end of its body.
-          if (isLongpoll && response.status === 200) response = await bufferResponse(response);
+          const isBuffered = isLongpoll && response.status === 200;
+          if (isBuffered) response = await bufferResponse(response);
           SIGNALS_BY_BODY.set(response.body ?? response, [signal, ...signals]);
           refusal?.arrayBuffer().catch(() => {});
           refusal = response.status === 503 ? response : undefined;
           if (refusal === undefined) {
             pendingAttempts.delete(attempt);
             pendingAttempts.forEach((_, other) => other.abort());
+            if (!isBuffered) bodyWatcher.watchBody(response, origin, createAbortAction(origin, attempt));
             return resolve(response);
           }
         } catch (error) {

@@ -10,11 +10,20 @@
 
 **Rejected.** Aborting any body after a failed probe would end downloads and continuous feeds at each short pause of a node. Resending a longpoll with `since=now` would skip changes.
 
-**Open.** A continuous feed, a download or a longpoll with `since=now` stays with its node, until the caller's `signal` ends it.
+**Cost.** The caller of a longpoll sees no heartbeats, and its body is buffered. A client with a waiting feed probes that node once per second.
+
+**Test.** "a GET longpoll of the global fetch leaves a node that pauses after the response head" and its variants, in `conformance/routing.test.js`.
+
+## Other bodies
+
+A continuous feed, a download or a longpoll with `since=now` cannot be resent, so its body must fail.
 
 **Failed attempt.** Such a body was aborted after ten consecutive failed probes. An independent test, run by a model, showed that this ended healthy feeds and downloads: in a full connection pool, the probe waits behind
 the bodies that it watches. That is worse than the bug, so it was undone. Counting arriving chunks would need a wrapper for each kind of stream, and would still end idle feeds in such a pool.
 
-**Cost.** The caller of a longpoll sees no heartbeats, and its body is buffered. A client with a waiting feed probes that node once per second.
+**Fix.** A failed probe counts only if a second one, on a connection outside that pool, also gets no response for 3 s. Three consecutive ones abort the body.
+That connection lacks the caller's certificates and proxy, so no error counts, and a timeout only if the client has ever connected directly to the node.
 
-**Test.** "a GET longpoll of the global fetch leaves a node that pauses after the response head" and its variants, "a body that flows outlasts failed probes", and the expected failure "a continuous feed fails after a long pause of its node", in `conformance/routing.test.js`.
+**Cost.** One direct connection to each node that serves a long body, and one more per second while the pool is full.
+
+**Test.** "a continuous feed fails after a long pause of its node, and an idle feed in a full connection pool does not", and "a body that flows outlasts failed probes".
