@@ -1145,6 +1145,26 @@ defineTest('RxDB resolves a second conflict if another client reverts its write 
   assert.deepEqual([note, status], ['first', 'edit']);
 });
 
+defineTest('RxDB does not upload the merge of a purged conflict, if the replication has ended before the write of its state', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:1', 'a', { note: 'valid' })] });
+  const interruption = createDeferred();
+  function resolve({ realMasterState }) {
+    interruption.resolve(interruptNextWrite(device));
+    return { ...realMasterState, status: 'edit' };
+  }
+  const device = await createDevice(context, clinic, { conflictHandler: { ...defaultConflictHandler, resolve } });
+  await device.syncOnce();
+  await device.records.incrementalUpsert({ id: 'c1:1', note: 'valid', status: 'edit' });
+  await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [createLeaf('c1:1', 'b', { note: 'secret' })] });
+  device.startSync({ pull: undefined });
+  await interruption.promise;
+  await database.fetchJson('POST', '/_purge', { 'c1:1': [createRevision(1, 'b')] });
+
+  await device.syncOnce();
+
+  assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], ['c1:1']]);
+});
+
 defineTest('after a restore, RxDB resends no tombstone for a revision that its pull modifier has marked as deleted', async ({ context, database, clinic }) => {
   const options = { pull: { modifier: (doc) => ({ ...doc, _deleted: doc._deleted || doc.note === 'archived' }) } };
   const { rev } = await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });

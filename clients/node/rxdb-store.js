@@ -30,9 +30,10 @@ const { migrateDigests, recordObservations, waitForMigration } = require('./rxdb
  * @property {Version[]} [downloads] Received revisions, which RxDB may not have stored.
  * @property {string[]} [obsoleteRevs] The downloads that a check has replaced. RxDB may still try to store them.
  * @property {Upload[]} [uploads] Writes without a response.
- * @property {string[]} [mergedRevs] The former bases of an unsent edit, whose content the conflict handler may have retained.
+ * @property {string[]} [mergedRevs] The former bases and conflicts of an unsent edit, whose content the conflict handler may have retained.
  * @property {Record<string, number>} [obsoleteRemovals] Those `_meta.purgedbRemovals` whose attachment another client had written at the last conflict.
  * @property {string[]} [omittedAttachments] The name hashes of the attachments that the document held in a former base, and that only the local form of `base` lacks.
+ * @property {string} [conflictingRev] The winner of the last conflict, until the document shows that the conflict handler has merged it.
  * @property {number | null} [conflictingCreationId] The creation of this device at the last conflict.
  * @property {number} [storedCreationId] The last creation of this device that the server has stored.
  * @property {number} [storedPullId] The last `_meta.purgedbPull` that `base` reflects.
@@ -467,6 +468,8 @@ function acceptStoredDownload({ doc, digest, assumedDigest, record }) {
   const pulledDigest = pull && pull.id !== record.storedPullId ? pull.digest : undefined;
   const digests = [digest, assumedDigest, pulledDigest];
   if (pull) record.storedPullId = pull.id;
+  // A replication may end after the merge, and before the state that makes its winner the base.
+  if (pulledDigest && record.conflictingRev) Object.assign(record, { mergedRevs: [...new Set([...record.mergedRevs ?? [], record.conflictingRev])], conflictingRev: undefined });
   const download = record.downloads?.findLast((version) => digests.includes(version.digest));
   if (download) {
     // A document that the download has replaced holds only its attachments.

@@ -100,8 +100,8 @@ class RxDbUploader {
       await recordDownloads(this.store, downloads);
       conflicting.forEach(({ entry: { id, record } }, index) => this.#conflictsById.set(id, { version: downloads[index].version, formerBaseRev: record.base?.rev }));
       const removalsByWrite = await Promise.all(conflicting.map(async (write) => [write, await findObsoleteRemovals(this.store, write)]));
-      await this.#updateRecords(removalsByWrite, (record, { entry: { doc, record: { base } } }, obsoleteRemovals) => {
-        Object.assign(record, { obsoleteRemovals, conflictingCreationId: doc._meta.purgedbCreation });
+      await this.#updateRecords(removalsByWrite, (record, { entry: { doc, record: { base } }, winner }, obsoleteRemovals) => {
+        Object.assign(record, { obsoleteRemovals, conflictingRev: winner._rev, conflictingCreationId: doc._meta.purgedbCreation });
         if (base) record.mergedRevs = [...new Set([...record.mergedRevs ?? [], base.rev])];
       });
       conflicts.push(...conflicting.map((write) => this.#getServerState(write)));
@@ -197,7 +197,7 @@ class RxDbUploader {
       const uploadIndex = record.uploads?.findIndex(({ digest }) => digest === version.digest) ?? -1;
       const laterUploads = uploadIndex >= 0 || record.base?.rev === version.rev ? record.uploads?.slice(uploadIndex + 1) : undefined;
       setBase(record, version);
-      Object.assign(record, { serverId, uploads: this.store.replication.isStopped() && laterUploads?.length > 0 ? laterUploads : undefined, mergedRevs: undefined, denial: undefined });
+      Object.assign(record, { serverId, uploads: this.store.replication.isStopped() && laterUploads?.length > 0 ? laterUploads : undefined, mergedRevs: undefined, conflictingRev: undefined, denial: undefined });
     });
     stored.forEach(([{ entry }]) => this.#unsentIds.delete(entry.id));
     const conflicting = results.filter(([, row]) => row.error === 'conflict');

@@ -14,7 +14,16 @@
 - A refused edit equals a stored one whose successor RxDB skipped, as it does with a pull that overlaps the push. In both, the server's winner differs and precedes the pull checkpoint, and the server has no bodies of its ancestors.
 - The creation has the third local revision or a later one, and equals its replication state. So does a synced document with two edits, which a check must remove.
 
-**Rejected fixes.** Neither was built.
+**Experiment.** Each pair of histories ran with the helper of 0.5.0. The devices' documents and replication states were equal, except for write times and random tokens.
+
+| One history | The other | What the server has |
+|---|---|---|
+| The device pulls revision 3, and its edit is refused | Its edit is stored as revision 2, and its first pull skips revision 3 during that push | The same body and generation. Only the hashes differ |
+| It uploads a document, and then two edits. A purge follows | It uploads the document, another client edits it, a purge follows, and the device deletes and creates it | The same response of `_purge_diff` |
+
+So no helper can decide the second pair. For the first, the server could recompute the hash of revision 2 from the device's state. But a mismatch also follows from a modifier, another order of members or a replicated history, and would then overwrite another client's edit.
+
+**Rejected fixes.**
 
 - To take a winner from before the checkpoint for the base would overwrite another client's edit without a conflict.
 - To keep and report every purged document with two local edits would retain ordinary purged records on each upgraded device.

@@ -11,7 +11,7 @@ Within 2 s of the release, the repeated write stored the record as a new revisio
 
 A `fetch` that removes the `forbidden` rows prevented both. A later edit on the device still stored the record after the release.
 
-**Not tried.** A `conflict` row might make RxDB fetch the server's state, but would hide the order's id from every other client. The [purge helper](../purges-on-devices.md) removes the cause instead, for applications that use it.
+A `conflict` row [failed](#a-conflict-row). The [purge helper](../purges-on-devices.md) removes the cause instead, for applications that use it.
 
 **Test.** `conformance/` checks the refusal with PouchDB. `devices.test.js` runs RxDB with the helper.
 
@@ -25,4 +25,15 @@ A recent refusal alone would refuse the ordinary sequence of a 403, a release an
 
 **Test.** `devices.test.js`: "a release needs a confirmation …", "a release is refused while an unmodified RxDB repeats a refused write".
 
-**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the repetition, which is therefore open.
+## A conflict row
+
+A review by another model proposed it for the repetition. A `fetch` between RxDB 17.8 and a cluster changed the row of each repeated refusal to `conflict`, so the first refusal stayed `forbidden`.
+With a `retryTime` of 500 ms, the device wrote a match of a selector order, then another document, and after a release without `confirm` it edited the match.
+
+| Row | Conflict handler | Other document | Uploads in 4.5 s | Refused write | Release | Erased record |
+|---|---|---|---|---|---|---|
+| `forbidden` | Either | Not stored | 9 | Fails | 409 | Stays gone |
+| `conflict` | Default | Stored | 3 | **Counts as sent** | **200** | **Returns** |
+| `conflict` | Device wins, and the server has one refused document | Stored | **352** | **Counts as sent** | 409 | Stays gone |
+
+RxDB takes a conflict without a server document for a success. Its repetition is also the only sign by which a release detects that device. So the row trades a blocked upload for the return of an erased record, and was not built into the server. The repetition is open.
