@@ -18,9 +18,14 @@ The reads of erasure orders, of purges, of `_revs_diff` and of `_purge_diff` are
 
 **Cost** (reasoned). While a copy is unreachable, a saved leaf gets 503 too if a failed purge of its parent has spread, and no edit has followed. The next edit with all copies reachable ends that. With all copies, such a read takes two more round trips.
 
-**Queries** still list an unresolved leaf, like any other edit whose outcome is unknown, until the purge removes it. They promise to reflect saved writes and saved purges, and neither request is saved.
-A copy could omit the row only by risking a saved write, and a refusal would stop all queries of the shard.
-The expected failure is `TwoPhasePurgeTest.expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves`.
+**Queries** listed such a leaf for longer. Two copies cannot omit it, because they hold the same state if it is a saved write. `DocumentLoader` now records each unresolved state that a query visits,
+and `ShardResponder` answers only if a document read returns that state. A view loads the documents of its rows that have covers. So only a query that reaches the document gets 503, and only while its read does.
+Backups, the standby, the scans of erasure orders and the server's own records are exempt.
 
-**Tests.** `TwoPhasePurgeTest.readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` failed on all 8 seeds. `readReturnsALeafBesideAnInterruptedPurgeOnceEveryCopyHoldsIt` tests the other outcome.
+**Cost for queries** (reasoned). One resolved read for each such document, and two hashes for each row of a view in a shard with purges. A full scan and the feed of that shard stop while the read does.
+
+**Open.** Counts and reductions load no document, and include the leaf. Refusing them needs a list of a copy's unresolved keys, which takes a new flag in the stored format, and would fail `GET /{db}` for one document.
+The expected failure is `TwoPhasePurgeTest.expectedFailureCountOmitsALeafThatAnInterruptedSecondPhaseRemoves`.
+
+**Tests.** `TwoPhasePurgeTest.readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` failed on all 8 seeds. `readReturnsALeafBesideAnInterruptedPurgeOnceEveryCopyHoldsIt` tests the other outcome. The two tests `queryLists…` do the same for queries.
 `purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive` had asserted the wrong read as its precondition, and now asserts it for the stored state.

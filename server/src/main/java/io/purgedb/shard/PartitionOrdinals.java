@@ -75,14 +75,13 @@ record PartitionOrdinals(int[] live, int[] deleted, int[] changed, int[] unteste
     IntArrayList members = new IntArrayList();
     IntIterator remaining = IntIterators.wrap(ordinals);
     return loader
-        .visitDocuments(
+        .visitIds(
             Arrays.stream(ordinals)
                 .mapToObj(ordinal -> new DocumentLoader.Target(copy, copy.getKey(ordinal)))
                 .toList(),
-            null,
-            document -> {
+            id -> {
               int ordinal = remaining.nextInt();
-              return !partition.containsId(document.id()) || members.add(ordinal);
+              return !partition.containsId(id) || members.add(ordinal);
             })
         .thenApply(_ -> members.toIntArray());
   }
