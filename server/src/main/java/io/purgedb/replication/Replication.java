@@ -86,6 +86,12 @@ public final class Replication implements ChangeCursors {
   /** A new process takes its peers for reachable until a connection attempt has failed. */
   private static final long PEER_DISCOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * Until the horizon is known, the copy of a new database needs both peers. After this time since
+   * its start, the node counts as available without one, because it serves all other copies.
+   */
+  private static final long HORIZON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final long startNanos;
   private final QuorumContext context;
   private final Store store;
@@ -363,7 +369,16 @@ public final class Replication implements ChangeCursors {
   public Optional<String> findUnavailabilityReason() {
     return appliedVersion == 0
         ? Optional.of(NO_METADATA)
-        : copies.findUnavailabilityReason().or(syncDelay::findSlowDiskReason);
+        : copies
+            .findUnavailabilityReason()
+            .or(syncDelay::findSlowDiskReason)
+            .or(this::findUnknownHorizonReason);
+  }
+
+  private Optional<String> findUnknownHorizonReason() {
+    return copies.hasHorizon() || context.loop().getNanos() - startNanos >= HORIZON_TIMEOUT_NANOS
+        ? Optional.empty()
+        : Optional.of(NO_METADATA);
   }
 
   /** See {@link CopyRecovery#acceptLosses}. */

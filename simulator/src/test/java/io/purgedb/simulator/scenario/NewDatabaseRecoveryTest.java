@@ -135,6 +135,38 @@ class NewDatabaseRecoveryTest {
     assertThat(scenario.first.getCopies().getLast().status().hasLostState()).isTrue();
   }
 
+  @SeededTest
+  void rebootedNodeIsUpOnceItCanHoldANewDatabase(long seed) {
+    rebootWithoutMetadataGroup(seed);
+    assertThat(scenario.first.isUp()).isFalse();
+
+    scenario.first.metadata.setConnected(true);
+    scenario.runForSeconds(1);
+    assertThat(scenario.first.isUp()).isTrue();
+
+    scenario.third.crashProcess();
+    createDatabase();
+    assertThat(scenario.first.getCopies()).hasSize(2).allMatch(SimulatedCopy::isServing);
+  }
+
+  @SeededTest
+  void rebootedNodeIsUpWithoutTheMetadataGroupAfterATimeout(long seed) {
+    rebootWithoutMetadataGroup(seed);
+    scenario.runForSeconds(7);
+
+    assertThat(scenario.first.isUp()).isTrue();
+  }
+
+  private void rebootWithoutMetadataGroup(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(2);
+    scenario.first.cutPower();
+    scenario.first.metadata.setConnected(false);
+    scenario.startNode(scenario.first);
+    scenario.runForSeconds(4);
+    assertThat(scenario.first.getCopies()).allMatch(SimulatedCopy::isServing);
+  }
+
   /** Creates a database while the third node is down, and the first runs on a new directory. */
   private void createDatabaseBeforeRegistration(long seed) {
     scenario = new Scenario(seed);
