@@ -8,13 +8,13 @@
 
 **Fix.** A first cursor starts at the head of each copy whose records a peer has confirmed. Those purges were saved before the registration.
 
-**What remains.** A copy that is down, or has no confirmation within 0.8 s, still starts at its oldest record. That blocks the feed only if it holds for every copy that answers.
+A copy that was down, or had no confirmation within 0.8 s, still started at its oldest record. So from 0.6.0, a restore, reshard or deletion gives each inherited record a hidden id, which the feed omits.
+Anti-entropy passes a record's id on, so the log's format is unchanged. The database has never served, so no consumer needs those purges.
 
 **Cost** (reasoned, not measured). A registration waits up to 0.8 s for a peer.
 
-**Test.** `PurgeFeedTest.newConsumerDoesNotWaitForTheIdsOfAnInheritedRegistry`. `expectedFailureNewConsumerWaitsForAnUnconfirmedInheritedRegistry` shows the remainder.
+**Tests.** `PurgeFeedTest.newConsumerDoesNotWaitForTheIdsOfAnInheritedRegistry` and `newConsumerDoesNotWaitForAnUnconfirmedInheritedRegistry`.
 
-**Rejected for the remainder** (reasoned, not run). Skipping unconfirmed records without ids: a selector order can store one on a single copy, and be saved after the registration.
+**Rejected** (reasoned, not run). Skipping unconfirmed records without ids: a selector order can store one on a single copy, and be saved after the registration.
 Refusing the registration would also refuse it during a burst of purges. Recording the copy's sequence when it first sees the database serve is unsafe: with stale metadata it has by then voted for new purges, which may be saved after the registration.
 Recording it while only the transfer has appended records is safe, but ends at the first pulled record, so it would help only if no pull at all succeeds.
-What remains to try is a flag in each purge record that anti-entropy passes on, which changes the log's format.

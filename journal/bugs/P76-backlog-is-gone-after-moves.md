@@ -49,10 +49,24 @@ From feature level 6, the moves of lost copies count only each other, so no wait
 **Tests.** `lostCopyIsReplacedAtOnceAndTheBacklogSurvivesOnTheLastOriginalCopy` replaces the half of a test that expected the move of the last such copy not to wait. `consumerThatHasCaughtUpSurvivesTheLossOfEveryNodeInTurn` covers a consumer without a backlog.
 `moveWaitsForTheBacklogWhileTheMovesOfLostCopiesAreQueued` and `TopologyRulesTest.lostCopiesMoveWhileOtherMovesOfTheirTargetDoNotAdvance` cover the queue.
 
-## Still open: the last copy with the ids is lost
+## The last copy with the ids is lost
 
-All three copies must leave during one backlog, the last two by a loss. The consumer then gets 410, and no purge is skipped (`expectedFailureBacklogSurvivesTheLossOfEveryNodeInTurn`).
-A lost copy must be replaced at once, so no wait helps. What remains is the rejected transfer above: a new copy replays the retained records before it merges the registry,
-and stores for each consumer the cursor from which its records without ids may be skipped. It was not built, because its mistakes would be skipped purges instead of a refusal.
+**Symptom.** If all three copies left during one backlog, the last two by a loss, the consumer got 410. A lost copy must be replaced at once, so no wait helps.
+
+**Fix.** From feature level 6, the replacement of a lost copy gets the backlog after its cut-over, when it already votes (`BacklogTransfer`). It appends a start record to its own purge log, waits until its peers have applied that,
+reads them from the committed cursor as a consumer would, and appends each id. Then it commits the start record as the consumer's position in this copy. Unlike the rejected transfer, no read skips a record without an id.
+
+| Hazard | Rule |
+|---|---|
+| An audit that started before the transfer does not cover its records | The audit extends to the end of the copy's last transfer |
+| The consumer commits on this copy meanwhile, so an id could be written after its receipt | The transfer stops |
+| An older disk of the copy lacks transferred records, and anti-entropy does not return them | A copy refuses a sequence that its log does not have. After a reboot it also refuses those of a transfer that it has not finished |
+| A consumer that never committed had only the stored origin, which precedes discarded records | The registration commits its first cursor |
+
+**Rejected** (reasoned). Purging the ids again on a quorum needs no local records. But the read would never reach the head, and every copy would hold ids after the sequence that its audit covers.
+
+**Cost** (reasoned). The move of a lost copy finishes only after the transfer, which takes a read and a sync for each 1,000 ids of each consumer. Ids may be delivered twice. A transfer that fails is logged and not repeated; the other copies keep the backlog.
+
+**Tests.** `backlogSurvivesTheLossOfEveryNodeInTurn`, `longBacklogOfANewConsumerSurvivesAMoveAndTwoLosses`, `receiptWaitsForTheTransferredIdOfItsOrder` and `diskFromBeforeTheEndOfATransferSkipsNoId`.
 
 **Unverified.** A consumer's checkpoints on the other two copies advance only when it reaches the head. One that gains on a backlog for longer than the expiry policy allows may therefore be expired there.

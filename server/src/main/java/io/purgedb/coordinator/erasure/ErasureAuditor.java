@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.feed.ConsumerCheckpoints;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -295,7 +296,9 @@ final class ErasureAuditor {
       AppliedCopy copy, boolean areIndexesErased, boolean awaitsRewrite) {
     int shard = copy.store.getShard().index();
     PurgeLog log = copy.store.getPurgeLog();
-    long laterRecordCount = log.getRecordCount(copy.purgeSequence);
+    long purgeSequence =
+        Math.max(copy.purgeSequence, ConsumerCheckpoints.getTransferEnd(copy.store));
+    long laterRecordCount = log.getRecordCount(purgeSequence);
     List<Obligation> owed = new ArrayList<>();
     for (PurgeCheckpoint checkpoint : log.getCheckpoints()) {
       String consumer = checkpoint.consumer();
@@ -312,7 +315,7 @@ final class ErasureAuditor {
     if (owed.isEmpty() && !areIndexesErased) {
       owed.add(createObligation(Obligation.Task.ERASE_INDEX, null, shard));
     }
-    if (owed.isEmpty() && log.holdsIdsThrough(copy.purgeSequence)) {
+    if (owed.isEmpty() && log.holdsIdsThrough(purgeSequence)) {
       owed.add(createObligation(Obligation.Task.ERASE_PURGE_RECORDS, null, shard));
     }
     // A rewrite removes what the eraser cannot reach: an earlier copy of the shard, damaged

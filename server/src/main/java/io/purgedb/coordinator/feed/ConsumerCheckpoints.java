@@ -25,6 +25,11 @@ public final class ConsumerCheckpoints {
   /** Follows the name of a checkpoint in that of the attribute with its {@link CommittedCursor}. */
   private static final String CURSOR_SUFFIX = "/cursor";
 
+  /** As {@link #CURSOR_SUFFIX}, for the start sequence of an unfinished {@link BacklogTransfer}. */
+  private static final String TRANSFER_START_SUFFIX = "/transfer";
+
+  private static final String TRANSFER_END_ATTRIBUTE = "backlog_transfer_end";
+
   private ConsumerCheckpoints() {}
 
   /**
@@ -114,9 +119,41 @@ public final class ConsumerCheckpoints {
     }
   }
 
+  /** Returns the start sequence of an unfinished {@link BacklogTransfer}, or 0. */
+  static long findTransferStart(ShardStore copy, Registration registration) {
+    return readSequence(copy, registration.formatCheckpointName() + TRANSFER_START_SUFFIX);
+  }
+
+  static void setTransferStart(ShardStore copy, Registration registration, long sequence) {
+    writeSequence(copy, registration.formatCheckpointName() + TRANSFER_START_SUFFIX, sequence);
+  }
+
+  /**
+   * Returns the sequence of the last record of a {@link BacklogTransfer}, or 0. The records through
+   * it may hold the ids of earlier purges.
+   */
+  public static long getTransferEnd(ShardStore copy) {
+    return readSequence(copy, TRANSFER_END_ATTRIBUTE);
+  }
+
+  static void recordTransferEnd(ShardStore copy) {
+    writeSequence(copy, TRANSFER_END_ATTRIBUTE, copy.getPurgeLog().getSequence());
+  }
+
+  private static long readSequence(ShardStore copy, String attributeName) {
+    byte[] value = copy.getAttribute(attributeName);
+    return value == null || value.length == 0 ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  private static void writeSequence(ShardStore copy, String attributeName, long sequence) {
+    copy.setAttribute(attributeName, ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
+  }
+
   private static void removeCursor(ShardStore copy, String checkpointName) {
-    if (copy.getAttribute(checkpointName + CURSOR_SUFFIX) != null) {
-      copy.setAttribute(checkpointName + CURSOR_SUFFIX, new byte[0]);
+    for (String suffix : List.of(CURSOR_SUFFIX, TRANSFER_START_SUFFIX)) {
+      if (copy.getAttribute(checkpointName + suffix) != null) {
+        copy.setAttribute(checkpointName + suffix, new byte[0]);
+      }
     }
   }
 

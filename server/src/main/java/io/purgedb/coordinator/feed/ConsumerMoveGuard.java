@@ -3,11 +3,15 @@ package io.purgedb.coordinator.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.Move;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.sync.MoveDriver;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -22,12 +26,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the backlog of each consumer readable on two copies. The target of a move learns earlier
  * purges without their ids, and accepts a cursor only after the consumer has read a peer to its
  * head. Until then the shard's next move must not cut over. For a consumer without a backlog, the
- * guard makes that read itself.
+ * guard makes that read itself. The move of a lost copy cannot wait, so a {@link BacklogTransfer}
+ * follows its cut-over.
  */
 public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
   record Request(long databaseId, int shardIndex, List<Registration> registrations) {}
@@ -56,6 +63,7 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
               WorkerRouting.toOwner(
                   request -> new ShardId(request.databaseId, request.shardIndex)));
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConsumerMoveGuard.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final WorkerParts parts;
@@ -98,22 +106,80 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
                     .toList());
   }
 
+  @Override
+  public CompletableFuture<?> transferBacklogs(ShardCopy copy) {
+    ShardId shard = copy.getShard();
+    ClusterMetadata metadata = parts.metadata().getCurrent();
+    DatabaseInfo database = metadata.findDatabase(shard.databaseId()).orElse(null);
+    List<Registration> registrations =
+        database == null ? List.of() : Registration.listAll(database);
+    if (database == null
+        || registrations.isEmpty()
+        || !metadata.hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      return completedFuture(null);
+    }
+    Request request = new Request(shard.databaseId(), shard.index(), registrations);
+    return Futures.collectAll(
+            database.placement().get(shard.index()).stream()
+                .map(id -> fetchProgress(id, request).exceptionally(_ -> createNoProgress(request)))
+                .toList())
+        .thenCompose(
+            responses ->
+                Futures.runInSequence(
+                    IntStream.range(0, registrations.size()).boxed().toList(),
+                    index ->
+                        transferBacklog(
+                            database,
+                            copy,
+                            registrations.get(index),
+                            mergeCursors(responses, index))));
+  }
+
+  /** After a failure, the backlog stays on the other copies. */
+  private CompletableFuture<?> transferBacklog(
+      DatabaseInfo database,
+      ShardCopy copy,
+      Registration registration,
+      @Nullable CommittedCursor committed) {
+    return committed == null
+        ? completedFuture(null)
+        : completedFuture(committed)
+            .thenComposeAsync(
+                new BacklogTransfer(parts, database, copy, registration)::transferIds, parts.loop())
+            .exceptionally(
+                failure -> {
+                  LOGGER.warn(
+                      "The new copy of shard {} lacks the backlog of consumer {}: {}",
+                      copy.getShard(),
+                      registration.name(),
+                      DatabaseException.unwrap(failure).toString());
+                  return null;
+                });
+  }
+
+  private static Response createNoProgress(Request request) {
+    return new Response(Collections.nCopies(request.registrations.size(), Progress.NO_CHECKPOINT));
+  }
+
+  private static @Nullable CommittedCursor mergeCursors(
+      List<Response> responses, int consumerIndex) {
+    return responses.stream()
+        .map(response -> response.consumers.get(consumerIndex).committed)
+        .filter(Objects::nonNull)
+        .reduce(CommittedCursor::mergeCursor)
+        .orElse(null);
+  }
+
   private CompletableFuture<Response> fetchProgress(int nodeId, Request request) {
     return parts.metadata().getCurrent().hasDeparted(nodeId)
-        ? completedFuture(
-            new Response(Collections.nCopies(request.registrations.size(), Progress.NO_CHECKPOINT)))
+        ? completedFuture(createNoProgress(request))
         : parts.rpc().call(nodeId, READ_PROGRESS, request, TIMEOUT_NANOS);
   }
 
   /** A failure leaves the consumer at its former position, so it does not stop the move. */
   private CompletableFuture<?> advanceIdleConsumer(
       DatabaseInfo database, Request request, List<Response> responses, int consumerIndex) {
-    CommittedCursor committed =
-        responses.stream()
-            .map(response -> response.consumers.get(consumerIndex).committed)
-            .filter(Objects::nonNull)
-            .reduce(CommittedCursor::mergeCursor)
-            .orElse(null);
+    CommittedCursor committed = mergeCursors(responses, consumerIndex);
     return committed == null
         ? completedFuture(null)
         : new PurgeFeed(List.of(parts))

@@ -16,6 +16,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -126,8 +127,11 @@ public final class FeedSource {
     if (getCheckpoint(request, copy).isExpired()) {
       return completedFuture(Page.EXPIRED);
     }
-    if (start < ConsumerCheckpoints.computeMinSequence(copy, request.registration())
-        || !isOfThisDisk(copy, start)) {
+    long minSequence = ConsumerCheckpoints.computeMinSequence(copy, request.registration());
+    if (start < minSequence
+        || !isOfThisDisk(copy, start)
+        || (start > minSequence && !hasRecord(copy, start))
+        || isInUnfinishedTransfer(request, copy, start, incarnations.get(position.copyIndex()))) {
       return completedFuture(
           Page.createGone(ConsumerCheckpoints.findCursor(copy, request.registration())));
     }
@@ -229,6 +233,23 @@ public final class FeedSource {
   private boolean isOfThisDisk(ShardStore copy, long sequence) {
     return sequence == copy.getPurgeLog().getFloor()
         || parts.replication().clampSequence(copy.getShard(), sequence) == sequence;
+  }
+
+  /** An older disk regains every purge after its last record, but no {@link BacklogTransfer}. */
+  private static boolean hasRecord(ShardStore copy, long sequence) {
+    PurgeLog log = copy.getPurgeLog();
+    return log.getRecordCount(sequence - 1) > log.getRecordCount(sequence);
+  }
+
+  /** After a reboot, the disk may be a snapshot from the middle of a transfer that finished. */
+  private static boolean isInUnfinishedTransfer(
+      Request request, ShardStore copy, long sequence, int currentIncarnation) {
+    long transferStart = ConsumerCheckpoints.findTransferStart(copy, request.registration());
+    int incarnation = Sequences.getIncarnation(transferStart);
+    return transferStart != 0
+        && incarnation != currentIncarnation
+        && sequence >= transferStart
+        && Sequences.getIncarnation(sequence) == incarnation;
   }
 
   private static PurgeCheckpoint getCheckpoint(Request request, ShardStore copy) {

@@ -42,6 +42,9 @@ public final class PurgeFeed {
   /** Purged ids, and the cursor after them. There may be no id although {@code hasMore} is true. */
   public record Batch(List<String> ids, String cursor, boolean hasMore) {}
 
+  /** The part of a {@link Batch} from one shard. */
+  record ShardBatch(List<String> ids, ShardCursor end, boolean hasMore) {}
+
   /** One message's destination. */
   private record Destination(int nodeId, int workerIndex) {}
 
@@ -50,7 +53,7 @@ public final class PurgeFeed {
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int MAX_IDLE_READ_COUNT = 1000;
+  private static final int MAX_SHARD_READ_COUNT = 1000;
 
   private final List<WorkerParts> workers;
   private final MetadataService metadata;
@@ -122,30 +125,36 @@ public final class PurgeFeed {
   /** Reads one shard for a consumer, and commits the result if there was no id to deliver. */
   CompletableFuture<?> advanceIdleConsumer(
       DatabaseInfo database, Registration registration, int shard, CommittedCursor committed) {
-    BatchRead read =
-        new BatchRead(
-            database,
-            new FeedCursor(
-                registration, Collections.nCopies(database.getShardCount(), committed.cursor())),
-            MAX_IDLE_READ_COUNT);
-    return read.runRound(List.of(shard), 0)
+    return readShard(database, registration, shard, committed.cursor())
         .thenCompose(
             batch -> {
               if (!batch.ids().isEmpty()) {
                 return completedFuture(null);
               }
-              ShardCursor end = read.ends.get(shard);
-              CommittedCursor next = new CommittedCursor(committed.committedSequences(), end);
+              CommittedCursor next =
+                  new CommittedCursor(committed.committedSequences(), batch.end());
               return batch.hasMore()
                   ? advanceIdleConsumer(database, registration, shard, next).thenRun(() -> {})
-                  : callCopies(
-                          database,
-                          registration,
-                          FeedProtocol.COMMIT,
-                          listPositions(shard, end, next),
-                          0)
-                      .thenRun(() -> {});
+                  : commitShard(database, registration, shard, next);
             });
+  }
+
+  CompletableFuture<ShardBatch> readShard(
+      DatabaseInfo database, Registration registration, int shard, ShardCursor cursor) {
+    BatchRead read =
+        new BatchRead(
+            database,
+            new FeedCursor(registration, Collections.nCopies(database.getShardCount(), cursor)),
+            MAX_SHARD_READ_COUNT);
+    return read.runRound(List.of(shard), 0)
+        .thenApply(batch -> new ShardBatch(batch.ids(), read.ends.get(shard), batch.hasMore()));
+  }
+
+  /** Stores {@code committed} on the copies that answer. Never fails. */
+  CompletableFuture<Void> commitShard(
+      DatabaseInfo database, Registration registration, int shard, CommittedCursor committed) {
+    List<Position> positions = listPositions(shard, committed.cursor(), committed);
+    return callCopies(database, registration, FeedProtocol.COMMIT, positions, 0).thenRun(() -> {});
   }
 
   private static List<Position> listPositions(
@@ -192,10 +201,19 @@ public final class PurgeFeed {
                           .computeIfAbsent(position.shard(), _ -> new ArrayList<>())
                           .add(page));
               return new FeedCursor(
-                      registration,
-                      pagesByShard.values().stream().map(PurgeFeed::createFirstPosition).toList())
-                  .formatText();
-            });
+                  registration,
+                  pagesByShard.values().stream().map(PurgeFeed::createFirstPosition).toList());
+            })
+        .thenCompose(
+            first -> storeFirstCursor(database, first).handle((_, _) -> first.formatText()));
+  }
+
+  /** A move continues from the stored cursor, and the origin precedes any discarded record. */
+  private CompletableFuture<?> storeFirstCursor(DatabaseInfo database, FeedCursor first) {
+    return metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
+            && first.shards().stream().anyMatch(shard -> Collections.max(shard.sequences()) > 0)
+        ? commitCursor(database, first)
+        : completedFuture(null);
   }
 
   /** {@code pages} are the answers of one shard's copies to the first commit, by copy index. */

@@ -56,6 +56,11 @@ public final class UnsyncedChanges {
     changeListener.run();
   }
 
+  /** Appends a purge record with {@code id} that leaves {@code current} unchanged. */
+  public void appendPurgeRecord(Document current, byte[] id) {
+    putDocument(current, current, id, true, () -> {});
+  }
+
   public SyncedState getSyncedState() {
     Change first = changes.peek();
     if (first == null) {

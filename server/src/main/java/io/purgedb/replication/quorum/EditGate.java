@@ -101,6 +101,13 @@ public final class EditGate {
     }
   }
 
+  /** Returns whether the database has never served, and a restore or deletion is filling it. */
+  boolean isFilling(long databaseId) {
+    DatabaseState state =
+        hiddenLifecyclesById.getOrDefault(databaseId, DatabaseLifecycle.CREATED).state();
+    return state instanceof DatabaseState.Staging || state instanceof DatabaseState.Retained;
+  }
+
   void checkAcceptsStream(long databaseId) {
     DatabaseState state =
         hiddenLifecyclesById.getOrDefault(databaseId, DatabaseLifecycle.CREATED).state();

@@ -10,6 +10,7 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
@@ -76,6 +77,9 @@ public final class RestoreProtocol {
   private record MergeReply(Vote vote, MergeResult result) {}
 
   private record FactsReply(Vote vote, HandoverFacts facts) {}
+
+  /** The purge feed omits a hidden id, whereas it would ask the other copies for an empty one. */
+  private static final byte[] INHERITED_PURGE_ID = HiddenIds.createId("inherited");
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -331,8 +335,7 @@ public final class RestoreProtocol {
       ShardCopy copy, RestoreInput input, Mode mode) {
     if (mode == Mode.STREAM || mode == Mode.PROMOTION || mode == Mode.HANDOVER) {
       return (mode == Mode.HANDOVER ? checkHandover(copy, input) : completedFuture(null))
-          .thenCompose(
-              _ -> writer.merge(copy, input.state(), input.state().id(), MergePolicy.RESTORE))
+          .thenCompose(_ -> mergeState(copy, input.state(), input.state().id()))
           .thenApply(_ -> new RestoreInput.Result(input.state(), null));
     }
     return copy.store
@@ -341,11 +344,16 @@ public final class RestoreProtocol {
             stored -> {
               RestoreInput.Result result = input.mergeInto(stored, copy.rules.getRuleSet());
               return mode.storesResult(result.unresolved())
-                  ? writer
-                      .merge(copy, result.state(), input.state().id(), MergePolicy.RESTORE)
-                      .thenApply(_ -> result)
+                  ? mergeState(copy, result.state(), input.state().id()).thenApply(_ -> result)
                   : completedFuture(result);
             });
+  }
+
+  /** A database that is being filled has no purge consumer, and a later one needs no id of it. */
+  private CompletableFuture<Document> mergeState(ShardCopy copy, Document state, byte[] id) {
+    boolean isInherited =
+        id.length == 0 && state.leaves().isEmpty() && gate.isFilling(copy.getShard().databaseId());
+    return writer.merge(copy, state, isInherited ? INHERITED_PURGE_ID : id, MergePolicy.RESTORE);
   }
 
   /** A promoted database serves while its coordinator resolves a state. */

@@ -14,6 +14,7 @@ import io.purgedb.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,11 @@ public final class MoveDriver {
   public interface ConsumerGuard {
     /** Returns the checkpoint names of those consumers, or fails if a copy does not answer. */
     CompletableFuture<List<String>> listAwaitedConsumers(ShardId shard, Move move);
+
+    /** Gives {@code copy}, which serves in place of a lost one, the consumers' unread ids. */
+    default CompletableFuture<?> transferBacklogs(ShardCopy copy) {
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   /** A move that is ready for its cut-over, except that {@code consumers} have a backlog. */
@@ -56,6 +62,7 @@ public final class MoveDriver {
   private final SyncTarget target;
   private final ArrayDeque<Long> checkLogicalTimes = new ArrayDeque<>();
   private Map<ShardId, ConsumerCheck> consumerChecks = Map.of();
+  private Map<ShardCopy, CompletableFuture<?>> backlogTransfers = Map.of();
   private ConsumerGuard consumerGuard = (_, _) -> CompletableFuture.completedFuture(List.of());
   private int finishDelayCheckCount;
   private boolean isSubmitting;
@@ -93,13 +100,14 @@ public final class MoveDriver {
     List<AdvanceMoves.Step> steps = new ArrayList<>();
     List<AdvanceMoves.Step> finishSteps = new ArrayList<>();
     Map<ShardId, ConsumerCheck> nextChecks = new TreeMap<>();
+    Map<ShardCopy, CompletableFuture<?>> nextTransfers = new HashMap<>();
     int moveCount = 0;
     for (ShardCopy copy : copies.activity.listBusyCopies()) {
       Move move = copy.role.findIncomingMove();
       if (move != null) {
         moveCount++;
         if (move.isCutOver()
-            ? copy.isServing()
+            ? (copy.isServing() && pollBacklogTransfer(copy, move, nextTransfers))
             : (isReadyForCutOver(copy) && pollConsumerGuard(copy.getShard(), move, nextChecks))) {
           (move.isCutOver() ? finishSteps : steps)
               .add(new AdvanceMoves.Step(copy.getShard().databaseId(), move));
@@ -107,6 +115,7 @@ public final class MoveDriver {
       }
     }
     consumerChecks = nextChecks;
+    backlogTransfers = nextTransfers;
     finishDelayCheckCount = finishSteps.isEmpty() ? 0 : finishDelayCheckCount + 1;
     if (finishSteps.size() == moveCount || finishDelayCheckCount > MAX_FINISH_DELAY_CHECK_COUNT) {
       steps.addAll(finishSteps);
@@ -119,6 +128,20 @@ public final class MoveDriver {
           .thenCompose(_ -> metadata.submit(new AdvanceMoves(steps)))
           .whenCompleteAsync((_, _) -> isSubmitting = false, context.loop());
     }
+  }
+
+  /** Returns whether {@code move} may finish, and adds its transfer to {@code nextTransfers}. */
+  private boolean pollBacklogTransfer(
+      ShardCopy copy, Move move, Map<ShardCopy, CompletableFuture<?>> nextTransfers) {
+    if (!copies.getLostNodeIds().contains(move.sourceNodeId())) {
+      return true;
+    }
+    CompletableFuture<?> transfer = backlogTransfers.get(copy);
+    if (transfer == null) {
+      transfer = consumerGuard.transferBacklogs(copy);
+    }
+    nextTransfers.put(copy, transfer);
+    return transfer.isDone();
   }
 
   /** Returns whether {@code move} may cut over. Otherwise adds its check to {@code nextChecks}. */

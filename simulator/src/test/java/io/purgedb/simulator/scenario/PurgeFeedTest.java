@@ -3,7 +3,6 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -13,6 +12,8 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.WaitingMove;
 import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
@@ -26,7 +27,6 @@ import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
-import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 class PurgeFeedTest {
   private static final String NAME = "warehouse";
   private static final String CHECKPOINT = "external/" + NAME;
+  private static final int FEED_READ_METHOD_ID = 106;
 
   private final List<String> deliveredIds = new ArrayList<>();
   private ErasureFixture fixture;
@@ -250,17 +251,106 @@ class PurgeFeedTest {
   }
 
   @SeededTest
-  void expectedFailureBacklogSurvivesTheLossOfEveryNodeInTurn(long seed) {
+  void backlogSurvivesTheLossOfEveryNodeInTurn(long seed) {
     startClusterWithConsumedPurges(seed);
-    purgeNewDocuments(0, "unread");
+    List<String> ids = new ArrayList<>(purgeNewDocuments(0, "unread"));
     for (int nodeId = 0; nodeId < 3; nodeId++) {
+      if (seed % 2 == 0) {
+        ids.add("unread-after-" + nodeId);
+        fixture.purgeDocuments(nodeId, List.of(ids.getLast()));
+        readAndCommit(nodeId);
+      }
       fixture.replaceLostNode(nodeId, nodeId + 3);
       assertMovesFinish();
     }
 
-    KnownBugs.expectFailure(
-        "P76", () -> assertThatCode(() -> consumeFeed(3)).doesNotThrowAnyException());
-    assertThatThrownBy(() -> consumeFeed(3)).hasFieldOrPropertyWithValue("status", 410);
+    consumeFeed(3);
+
+    assertThat(deliveredIds).containsAll(ids);
+    fixture.runForSeconds(10);
+    consumeFeed(3);
+    fixture.runForSeconds(10);
+    assertThat(fixture.findNodesWithMarker("unread")).doesNotContain(3, 4, 5);
+  }
+
+  @Test
+  void longBacklogOfANewConsumerSurvivesAMoveAndTwoLosses() {
+    startClusterWithConsumedPurges(1);
+    fixture.callFeed(0, feed -> feed.unregisterConsumer(fixture.getDatabase(), NAME));
+    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    List<String> ids = IntStream.range(0, 2500).mapToObj(index -> "unread" + index).toList();
+    fixture.purgeDocuments(0, ids);
+    fixture.moveCopies(0, 3);
+    for (int nodeId = 1; nodeId < 3; nodeId++) {
+      fixture.replaceLostNode(nodeId, nodeId + 3);
+      assertMovesFinish();
+    }
+
+    PurgeFeed.Batch batch =
+        fixture.callFeed(3, feed -> feed.readBatch(fixture.getDatabase(), NAME, cursor, 10_000));
+
+    assertThat(batch.ids()).containsAll(ids);
+  }
+
+  @SeededTest
+  void receiptWaitsForTheTransferredIdOfItsOrder(long seed) {
+    startClusterWithConsumedPurges(seed);
+    fixture.saveDocument("qzpatient", "{}");
+    saveOrder(List.of("qzpatient"));
+    purgeNewDocuments(0, "unread");
+    // The audit of the new copy starts before the transfer.
+    fixture.network.delayMessagesUnless(
+        (_, _, message) -> Scenario.getMethodId(message) != FEED_READ_METHOD_ID,
+        Duration.ofSeconds(8));
+    int lostId = fixture.getDatabase().placement().getFirst().getLast();
+    fixture.replaceLostNode(lostId, 3);
+    assertMovesFinish();
+    fixture.network.delayMessagesUnless((_, _, _) -> true, Duration.ZERO);
+
+    for (int readCount = 0; readCount < 3; readCount++) {
+      readAndCommit(3);
+    }
+    fixture.runForSeconds(30);
+
+    assertThat(deliveredIds).contains("qzpatient");
+    assertThat(fixture.findNodesWithMarker("qzpatient")).contains(3);
+    assertThat(listOrderStates()).containsExactly(Receipt.State.SAVED);
+    consumeFeed(3);
+    fixture.runForSeconds(30);
+    assertThat(listOrderStates()).containsExactly(Receipt.State.ERASED);
+    assertThat(fixture.findNodesWithMarker("qzpatient")).isSubsetOf(lostId);
+  }
+
+  @SeededTest
+  void diskFromBeforeTheEndOfATransferSkipsNoId(long seed) {
+    startClusterWithConsumedPurges(seed);
+    List<String> ids = purgeNewDocuments(0, "unread");
+    int lostId = fixture.getDatabase().placement().getFirst().getFirst();
+    fixture.replaceLostNode(lostId, 3);
+    SimulatedNode target = fixture.getNode(3);
+    fixture.scheduler.runUntil(
+        () ->
+            fixture.getDatabase().placement().getFirst().contains(target.id)
+                && target.getCopies().stream().anyMatch(SimulatedCopy::isServing));
+    PurgeLog log = Scenario.getPurgeLog(target);
+    if (seed % 2 == 0) {
+      long sequence = log.getSequence();
+      fixture.scheduler.runUntil(() -> log.getSequence() > sequence);
+      fixture.scheduler.await(Scenario.getCopy(target).store().awaitSync());
+    }
+    SimulatedFileSystem.Snapshot oldDisk = target.disk.createSnapshot();
+    assertMovesFinish();
+    fixture.replaceLostNode((lostId + 1) % 3, 4);
+    assertMovesFinish();
+    fixture.replaceLostNode((lostId + 2) % 3, 5);
+    assertMovesFinish();
+
+    target.restoreDisk(oldDisk);
+    fixture.restartNode(target.id);
+    fixture.waitForEqualCopies();
+    consumeFeed(4);
+
+    assertThat(deliveredIds).containsAll(ids);
   }
 
   @SeededTest
@@ -435,7 +525,7 @@ class PurgeFeedTest {
   }
 
   @SeededTest
-  void expectedFailureNewConsumerWaitsForAnUnconfirmedInheritedRegistry(long seed) {
+  void newConsumerDoesNotWaitForAnUnconfirmedInheritedRegistry(long seed) {
     fixture = new ErasureFixture(seed, 1);
     purgeNewDocuments(0, "former");
     SuppressionFixture databases = new SuppressionFixture(fixture.cluster);
@@ -448,8 +538,10 @@ class PurgeFeedTest {
     fixture.getNode(2).crashProcess();
     fixture.runForSeconds(10);
 
-    KnownBugs.expectFailure(
-        "N133", () -> assertThatCode(() -> consumeFeed(0)).doesNotThrowAnyException());
+    fixture.purgeDocuments(0, List.of("later"));
+    consumeFeed(0);
+
+    assertThat(deliveredIds).containsOnly("later");
   }
 
   @SeededTest
@@ -723,6 +815,15 @@ class PurgeFeedTest {
             service.submitOrder(
                 fixture.getDatabase(), new ErasureService.IdScope(ids), "case 1", "admin"));
     fixture.runForSeconds(2);
+  }
+
+  private List<Receipt.State> listOrderStates() {
+    return fixture
+        .callErasures(
+            3, service -> service.listReceipts(fixture.getDatabase(), null, ReceiptFilter.NONE, 9))
+        .stream()
+        .map(Receipt::state)
+        .toList();
   }
 
   private boolean hasMoves() {
