@@ -16,6 +16,7 @@ From feature level 6, each attempt to purge the retained targets stores `HoldFin
 |---|---|
 | The holds by selector or partition that covered no target | Every other hold counts for a missing target. Only a record without findings still compares creation times |
 | The state of each target that no hold covers, although the restored database has every hold that the record names | At the last attempt, one of those holds covered it. It counts as missing until a restore or a purge changes that state |
+| The state of each held target below a leaf that an earlier restore discarded | That marker does not make it missing ([R401](R401-unrelated-hold-retains-reverted-target.md)) |
 | The states of all targets, if one of those holds covers none of them and the others cover them all | Any may lack the revision that this hold matched |
 
 | Rejected, on paper | Reason |

@@ -6,15 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the attempts to purge the retained targets of an order have recorded for {@link
- * MissingTargets}. Both lists hold keyed hashes, are sorted and only grow. Needs feature level 6.
+ * MissingTargets}. The lists hold keyed hashes, are sorted and only grow. Needs feature level 6.
  *
  * @param unrelatedHoldHashes the holds by selector or partition that covered no target
  * @param missingStateHashes the states of targets that lack a held revision
+ * @param revertedStateHashes the held states that are below a leaf which an earlier restore
+ *     discarded
  */
-record HoldFindings(List<Long> unrelatedHoldHashes, List<Long> missingStateHashes) {
+record HoldFindings(
+    List<Long> unrelatedHoldHashes, List<Long> missingStateHashes, List<Long> revertedStateHashes) {
   HoldFindings {
     unrelatedHoldHashes = unrelatedHoldHashes.stream().sorted().distinct().toList();
     missingStateHashes = missingStateHashes.stream().sorted().distinct().toList();
+    revertedStateHashes = revertedStateHashes.stream().sorted().distinct().toList();
   }
 
   static @Nullable HoldFindings mergeFindings(
@@ -24,7 +28,8 @@ record HoldFindings(List<Long> unrelatedHoldHashes, List<Long> missingStateHashe
     }
     return new HoldFindings(
         concatenateLists(first.unrelatedHoldHashes, second.unrelatedHoldHashes),
-        concatenateLists(first.missingStateHashes, second.missingStateHashes));
+        concatenateLists(first.missingStateHashes, second.missingStateHashes),
+        concatenateLists(first.revertedStateHashes, second.revertedStateHashes));
   }
 
   private static List<Long> concatenateLists(List<Long> first, List<Long> second) {

@@ -53,6 +53,7 @@ final class MissingTargets {
   private final Map<DocumentKey, MissingTarget> missingTargetsByKey = new ConcurrentSkipListMap<>();
   private final Set<Long> foundIdHashes = ConcurrentHashMap.newKeySet();
   private final Set<Long> coveredStateHashes = ConcurrentHashMap.newKeySet();
+  private final Set<Long> revertedStateHashes = ConcurrentHashMap.newKeySet();
   private final Set<String> coveringHoldNames = ConcurrentHashMap.newKeySet();
 
   /** {@code isRestored} says whether a restore has brought {@code order} into the database. */
@@ -151,7 +152,7 @@ final class MissingTargets {
             || (isRestored && hasAllRecordedHolds && coveringNames.isEmpty());
     boolean hasNoLeaf = state.leaves().isEmpty();
     boolean mayBeMissing =
-        isKnownMissing || hasNoLeaf || (isRestored && DiscardedHistory.lacksLatestLeaf(state));
+        isKnownMissing || hasNoLeaf || isBelowHeldLeaf(state, stateHash, coveringNames);
     // Another order may have purged the target since its own hold ended.
     boolean mayBePurged =
         !isKnownMissing && hasNoLeaf && DiscardedHistory.hasPurges(state.covers());
@@ -172,8 +173,21 @@ final class MissingTargets {
       foundIdHashes.add(idHash);
       if (!coveringNames.isEmpty()) {
         coveredStateHashes.add(stateHash);
+        if (DiscardedHistory.lacksLatestLeaf(state)) {
+          revertedStateHashes.add(stateHash);
+        }
       }
     }
+  }
+
+  /** A discarded leaf above {@code state} was not held if that restore preceded the order. */
+  private boolean isBelowHeldLeaf(Document state, long stateHash, List<String> coveringNames) {
+    HoldFindings findings = order.getRetention().findings();
+    return isRestored
+        && DiscardedHistory.lacksLatestLeaf(state)
+        && (findings == null
+            ? coveringNames.isEmpty()
+            : Collections.binarySearch(findings.revertedStateHashes(), stateHash) < 0);
   }
 
   /**
@@ -238,6 +252,7 @@ final class MissingTargets {
             .filter(hold -> hold.scope().idHashes().isEmpty() && isUnrelated.test(hold.name()))
             .map(this::hashHold)
             .toList(),
-        stateHashes);
+        stateHashes,
+        List.copyOf(revertedStateHashes));
   }
 }

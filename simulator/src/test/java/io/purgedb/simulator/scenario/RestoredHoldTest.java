@@ -209,6 +209,29 @@ final class RestoredHoldTest extends RestoreTestBase {
     assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).error()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unrelatedHoldRetainsNoTargetThatWasRevertedBeforeItsOrder(boolean isRestoredAgain) {
+    startCluster(1);
+    releaseOrder(saveSelectorOrder());
+    Revision root = saveDocument("a", null, MATCH);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    saveDocument("a", root, MATCH);
+    restores.restoreBackup(earlier);
+    placeHold("case", true);
+    String orderId = saveIdOrder("a");
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    if (isRestoredAgain) {
+      restores.restoreBackup(restores.takeBackup());
+    }
+    placeHold("unrelated", List.of(), "{\"patient\":2}");
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    releaseHold("case");
+
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
   @Test
   void orderThatWasRunningAtTheExportRetainsAMissingTarget() {
     startCluster(1);
