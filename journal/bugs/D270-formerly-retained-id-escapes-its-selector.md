@@ -7,12 +7,10 @@
 
 **Cause.** A rule lists its held targets as deferred, and skips them forever. After the purge only the cover protects such an id, and a cover leaves another timeline to the operator.
 
-**Fix.** If the merge leaves a document unresolved, it is tested against each order that the registry's cover names and the backup's state does not (`RuleSet.violatesAppliedOrder`). For an `erased` order with `leaves_only`, `--selector` spares no deferred key.
+**Fix.** If the merge leaves a document unresolved, it is tested against each order that the registry's cover names and the backup's state does not (`RuleSet.violatesAppliedOrder`). For an order with `leaves_only`, `--selector` spares only the deferred keys whose covers do not name it yet (`LaterOrders`).
 
 **Rejected.** Ending the deferral for every leaf once the cover names the order. Release 0.5.0 gave no exemption to the later records of such an id, so merges would drop saved writes.
 
-**What remains.** While a `leaves_only` order still retains another target, `--selector` spares all of its deferred keys, because the command does not see the covers.
-
-**Cost.** A second merge for each unresolved document.
+**Cost.** A second merge for each unresolved document, and a read of each deferred target of a later `leaves_only` order that is not `erased`.
 
 **Tests.** `LegalHoldTest.restoreOmitsAnEarlierMatchOfAFormerlyRetainedTarget`, `RepositoryBackupTest.noOptionKeepsAnEarlierMatchOfAFormerlyRetainedTarget` and `LaterOrderRestoreTest.selectorOfAnErasedOrderOmitsAnEarlierMatchOfAFormerlyRetainedTarget`.

@@ -93,8 +93,14 @@ class LaterOrderRestoreTest extends BackupTestBase {
     sendRequest("GET", "retained", null, 200);
   }
 
-  @Test
-  void selectorOfAnErasedOrderOmitsAnEarlierMatchOfAFormerlyRetainedTarget() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void selectorOfAnErasedOrderOmitsAnEarlierMatchOfAFormerlyRetainedTarget(boolean isStillHeld)
+      throws IOException {
+    if (isStillHeld) {
+      sendRequest("PUT", "other", Map.of("age", 97), 201);
+      sendRequest("PUT", "_legal_holds/other", Map.of("ids", List.of("other")), 201);
+    }
     String emptyBackup = backup + ".empty";
     node.runCommand(0, "backup", name, emptyBackup);
     sendRequest("PUT", "retained", Map.of("age", 95), 201);
@@ -108,7 +114,7 @@ class LaterOrderRestoreTest extends BackupTestBase {
     String path = "_erasures/" + sendRequest("POST", "_erasures", order, 202).path("id").asString();
     waitForReceipt(path, "held");
     sendRequest("DELETE", "_legal_holds/case", null, 200);
-    waitForReceipt(path, "erased");
+    waitForReceipt(path, isStillHeld ? "held" : "erased");
 
     node.runCommand(
         0,
@@ -119,6 +125,7 @@ class LaterOrderRestoreTest extends BackupTestBase {
         "--selector=" + Files.writeString(directory.resolve("age.json"), "{\"age\":{\"$gt\":90}}"));
 
     sendRequest("GET", "retained", null, 404);
+    sendRequest("GET", "other", null, isStillHeld ? 200 : 404);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.purgedb.coordinator.erasure.RestoredOrders;
 import io.purgedb.coordinator.erasure.RestoredOrders.ErasedSelector;
 import io.purgedb.coordinator.erasure.RestoredOrders.Repetition;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.RuleId;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +39,8 @@ import java.util.stream.Stream;
  * their matches out of {@code staging}. That database must have its registry. Thread-safe.
  */
 public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant backupTime) {
+  private static final int MAX_CONCURRENT_READ_COUNT = 256;
+
   /** Returns the orders whose selectors the restore's client must supply. */
   public CompletableFuture<List<ErasedSelector>> listErasedSelectors() {
     List<StateReader.Source> sources = new ArrayList<>(StateReader.listShards(staging));
@@ -54,7 +58,38 @@ public record LaterOrders(BackupContext context, DatabaseInfo staging, Instant b
                                     .getOrDefault(RegistryRecords.getOrderId(receipt), Map.of())
                                     .values())
                             .ifPresent(selector -> selectorsById.put(selector.id(), selector))))
+        .thenCompose(
+            _ ->
+                Futures.runInSequence(
+                    List.copyOf(selectorsById.values()),
+                    selector ->
+                        listUnpurgedKeys(selector)
+                            .thenAccept(
+                                keys ->
+                                    selectorsById.put(
+                                        selector.id(), selector.withDeferredKeys(keys)))))
         .thenApply(_ -> List.copyOf(selectorsById.values()));
+  }
+
+  /** A deferral spares no match of a target that the order has purged since. */
+  private CompletableFuture<List<DocumentKey>> listUnpurgedKeys(ErasedSelector selector) {
+    RuleId orderId = RuleId.parseId(selector.id());
+    List<DocumentKey> keys = new ArrayList<>();
+    return Futures.runInSequence(
+            selector.deferredKeys().stream()
+                .gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT))
+                .toList(),
+            group ->
+                Futures.collectAll(
+                        group.stream()
+                            .map(key -> context.writer().readState(staging, key))
+                            .toList())
+                    .thenAccept(
+                        states ->
+                            states.stream()
+                                .filter(state -> !state.covers().orderIds().contains(orderId))
+                                .forEach(state -> keys.add(state.key()))))
+        .thenApply(_ -> keys);
   }
 
   /**

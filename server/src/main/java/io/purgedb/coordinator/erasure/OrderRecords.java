@@ -71,7 +71,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** As {@link #RELEASE_SUFFIX}, for a {@link RetentionJob}. */
   static final String RETENTION_SUFFIX = "/retention";
 
-  private static final String OPEN_PREFIX = "erasure/open/";
+  static final String OPEN_PREFIX = "erasure/open/";
   private static final String PLAIN_PREFIX = "erasure/plain/";
   private static final String REQUEST_SUFFIX = "/order";
   private static final String DECISION_SUFFIX = "/decision";

@@ -32,7 +32,11 @@ public final class RestoredOrders {
       String reference,
       @Nullable String selectorDigest,
       long partitionHash,
-      List<DocumentKey> deferredKeys) {}
+      List<DocumentKey> deferredKeys) {
+    public ErasedSelector withDeferredKeys(List<DocumentKey> keys) {
+      return new ErasedSelector(id, reference, selectorDigest, partitionHash, keys);
+    }
+  }
 
   /** A new order, the shards that store its rule, and the states of its documents. */
   public record Repetition(Rule rule, List<Integer> shardIndexes, List<Document> states) {}
@@ -64,6 +68,14 @@ public final class RestoredOrders {
   public static boolean isSavedAndStanding(Document receipt) {
     OrderRecord order = OrderRecords.parseRecord(receipt);
     return !order.isRunning() && order.isStanding();
+  }
+
+  /** Returns the id of the order whose release {@code state} requests, if it is such a request. */
+  public static Optional<RuleId> findReleasedOrderId(Document state) {
+    String name = RegistryRecords.isErasureRecord(state) ? HiddenIds.getName(state.id()) : "";
+    return name.startsWith(OrderRecords.OPEN_PREFIX) && name.endsWith(OrderRecords.RELEASE_SUFFIX)
+        ? Optional.of(RuleId.parseId(name.substring(OrderRecords.OPEN_PREFIX.length())))
+        : Optional.empty();
   }
 
   /**
