@@ -6,12 +6,12 @@
 
 **Cause.** An export or a backup reads the receipts, and then the rules. A release between the two reached only the file's rules.
 
-**Fix.** `BackupPreamble` reads those receipts again, before any other state, so the file also has the purges that they report. A receipt records a release only after the last shard, so it repeats the scan up to four times, with 3 s of pauses in all.
-It then reads their rules again: with the receipts alone, 1 of 60 orders was restored as released while one shard still refused its target.
+**Fix.** `BackupPreamble` reads those receipts again, before any other state, so the file also has the purges that they report. A receipt records a release only after the last shard.
+Until then the release has a request, which the file gets instead, and from which the restored database finishes it. The restore ignores a later purge of that request in the same file (`ReleaseRequestFilter`).
+The first fix repeated the scan for 3 s, and missed a slower release.
+The command then reads their rules again: with the receipts alone, 1 of 60 orders was restored as released while one shard still refused its target.
 Writing such a rule as enforced was rejected: a database that this bug has damaged would lose its later records to the order.
 
-**What remains** (reasoned, not reproduced). The receipt still stands if the release takes longer than those scans. Repeating the release after the restore records it.
+**Tests.** `OverlappingOrderTest.backupHoldsTheReleasedReceiptOfEachReleasedRule`, `OverlappingOrderTest.restoreGetsTheRequestOfAReleaseThatOutlastsThePreamble` and `RestoredRuleTest.restoreFinishesTheReleaseWhoseRequestItsFileHolds`.
 
-**Test.** `OverlappingOrderTest.backupHoldsTheReleasedReceiptOfEachReleasedRule`.
-
-**Cost.** None without such a release. A database with such a receipt adds the four scans to each backup, until the release is repeated.
+**Cost.** None without such a release. A database with such a receipt adds two scans of the receipts to each backup, until the release is repeated.

@@ -19,11 +19,11 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -39,9 +39,6 @@ record BackupPreamble(
     Set<RuleId> orderIds,
     Set<RuleId> runningIds,
     ScannedRules rules) {
-  private static final int MAX_RELEASE_SCAN_COUNT = 4;
-  private static final Duration RELEASE_SCAN_PAUSE = Duration.ofMillis(500);
-
   /** Unless {@code isBackup}, the frames are those of a registry export, and hold no content. */
   static BackupPreamble writeFrames(
       DatabaseScanner scanner, BackupFile.Writer writer, boolean isBackup, Progress progress)
@@ -73,7 +70,7 @@ record BackupPreamble(
     standingIds.removeIf(id -> rules.findPhase(id) != RulePhase.RELEASED);
     if (!standingIds.isEmpty()) {
       Set<RuleId> releasedIds = Set.copyOf(standingIds);
-      writeReleasedReceipts(scanner, writer, progress, standingIds);
+      writeReleases(scanner, writer, progress, standingIds);
       // The first scan may have read some shards before the release.
       writeRules(scanner, writer, releasedIds, isBackup);
     }
@@ -81,28 +78,33 @@ record BackupPreamble(
   }
 
   /**
-   * Writes the receipts of {@code pendingIds} again, whose rules were released after the first
-   * scan. A receipt records a release only once every shard has saved it. The number of scans is
-   * limited, because a receipt that release 0.5.0 has restored may lack its release forever.
+   * Writes the release of each of {@code pendingIds}, whose rules were released after the first
+   * scan: its receipt, or its request if some shard has yet to save it. A receipt that release
+   * 0.5.0 has restored may have neither.
    */
-  private static void writeReleasedReceipts(
+  private static void writeReleases(
       DatabaseScanner scanner, BackupFile.Writer writer, Progress progress, Set<RuleId> pendingIds)
       throws IOException, InterruptedException {
-    for (int index = 0; index < MAX_RELEASE_SCAN_COUNT && !pendingIds.isEmpty(); index++) {
-      Thread.sleep(RELEASE_SCAN_PAUSE.multipliedBy(index));
+    // If a request is purged before the first pass reads it, the second reads the released receipt.
+    for (int passIndex = 0; passIndex < 2 && !pendingIds.isEmpty(); passIndex++) {
       scanner.scanStates(
           StateScan.Scope.ERASURE_RECORDS,
           (_, records) -> {
-            List<Document> released =
+            List<Document> releases =
                 records.stream()
-                    .filter(RegistryRecords::isReceipt)
-                    .filter(receipt -> pendingIds.contains(parseOrderId(receipt)))
-                    .filter(receipt -> !RestoredOrders.isSavedAndStanding(receipt))
+                    .filter(state -> findReleasedId(state).filter(pendingIds::contains).isPresent())
                     .toList();
-            writePage(scanner, writer, progress, released);
-            released.forEach(receipt -> pendingIds.remove(parseOrderId(receipt)));
+            writePage(scanner, writer, progress, releases);
+            releases.forEach(state -> findReleasedId(state).ifPresent(pendingIds::remove));
           });
     }
+  }
+
+  private static Optional<RuleId> findReleasedId(Document erasureRecord) {
+    return RegistryRecords.isReceipt(erasureRecord)
+            && !RestoredOrders.isSavedAndStanding(erasureRecord)
+        ? Optional.of(parseOrderId(erasureRecord))
+        : RestoredOrders.findReleasedOrderId(erasureRecord);
   }
 
   private static RuleId parseOrderId(Document receipt) {

@@ -74,12 +74,13 @@ final class BackupUploader {
       throws IOException, InterruptedException {
     ShardSplit split = new ShardSplit(hashKey, part.shardCount(), shardCount);
     Progress progress = new Progress("Entries searched for purges");
+    ReleaseRequestFilter releases = new ReleaseRequestFilter();
     try (TaskPool pool = new TaskPool()) {
       part.frames()
           .readFrames(
               frame -> {
                 byte[] payload = frame.payload();
-                List<Document> states = frame.decodeStates();
+                List<Document> states = releases.filterStates(frame.decodeStates());
                 List<Document> entries =
                     StateScan.projectStates(
                         split.convertStates(states), StateScan.Scope.REGISTRY_AND_HIDDEN);

@@ -215,6 +215,19 @@ final class MockBackupNode implements AutoCloseable {
     putReceipt(orderId, new Content(false, json.getBytes(UTF_8), new byte[0]));
   }
 
+  synchronized void requestRelease(RuleId orderId) {
+    applyEdit(new Edit.Update(createReleaseId(orderId), null, createContent("release")));
+  }
+
+  synchronized void finishRelease(RuleId orderId) {
+    putReleasedReceipt(orderId);
+    applyEdit(new Edit.PurgeAll(createReleaseId(orderId), 0));
+  }
+
+  static byte[] createReleaseId(RuleId orderId) {
+    return HiddenIds.createId("erasure/open/" + orderId + "/release");
+  }
+
   private void putReceipt(RuleId orderId, Content receipt) {
     byte[] id = HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId);
     Leaf winner = getState(id).getWinner();

@@ -92,6 +92,32 @@ final class OverlappingOrderTest extends RepositoryTestBase {
         .anyMatch(RestoreSource::needsLeafMarkers);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreGetsTheRequestOfAReleaseThatOutlastsThePreamble(boolean isRepository)
+      throws Exception {
+    node.putReceipt(ORDER_ID, true);
+    AtomicInteger ruleScanCount = new AtomicInteger();
+    node.requestListener =
+        request -> {
+          if (request.equals("RULES") && ruleScanCount.incrementAndGet() == 1) {
+            node.requestRelease(ORDER_ID);
+            node.addIdRule(ORDER_ID, RulePhase.RELEASED);
+          } else if (request.equals("ALL")) {
+            node.finishRelease(ORDER_ID);
+          }
+        };
+
+    List<Frame> frames = isRepository ? writeRepository() : writeFile();
+
+    ReleaseRequestFilter filter = new ReleaseRequestFilter();
+    List<Document> states =
+        frames.stream().flatMap(each -> filter.filterStates(each.decodeStates()).stream()).toList();
+    assertThat(mergeStates(states, states).values())
+        .map(Document::id)
+        .contains(MockBackupNode.createReleaseId(ORDER_ID));
+  }
+
   private List<Frame> writeFile() throws Exception {
     BackupCommand command = new BackupCommand();
     command.connection = node.createConnection();

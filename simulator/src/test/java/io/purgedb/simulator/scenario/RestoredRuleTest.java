@@ -7,10 +7,14 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.coordinator.backup.RuleBatch;
 import io.purgedb.coordinator.erasure.IdState;
+import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.rule.RuleCoordinator;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Mutation;
 import io.purgedb.model.Revision;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
@@ -18,8 +22,11 @@ import io.purgedb.model.ShardId;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.selector.Selector;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +138,30 @@ class RestoredRuleTest extends RestoreTestBase {
         .isFalse();
     assertThat(tryPushMatch("corrected", readmitted, correction, erased)).isTrue();
     assertThat(tryPushMatch("corrected", new Revision(2, 2, 2), erased)).isFalse();
+  }
+
+  @Test
+  void restoreFinishesTheReleaseWhoseRequestItsFileHolds() {
+    startCluster(1);
+    String orderId = saveSelectorOrder();
+    fixture.waitForState(orderId, Receipt.State.ERASED);
+    RestoreFixture.Backup standing = restores.takeBackup();
+    byte[] requestId = HiddenIds.createId("erasure/open/" + orderId + "/release");
+    Content release =
+        SuppressionFixture.createContent("{\"released_at\":\"1970-01-01T00:00:00Z\"}");
+    List<Document> states = new ArrayList<>(standing.states());
+    states.add(
+        new Mutation.AddLeaf(requestId, List.of(new Revision(1, 1, 1)), 0, release, 1)
+            .applyTo(Document.createAbsent(standing.source().computeKey(requestId))));
+    restores.eraseDatabase();
+
+    restores.restoreBackup(
+        new RestoreFixture.Backup(standing.source(), standing.number(), standing.rules(), states));
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).releasedAt())
+        .isEqualTo("1970-01-01T00:00:00Z");
+    assertThat(saveDocument("visit", null, MATCH)).isIn(readRevisions("visit"));
   }
 
   @SeededTest
