@@ -20,7 +20,7 @@ existing watermark test removes it. On one timeline the vector only grows, so a 
 The vector counts first phases too. Counting only closed epochs would let a document that was created between the two phases survive another cluster's purge.
 
 Data of earlier formats share one timeline. For them a conflict is reported if the purged generation shows that no purge found the tree.
-Two purges that both precede the upgrade still collide.
+So it is if two purges that both precede the upgrade [may collide](bugs/N1-erased-id-returns-from-other-cluster.md#purges-before-050).
 
 ## Cost, from the encodings
 

@@ -9,9 +9,9 @@
 **Fix.** A `_purge` or an order by ids that removes every leaf also records the root of each restored tree, in a form that 0.5.0 reads.
 The root is the oldest revision outside the archive, so a backup whose history ends before a long tree's latest revisions is still listed.
 
-**Still open: selector orders.** Their targets carry no revision, and each copy merges the same covers. Recording the root in that merge would reach them,
-but would change the state that a copy of 0.5.0 computes from the same purge. What is left to try is a root hash in each target, at a feature level. The restore lists the document, and omits it unless the operator keeps it.
+**Second fix.** The targets of a selector order carry no revision. From feature level 6, each copy adds the roots of its own state to the covers of a target (`RuleReplica`).
+Below that level it adds none, because a copy of 0.5.0 would compute another state. The restore then lists the document, and omits it unless the operator keeps it.
 
-**Test.** `TimelinesTest.purgeOfARestoredTreeIsNoConflictWithTheCopyThatADeviceResent`, which ends with the expected failure.
+**Tests.** `TimelinesTest.purgeOfARestoredTreeIsNoConflictWithTheCopyThatADeviceResent` and `RestoreTimelineTest.selectorOrderThatPurgedARestoredTreeIsNoConflictWithItsResentCopy`.
 
-**Cost** (from the encoding). About 9 bytes in the registry entry of each purged document that a restore had loaded.
+**Cost** (from the encoding). About 9 bytes in the registry entry of each purged document that a restore had loaded. Each copy reads each target of a selector order once more.

@@ -23,7 +23,14 @@ clocks order the events of two clusters. A purge by revision needs no number, be
 
 [Timelines](../timelines.md) replaced the numbers, and order every purge from that release on. The rest of this file describes the numbers.
 
-No fix is possible for the purges of earlier releases. Their covers are the same whether the purge preceded or followed the other cluster's re-creation.
+## Purges before 0.5.0
+
+Their covers are the same whether the purge preceded or followed the other cluster's re-creation. Since 0.6.0 the restore lists such a document as a conflict, and omits it unless the operator keeps it (`LegacyCollisions`).
+It does so if the backup has a tree that an earlier release created after a purge, and the replaced database or a registry file has that id as purged only by earlier releases, and not created again.
+That purge then counts once more on a timeline of its own, in a form that 0.5.0 reads, so keeping and later purges work as for any conflict.
+
+The list also has a valid document whose purge the standby had only inherited, if the primary re-created it between the standby's last restore and the upgrade. Each restore of that tree lists it again.
+The restore reads the staging database once for each document that an earlier release re-created. A tree that was created after the upgrade is not listed.
 
 ## Rejected options
 
@@ -44,6 +51,4 @@ The orders of one second therefore share one edit, which gave 0.61 and 0.04 s. I
 ## Test
 
 `RestoreContentTest.orderByIdAndPurgeApplyToAnEpochThatOnlyAnEarlierBackupKnows` and
-`TimelinesTest.purgesAfterTheUpgradeOfTwoClustersDoNotCollide`. `purgesBeforeTheUpgradeOfTwoClustersDoNotCollide` has the expected failure for the open case.
-
-**Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for the purges of earlier releases, which is therefore open.
+`TimelinesTest.purgesAfterTheUpgradeOfTwoClustersDoNotCollide`. For the purges before 0.5.0: `purgesBeforeTheUpgradeOfTwoClustersDoNotCollide` and `RestoreTimelineTest.purgeAndCreationBeforeTheUpgradeOfTwoClustersAreAConflict`.

@@ -121,6 +121,13 @@ public final class Timelines {
   }
 
   /**
+   * Returns {@code covers}, which close {@code lastEpoch}, with the {@link #collectRestoredRoots}.
+   */
+  public static Covers addRestoredRoots(Covers covers, Document previous, int lastEpoch) {
+    return covers.addTimelines(collectRestoredRoots(previous, lastEpoch));
+  }
+
+  /**
    * Returns what the purge of {@code named} removes from {@code previous} while the epoch stays
    * open: the lives that it ends, and the revisions that it takes. A later watermark replaces the
    * exact covers, which are the only other evidence of that purge. The root stands for a life of

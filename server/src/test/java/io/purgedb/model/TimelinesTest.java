@@ -105,9 +105,13 @@ class TimelinesTest {
     Document erased = Timelines.toLegacyState(applyEdits(created, PURGE));
     Document recreated = Timelines.toLegacyState(applyEdits(created, PURGE, CREATE));
 
-    RestoreMerge merge = mergeClusters(erased, Documents.toLegacyLeaves(recreated));
+    Document backup = Documents.toLegacyLeaves(recreated);
+    Document entry = LegacyCollisions.separatePurge(erased, backup);
 
-    KnownBugs.expectFailure("N1", () -> assertThat(merge.state().leaves()).isEmpty());
+    RestoreMerge merge = mergeClusters(entry, LegacyCollisions.separateCreation(entry, backup));
+
+    assertThat(merge.state().leaves()).isEmpty();
+    assertThat(merge.outcome()).isEqualTo(Outcome.CONFLICT);
   }
 
   @ParameterizedTest
@@ -128,10 +132,12 @@ class TimelinesTest {
           .isEqualTo(Outcome.CONFLICT);
     }
     Document selected =
-        restored.applyCovers(Covers.createClosed(0, 1 + editCount, new RuleId(1, 1)));
+        restored.applyCovers(
+            Timelines.addRestoredRoots(
+                Covers.createClosed(0, 1 + editCount, new RuleId(1, 1)), restored, 0));
     RestoreMerge merge = mergeClusters(selected, resent);
     assertThat(merge.state().leaves()).isEmpty();
-    KnownBugs.expectFailure("D319", () -> assertThat(merge.droppedLeaves()).isEmpty());
+    assertThat(merge.droppedLeaves()).isEmpty();
   }
 
   @Test

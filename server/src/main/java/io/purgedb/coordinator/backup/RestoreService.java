@@ -17,11 +17,13 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.model.LegacyCollisions;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.quorum.UnresolvedDocument;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -311,6 +313,10 @@ public final class RestoreService {
     documents.forEach(RestoreService::checkDocument);
     return LegacyRestoreFilter.applyOrders(
             context.openLegacySuppression(staging), state.backupNumber(), documents)
+        .thenCompose(
+            states ->
+                Futures.collectAll(
+                    states.stream().map(each -> separateLegacyPurge(staging, each)).toList()))
         .thenApply(
             states ->
                 states.stream()
@@ -322,6 +328,22 @@ public final class RestoreService {
                                 !keepIds.isEmpty()
                                     && keepIds.contains(new String(each.id(), UTF_8))))
                     .toList());
+  }
+
+  /** Returns the state to upload; see {@link LegacyCollisions}. */
+  private CompletableFuture<Document> separateLegacyPurge(DatabaseInfo staging, Document backup) {
+    if (!LegacyCollisions.isRecreated(backup)) {
+      return completedFuture(backup);
+    }
+    return writer
+        .readState(staging, backup.key())
+        .thenCompose(
+            stored -> {
+              Document entry = LegacyCollisions.separatePurge(stored, backup);
+              return writer
+                  .storeStates(staging, entry.equals(stored) ? List.of() : List.of(entry))
+                  .thenApply(_ -> LegacyCollisions.separateCreation(entry, backup));
+            });
   }
 
   private static void checkDocument(Document document) {

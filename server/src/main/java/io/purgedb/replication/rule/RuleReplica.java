@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.model.Document;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
+import io.purgedb.model.Timelines;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.QuorumContext;
@@ -29,6 +30,7 @@ public final class RuleReplica {
   private static final int MAX_RESPONSE_BYTES = 512 << 10;
   private static final byte[] NO_ID = {};
 
+  private final QuorumContext context;
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final Barrier barrier;
@@ -40,6 +42,7 @@ public final class RuleReplica {
       CopyWriter writer,
       Barrier barrier,
       EditGate gate) {
+    this.context = context;
     this.copies = copies;
     this.writer = writer;
     this.barrier = barrier;
@@ -83,9 +86,16 @@ public final class RuleReplica {
   }
 
   private CompletableFuture<Void> mergeCover(ShardCopy copy, RuleTarget target) {
-    // The result is the replaced state, which must not stay in memory until the last merge ends.
-    return writer
-        .merge(copy, Document.createAbsent(target.key()).applyCovers(target.createCovers()), NO_ID)
+    Document absent = Document.createAbsent(target.key());
+    // A copy of release 0.5.0 records no roots, and its state would differ.
+    return (context.hasLevel6()
+            ? copy.store.load(target.key(), false)
+            : CompletableFuture.completedFuture(absent))
+        .thenApply(
+            stored -> Timelines.addRestoredRoots(target.createCovers(), stored, target.epoch()))
+        .thenCompose(covers -> writer.merge(copy, absent.applyCovers(covers), NO_ID))
+        // The result is the replaced state, which must not stay in memory until the last merge
+        // ends.
         .thenRun(() -> {});
   }
 
