@@ -15,6 +15,8 @@ import io.purgedb.rule.RuleSelector.Kind;
 import io.purgedb.selector.RevisionTrees;
 import io.purgedb.selector.Selector;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -240,6 +242,22 @@ public final class RuleSet {
   /** Returns whether any leaf can violate a rule. */
   public boolean hasSelector() {
     return hashedCount > 0 || !plainEntries.isEmpty();
+  }
+
+  /** Returns a test of whether a current selector applies to the partition of a document id. */
+  public Predicate<byte[]> computeSelectorScope() {
+    LongSet partitionHashes = new LongOpenHashSet();
+    for (int ordinal = 0; hasSelector() && ordinal < states.length; ordinal++) {
+      Kind kind =
+          states[ordinal] == ABSENT ? Kind.NONE : KINDS[(states[ordinal] - 1) / PHASES.length];
+      if (kind == Kind.PLAIN || kind == Kind.HASHED) {
+        if (index.getPartitionHash(ordinal) == Rule.ALL_PARTITIONS) {
+          return _ -> true;
+        }
+        partitionHashes.add(index.getPartitionHash(ordinal));
+      }
+    }
+    return id -> !partitionHashes.isEmpty() && partitionHashes.contains(index.hashPartition(id));
   }
 
   /** Throws status 400 if adding {@code rule} would make the test of some leaves too slow. */

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -109,10 +110,15 @@ public final class RuleMatchEvaluator
       CopyRules rules = findRules.apply(copy.getShard());
       if (rules == null) {
         evaluation.declineCopy(copy);
-      } else if (hasContent || rules.getRuleSet().hasSelector()) {
+      } else {
+        // A result must not depend on the orders of another partition.
+        Predicate<byte[]> isTested =
+            hasContent ? _ -> true : rules.getRuleSet().computeSelectorScope();
         for (DocumentKey key : keysByShard.getOrDefault(copy.getShard(), List.of())) {
-          admissions.put(key, rules.getAdmission());
-          targets.add(new DocumentLoader.Target(copy, key));
+          if (isTested.test(Objects.requireNonNull(probesByKey.get(key)).getFirst().leaf().id())) {
+            admissions.put(key, rules.getAdmission());
+            targets.add(new DocumentLoader.Target(copy, key));
+          }
         }
       }
     }

@@ -59,6 +59,29 @@ final class NoninterferenceTest extends SingleNodeTestBase {
   }
 
   @Test
+  void onlyASelectorOrderThatCoversAPartitionChangesItsPurgeDiff() throws Exception {
+    Map<String, String> reader = cluster.createUser("device", "read:c1");
+    String path = PARTITION_PATH + "/_purge_diff";
+    String body = "{'c1:unused':[{'start':1,'ids':['%s'],'doc':null}]}".formatted("0".repeat(32));
+
+    saveSelectorOrder("/_partition/c2");
+    assertThat(sendAs(reader, "POST", path, body).expectStatus(200).propertyNames()).isEmpty();
+
+    saveSelectorOrder(PARTITION_PATH);
+    assertThat(sendAs(reader, "POST", path, body).expectStatus(200).propertyNames())
+        .containsExactly("c1:unused");
+  }
+
+  private void saveSelectorOrder(String prefix) throws Exception {
+    String order = "{'reference':'case','selector':{'patient':'p1'}}";
+    String id = sendJson("POST", prefix + "/_erasures", order, 202).path("id").stringValue();
+    String path = prefix + "/_erasures/" + id;
+    while (sendJson("GET", path, "", 200).path("state").stringValue().equals("running")) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void blockedDocumentsChangeNoResponse() throws Exception {
     Map<String, String> member = cluster.createUser("member", "staff");
     sendJson("PUT", "/_legal_holds/case", "{'selector':{'isHidden':true},'block_reads':true}", 201);
