@@ -87,7 +87,7 @@ public final class FeatureLevelService {
 
   /**
    * Raises the level to this build's highest. Fails with status 409 if a member does not support
-   * that, and with 503 if one does not answer. Thread-safe.
+   * that, and with 503 if one does not answer or was added during the raise. Thread-safe.
    */
   public CompletableFuture<Report> raiseLevel() {
     int level = FeatureLevels.SUPPORTED.max();
@@ -96,7 +96,7 @@ public final class FeatureLevelService {
         .thenCompose(_ -> callMembers(level))
         .thenCompose(
             report -> {
-              checkSupport(report, level);
+              checkStoredLevel(report, level);
               return commitLevel(level).thenApply(_ -> new Report(level, report.nodes()));
             });
   }
@@ -110,6 +110,16 @@ public final class FeatureLevelService {
                 FEATURE_LEVEL_PROPERTY,
                 state.properties().get(FEATURE_LEVEL_PROPERTY),
                 Integer.toString(level)));
+  }
+
+  /** Other members may have stored {@code level} by now, so a failure is no definite refusal. */
+  static void checkStoredLevel(Report report, int level) {
+    try {
+      checkSupport(report, level);
+    } catch (DatabaseException failure) {
+      throw DatabaseException.createUnavailable(
+          failure.getReason() + " Then repeat the raise, and roll no node back.");
+    }
   }
 
   private static void checkSupport(Report report, int level) {

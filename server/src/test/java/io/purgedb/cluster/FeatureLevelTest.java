@@ -3,6 +3,7 @@ package io.purgedb.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.FeatureLevels;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class FeatureLevelTest {
@@ -29,6 +30,18 @@ final class FeatureLevelTest {
     group.scheduler.await(getService(1).raiseLevel());
 
     assertThat(group.readLatest(2).hasFeatureLevel(FeatureLevels.LEVEL_6)).isTrue();
+  }
+
+  @Test
+  void nodeOfAnEarlierReleaseThatJoinsDuringARaiseCausesNoDefiniteRefusal() {
+    FeatureLevelService.Report report =
+        new FeatureLevelService.Report(
+            5,
+            List.of(
+                new FeatureLevelService.NodeLevels(0, new FeatureLevels(6, 6)),
+                new FeatureLevelService.NodeLevels(3, new FeatureLevels(5, 5))));
+
+    SimulatedMetadataGroup.assertUnavailable(() -> FeatureLevelService.checkStoredLevel(report, 6));
   }
 
   private FeatureLevelService getService(int nodeId) {

@@ -23,7 +23,9 @@ import io.purgedb.model.ShardId;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.scenario.StandbyFixture.Region;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -182,6 +184,31 @@ final class StandbyTest {
     fixture.healLink();
 
     assertThat(west.readBodies("a")).contains("promoted");
+  }
+
+  @SeededTest
+  void expectedFailureForcedPromotionKeepsAnOrderOfTheLastCompletePass(long seed) {
+    int markReceivedMethodId = 16;
+    startClusters(seed, "a");
+    fixture.lossRate = 1;
+    String orderId = east.submitOrder(selectBody("first-a"));
+    Receipt saved = east.waitForState(orderId, Receipt.State.SAVED);
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    fixture.droppedTexts.add(StandbyFixture.formatMethodText(markReceivedMethodId));
+    fixture.lossRate = 0;
+    fixture.pollUntil(
+        () ->
+            Instant.parse(west.readStatus().completeThrough())
+                .isAfter(Instant.parse(saved.savedAt())));
+
+    fixture.lossRate = 1;
+    west.forcePromotion();
+    fixture.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.readBodies("a")).isEmpty();
+    KnownBugs.expectFailure(
+        "M451",
+        () -> assertThat(west.readReceipt(orderId).state()).isNotEqualTo(Receipt.State.FAILED));
   }
 
   @SeededTest
