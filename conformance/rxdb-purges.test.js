@@ -6,7 +6,7 @@ const assert = require('node:assert/strict');
 const crypto = require('node:crypto');
 const { test } = require('node:test');
 const { setTimeout: sleep } = require('node:timers/promises');
-const { addRxPlugin, defaultConflictHandler } = require('rxdb');
+const { addRxPlugin, createRevision: createRxDbRevision, defaultConflictHandler, now } = require('rxdb');
 const { RxDBAttachmentsPlugin } = require('rxdb/plugins/attachments');
 const { RxDBMigrationSchemaPlugin } = require('rxdb/plugins/migration-schema');
 const { getRxStorageLocalstorage } = require('rxdb/plugins/storage-localstorage');
@@ -1164,6 +1164,27 @@ defineTest('RxDB does not upload the merge of a purged conflict, if the replicat
 
   assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], ['c1:1']]);
 });
+
+for (const id of ['c1:1', 'c1:2']) {
+  defineTest(`a check of RxDB uploads the ${id === 'c1:1' ? 'edit' : 'creation'} that the push checkpoint has passed`, async ({ context, clinic }) => {
+    await clinic.fetchJson('PUT', '/c1:1', { note: 'first' });
+    const device = await createDevice(context, clinic);
+    await device.syncOnce();
+    const storage = device.records.storageInstance.originalStorageInstance;
+    const [previous] = await storage.findDocumentsById([id], false);
+    const document = { id, note: 'skipped', _deleted: false, _attachments: {}, _rev: createRxDbRevision('other', previous), _meta: { ...previous?._meta, lwt: now() } };
+    await device.setNote('c1:3', 'later');
+    await device.startSync();
+    await waitUntil(async () => await new RxDbStore(device.replication).loadPushTimeMs() > document._meta.lwt);
+    await device.replication.cancel();
+    // The write of another tab is stored after a later one.
+    await storage.bulkWrite([{ previous, document }], 'test');
+
+    await device.syncWithCheck();
+
+    assert.deepEqual(await listNotes(clinic), [...previous ? [] : ['first'], 'skipped', 'later']);
+  });
+}
 
 defineTest('after a restore, RxDB resends no tombstone for a revision that its pull modifier has marked as deleted', async ({ context, database, clinic }) => {
   const options = { pull: { modifier: (doc) => ({ ...doc, _deleted: doc._deleted || doc.note === 'archived' }) } };

@@ -108,6 +108,11 @@ class RxDbStore {
     return new Set((await this.documentStorage.findDocumentsById(ids, true)).filter(({ _meta }) => _meta.lwt !== ERASED_WRITE_TIME_MS).map((doc) => doc[this.primaryPath]));
   }
 
+  /** Returns the write time in the push checkpoint, if any. @returns {Promise<number | undefined>} */
+  async loadPushTimeMs() {
+    return (await this.#useMetaStorage((storage) => storage.findDocumentsById(['up|1'], false)))[0]?.checkpointData.lwt;
+  }
+
   /** Returns the records of `ids` for the collection's other databases and partitions. @param {string[]} ids @returns {Promise<{id: string, record: SyncRecord}[]>} */
   async loadOtherRecords(ids) {
     const rows = await this.#useOtherStorages(RECORD_STORAGE_PREFIX, (storage) => storage.findDocumentsById(ids.map((id) => `${id}|1`), false));

@@ -2,14 +2,14 @@
 
 // Removes purged documents from an RxDB collection; see docs/reference/devices.md.
 
-const { batchArray, promiseWait } = require('rxdb');
+const { batchArray, promiseWait, writeDocToDocState } = require('rxdb');
 const { reportDenial, retryChangedDocuments, scheduleChecks } = require('./purge-checks');
 const { MAX_BATCH_SIZE } = require('./purge-diff');
 const { WITHHELD_REASON, applyPushModifier, decideActions, recordDenial } = require('./rxdb-decisions');
 const { fetchWinners, parseDownload, recordDownloads, resendLostDocuments, trackDownloads } = require('./rxdb-downloads');
 const { PullGuard } = require('./rxdb-pulls');
 const { guardStates, purgeOtherStates } = require('./rxdb-states');
-const { RxDbStore, descendsFrom, getBody, isSynced, precedesBase } = require('./rxdb-store');
+const { RxDbStore, descendsFrom, getBody, isSynced, isUnsentCreation, precedesBase } = require('./rxdb-store');
 const { RxDbUploader } = require('./rxdb-uploads');
 const { guardWrites } = require('./rxdb-writes');
 
@@ -92,10 +92,14 @@ async function purgeDocuments(store, options) {
   try {
     for (const batch of batches) {
       await retryChangedDocuments(batch, (ids) => purgeBatch(store, options, ids, undecidedIds));
+      // RxDB writes this checkpoint after the states of a push.
+      const pushTimeMs = await store.loadPushTimeMs();
       const entries = await store.loadEntries(batch);
       await purgeOtherStates(store, options, entries);
+      if (!store.replication.push) continue;
       // No pull reveals the documents that the server has lost altogether.
-      if (store.replication.push) await resendLostDocuments(store, options, await selectSendable(store, entries));
+      await resendLostDocuments(store, options, await selectSendable(store, entries));
+      await store.touchDocuments(entries.filter((entry) => isSkippedWrite(store, entry, pushTimeMs)));
     }
     await store.removeErasedRows();
     for (const batch of batches) await storeSkippedDownloads(store, options, await store.loadEntries(batch));
@@ -119,6 +123,19 @@ async function storeSkippedDownloads(store, options, entries) {
     return version && (!doc || (version.digest !== digest && descendsFrom(version, record.base.rev)));
   });
   if (outdated.length > 0) await storeDownloads(store, outdated, outdated.map(({ id }) => downloadsById.get(id)));
+}
+
+/**
+ * Returns whether the push checkpoint has passed an unsent write. RxDB advances it with each event, and that of an earlier write
+ * may follow, as from another tab. No push repeats that write if the replication ends first.
+ *
+ * @param {RxDbStore} store @param {Entry} entry @param {number} [pushTimeMs]
+ */
+function isSkippedWrite({ replication, collection, hasAttachments }, entry, pushTimeMs = 0) {
+  const { doc, digest, assumedState, record: { base, denial } } = entry;
+  if (!doc || doc._meta.lwt >= pushTimeMs || doc._meta.lwt <= (replication.push.initialCheckpoint?.lwt ?? 0)) return false;
+  if ([base?.digest, denial?.digest].includes(digest) || !(base || isUnsentCreation(entry))) return false;
+  return !assumedState || !collection.conflictHandler.isEqual(assumedState, writeDocToDocState(doc, hasAttachments, false), 'upstream-check-if-equal');
 }
 
 /** Omits the `entries` that the server or the push modifier refuses, which each check would push again. @param {RxDbStore} store @param {Entry[]} entries */
