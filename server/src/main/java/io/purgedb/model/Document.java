@@ -193,6 +193,15 @@ public final class Document {
   }
 
   /**
+   * Returns whether the tree holds {@code revision}, and no purge covers it. Needs full history.
+   */
+  public boolean hasUnpurgedRevision(Revision revision) {
+    Leaf leaf = findDescendant(revision);
+    return leaf != null
+        && (leaf.revision().equals(revision) || !covers.covers(id, leaf.epoch(), revision));
+  }
+
+  /**
    * Returns a leaf that inherited the attachment {@code name} from {@code ancestor}, or null if
    * there is none or {@code ancestor} is purged. Needs full history.
    */

@@ -235,6 +235,10 @@ public final class RuleSet {
     return releasedCount > 0;
   }
 
+  public int getErasedSelectorCount() {
+    return erasedCount;
+  }
+
   public boolean hasErasedSelector() {
     return erasedCount > 0;
   }

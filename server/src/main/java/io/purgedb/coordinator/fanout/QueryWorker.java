@@ -14,6 +14,7 @@ import io.purgedb.script.ScriptQueue;
 import io.purgedb.shard.AggregateEvaluator;
 import io.purgedb.shard.ChangeNotifier;
 import io.purgedb.shard.ChangesEvaluator;
+import io.purgedb.shard.ErasedSelectorEvaluator;
 import io.purgedb.shard.FetchEvaluator;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.IdScanEvaluator;
@@ -98,6 +99,8 @@ public final class QueryWorker {
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     Barrier servingCheck =
         shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards));
+    responder.register(
+        ErasedSelectorEvaluator.METHOD, new ErasedSelectorEvaluator(replication::findRules));
     responder.register(
         RefusedWritesEvaluator.METHOD,
         new RefusedWritesEvaluator(replication::findRules),

@@ -206,7 +206,10 @@ public final class FindReader {
             documents -> {
               SpooledRows spooled = spooledRows;
               return spooled != null && deferredRows != null && spooled.needsWrite()
-                  ? fanOut.offloadTask(spooled::writePendingRows).thenApply(_ -> documents)
+                  ? supersededRows
+                      .recordOrders(database, shards)
+                      .thenCompose(_ -> fanOut.offloadTask(spooled::writePendingRows))
+                      .thenApply(_ -> documents)
                   : CompletableFuture.completedFuture(documents);
             });
   }

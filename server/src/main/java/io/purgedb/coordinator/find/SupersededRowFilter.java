@@ -14,31 +14,31 @@ import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.Leaf;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.Futures;
+import io.purgedb.shard.ErasedSelectorEvaluator;
+import io.purgedb.shard.ErasedSelectorEvaluator.ShardCount;
 import io.purgedb.shard.FindEvaluator.Match;
 import io.purgedb.shard.RuleMatchEvaluator.Probe;
+import io.purgedb.shard.ShardQuery;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a query may still return a revision that it read earlier, and that an update has
  * superseded since. It may if the document is readable, no purge has removed that revision, and no
- * erasure order covers its content.
- *
- * @param readRuleMatches returns the keys of the probes that an order affects
+ * erasure order covers its content. Content cannot be tested against an order that has erased its
+ * selector, so no revision qualifies once its shard has a new one. An instance serves one query.
  */
-public record SupersededRowFilter(
-    FanOut fanOut,
-    DocumentService documents,
-    MetadataService metadata,
-    BiFunction<DatabaseInfo, List<Probe>, CompletableFuture<? extends Map<DocumentKey, ?>>>
-        readRuleMatches) {
+public final class SupersededRowFilter {
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
   /**
@@ -48,13 +48,83 @@ public record SupersededRowFilter(
    */
   record Selection(List<Match> rows, List<DocumentKey> unmatchedKeys) {}
 
+  private final FanOut fanOut;
+  private final DocumentService documents;
+  private final MetadataService metadata;
+  private final BiFunction<
+          DatabaseInfo, List<Probe>, CompletableFuture<? extends Map<DocumentKey, ?>>>
+      readRuleMatches;
+
+  /** The counts of erased selectors by shard when the query began to retain rows. */
+  private volatile @Nullable CompletableFuture<Map<Integer, Integer>> initialCounts;
+
+  /**
+   * @param readRuleMatches returns the keys of the probes that an order affects
+   */
+  public SupersededRowFilter(
+      FanOut fanOut,
+      DocumentService documents,
+      MetadataService metadata,
+      BiFunction<DatabaseInfo, List<Probe>, CompletableFuture<? extends Map<DocumentKey, ?>>>
+          readRuleMatches) {
+    this.fanOut = fanOut;
+    this.documents = documents;
+    this.metadata = metadata;
+    this.readRuleMatches = readRuleMatches;
+  }
+
+  /**
+   * Must follow the first read of retained rows, before the response can pause. Only the first call
+   * has an effect. A failure is reported when a row is selected.
+   */
+  public CompletableFuture<Void> recordOrders(DatabaseInfo database, BitSet shards) {
+    if (initialCounts != null || !metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Map<Integer, Integer>> counts = readErasedSelectorCounts(database, shards);
+    initialCounts = counts;
+    return counts.handle((_, _) -> null);
+  }
+
+  private CompletableFuture<Map<Integer, Integer>> readErasedSelectorCounts(
+      DatabaseInfo database, BitSet shards) {
+    return fanOut
+        .run(new ShardQuery<>(database, ErasedSelectorEvaluator.METHOD, shards, _ -> true))
+        .thenApply(
+            answers ->
+                answers.stream()
+                    .flatMap(answer -> answer.result().stream())
+                    .collect(Collectors.toMap(ShardCount::shardIndex, ShardCount::orderCount)));
+  }
+
+  /** Returns the {@code keys} whose shard has erased no selector since {@link #recordOrders}. */
+  private CompletableFuture<Set<DocumentKey>> selectTestedKeys(
+      DatabaseInfo database, List<DocumentKey> keys) {
+    CompletableFuture<Map<Integer, Integer>> recorded = initialCounts;
+    if (keys.isEmpty() || recorded == null) {
+      return completedFuture(Set.of());
+    }
+    BitSet shards = new BitSet();
+    keys.forEach(key -> shards.set(database.getShard(key).index()));
+    return recorded.thenCombine(
+        readErasedSelectorCounts(database, shards),
+        (before, after) ->
+            keys.stream()
+                .filter(
+                    key -> {
+                      int shardIndex = database.getShard(key).index();
+                      return Objects.equals(before.get(shardIndex), after.get(shardIndex));
+                    })
+                .collect(Collectors.toSet()));
+  }
+
   /**
    * Returns whether no purge can have removed a leaf of {@code former}. {@code state} has its
    * history.
    */
   private static boolean isUnpurged(Document state, Document former) {
     return state.covers().isEmpty()
-        || former.leaves().stream().allMatch(leaf -> state.findDescendant(leaf.revision()) != null);
+        || former.leaves().stream().map(Leaf::revision).allMatch(state::hasUnpurgedRevision);
   }
 
   /** Returns the keys of the {@code states} that may be sent now, or none below feature level 6. */
@@ -100,12 +170,14 @@ public record SupersededRowFilter(
             _ ->
                 readRuleMatches.apply(
                     database, selected.stream().map(SupersededRowFilter::createProbe).toList()))
-        .thenApply(
+        .thenCompose(
             affected ->
-                selected.stream()
-                    .map(Document::key)
-                    .filter(key -> !affected.containsKey(key))
-                    .collect(Collectors.toSet()));
+                selectTestedKeys(
+                    database,
+                    selected.stream()
+                        .map(Document::key)
+                        .filter(key -> !affected.containsKey(key))
+                        .toList()));
   }
 
   private CompletableFuture<List<Document>> selectCurrentMatches(

@@ -2,21 +2,22 @@ package io.purgedb.coordinator.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.find.SupersededRowFilter;
 import io.purgedb.index.search.SortOrder;
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.SearchHits.Hit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -48,7 +49,9 @@ final class RankedHitCursor implements SearchHits.HitCursor {
   private final SortOrder order;
   private final SpooledDocuments spooledDocuments;
   private final Function<Document, @Nullable RankedHit> matcher;
-  private final Function<List<Document>, CompletableFuture<Set<DocumentKey>>> supersededFilter;
+  private final SupersededRowFilter supersededRows;
+  private final DatabaseInfo database;
+  private final BitSet shards;
 
   /** The hits that the first pass has yet to read. */
   private final Deque<RankedHit> unreadHits;
@@ -60,7 +63,7 @@ final class RankedHitCursor implements SearchHits.HitCursor {
 
   /**
    * @param matcher returns the hit for the winner of a document, or null if that does not match
-   * @param supersededFilter returns the keys of the superseded states that may still be sent
+   * @param shards those that the search reads
    */
   RankedHitCursor(
       FanOut fanOut,
@@ -68,13 +71,17 @@ final class RankedHitCursor implements SearchHits.HitCursor {
       List<RankedHit> hits,
       SpooledDocuments spooledDocuments,
       Function<Document, @Nullable RankedHit> matcher,
-      Function<List<Document>, CompletableFuture<Set<DocumentKey>>> supersededFilter) {
+      SupersededRowFilter supersededRows,
+      DatabaseInfo database,
+      BitSet shards) {
     this.fanOut = fanOut;
     this.order = order;
     this.unreadHits = new ArrayDeque<>(hits);
     this.spooledDocuments = spooledDocuments;
     this.matcher = matcher;
-    this.supersededFilter = supersededFilter;
+    this.supersededRows = supersededRows;
+    this.database = database;
+    this.shards = shards;
   }
 
   @Override
@@ -118,20 +125,26 @@ final class RankedHitCursor implements SearchHits.HitCursor {
   private CompletableFuture<Void> spoolHits(List<LoadedHit> hits) {
     List<Document> documents =
         hits.stream().filter(hit -> hit.entry() == null).map(LoadedHit::document).toList();
-    return fanOut.offloadTask(
-        () -> {
-          Iterator<SpooledDocuments.Entry> entries =
-              spooledDocuments.addDocuments(documents).iterator();
-          for (LoadedHit hit : hits) {
-            spooledHits.add(
-                new SpooledHit(
-                    hit.ranked(), Objects.requireNonNullElseGet(hit.entry(), entries::next)));
-          }
-          if (unreadHits.isEmpty()) {
-            spooledHits.sort(Comparator.comparing(hit -> hit.ranked().position(), order));
-          }
-          return null;
-        });
+    return supersededRows
+        .recordOrders(database, shards)
+        .thenCompose(
+            _ ->
+                fanOut.offloadTask(
+                    () -> {
+                      Iterator<SpooledDocuments.Entry> entries =
+                          spooledDocuments.addDocuments(documents).iterator();
+                      for (LoadedHit hit : hits) {
+                        spooledHits.add(
+                            new SpooledHit(
+                                hit.ranked(),
+                                Objects.requireNonNullElseGet(hit.entry(), entries::next)));
+                      }
+                      if (unreadHits.isEmpty()) {
+                        spooledHits.sort(
+                            Comparator.comparing(hit -> hit.ranked().position(), order));
+                      }
+                      return null;
+                    }));
   }
 
   /** Removes the spooled hits of a prefix of {@code documents}, and returns those to send. */
@@ -181,8 +194,8 @@ final class RankedHitCursor implements SearchHits.HitCursor {
         .offloadTask(() -> movedHits.stream().map(moved -> readHit(moved.former())).toList())
         .thenCompose(
             formerHits ->
-                supersededFilter
-                    .apply(formerHits.stream().map(LoadedHit::document).toList())
+                supersededRows
+                    .selectKeys(database, formerHits.stream().map(LoadedHit::document).toList())
                     .thenApply(
                         permittedKeys -> {
                           List<LoadedHit> selected = new ArrayList<>(formerHits.size());

@@ -177,12 +177,14 @@ public final class SearchCoordinator {
     after = start;
     rowLimit = limit;
     roundCount = 0;
+    return runRound(listShards(), 0);
+  }
+
+  private BitSet listShards() {
     Partition partition = options.partition();
-    return runRound(
-        partition != null
-            ? ShardQuery.getShardOf(database, partition)
-            : ShardQuery.getAllShards(database),
-        0);
+    return partition != null
+        ? ShardQuery.getShardOf(database, partition)
+        : ShardQuery.getAllShards(database);
   }
 
   private CompletableFuture<Ranking> runRound(BitSet shards, int neededRowCount) {
@@ -325,7 +327,9 @@ public final class SearchCoordinator {
             hits,
             new SpooledDocuments(spool),
             document -> matchDocument(document, globalWeights),
-            states -> supersededRows.selectKeys(database, states)),
+            supersededRows,
+            database,
+            listShards()),
         new Highlighter(analyzer, query));
   }
 

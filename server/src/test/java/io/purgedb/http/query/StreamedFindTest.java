@@ -14,6 +14,8 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
@@ -119,7 +121,16 @@ class StreamedFindTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"purge", "re-creation", "deletion", "hold", "order"})
+  @ValueSource(
+      strings = {
+        "purge",
+        "re-creation",
+        "deletion",
+        "hold",
+        "order",
+        "non-leaf purge",
+        "leaves_only order"
+      })
   void returnsNoSupersededRevisionThatIsRemovedOrUnreadable(String change) {
     List<ErasureService> erasures =
         IntStream.range(0, 3).mapToObj(this::createErasureService).toList();
@@ -129,13 +140,19 @@ class StreamedFindTest {
             () ->
                 readRowsWithUpdate(
                     () -> {
+                      Revision former = cluster.revisions.get(LAST_ID);
                       writeRank(LAST_ID, 0, "corrected");
                       switch (change) {
                         case "purge" -> cluster.purge(List.of(LAST_ID));
                         case "re-creation" -> recreateLastDocument();
                         case "deletion" -> cluster.delete(LAST_ID);
                         case "hold" -> cluster.blockReads(LAST_ID);
-                        default -> erasePatient(erasures.getFirst(), LAST_ID);
+                        case "non-leaf purge" ->
+                            cluster.await(
+                                cluster.startEdit(
+                                    new Edit.Purge(LAST_ID.getBytes(UTF_8), List.of(former))));
+                        default ->
+                            erasePatient(erasures.getFirst(), LAST_ID, !change.equals("order"));
                       }
                     }));
 
@@ -160,6 +177,17 @@ class StreamedFindTest {
     assertThat(rows)
         .extracting(row -> new String(row.id(), UTF_8))
         .isEqualTo(IDS.stream().filter(other -> !other.equals(id)).toList());
+  }
+
+  @Test
+  void selectorThatWasErasedBeforeTheQueryWithholdsNoRow() {
+    List<ErasureService> erasures =
+        IntStream.range(0, 3).mapToObj(this::createErasureService).toList();
+    erasePatient(erasures.getFirst(), "absent", true);
+
+    readRowsWithUpdate(() -> writeRank(LAST_ID, 0, "moved"));
+
+    assertThat(rows).extracting(row -> new String(row.id(), UTF_8)).isEqualTo(IDS);
   }
 
   @Test
@@ -242,13 +270,18 @@ class StreamedFindTest {
   }
 
   /** The order matches only the superseded revision, so it purges no document. */
-  private void erasePatient(ErasureService erasures, String patient) {
-    Selector selector = Selector.parseExact(("{\"patient\":\"" + patient + "\"}").getBytes(UTF_8));
+  private void erasePatient(ErasureService erasures, String patient, boolean isLeavesOnly) {
+    String json =
+        "{\"patient\":{\"%s\":\"%s\"}}".formatted(isLeavesOnly ? "$beginsWith" : "$eq", patient);
+    Selector selector = Selector.parseExact(json.getBytes(UTF_8));
     cluster.await(
         erasures.submitOrder(
             cluster.getDatabase(),
             new ErasureService.Order(
-                new ErasureService.SelectorScope(selector), "case", "admin", true)));
+                new ErasureService.SelectorScope(selector, 1000, isLeavesOnly),
+                "case",
+                "admin",
+                true)));
     cluster.scheduler.runFor(Duration.ofSeconds(5));
   }
 }
