@@ -108,10 +108,14 @@ The wait needs the metadata group, which after a power loss waits for the same n
 
 **Fix.** An immediate removal is now conditional on completing no lost quorum, and otherwise becomes pending. A declaration commits nothing, so while another holder is silent it takes a lock on the reachable node with the lowest id (`DeclarationLock`).
 
-**Limit.** A removal that commits in the moment between the check and the commit of the other holder's declaration still takes effect at once. `accept-loss` and the revocations wait for that pair.
-The expected failure is `FenceTest.expectedFailureRemovalThatOverlapsADeclarationWaitsForTheLease`.
+A removal could still commit between the check and the commit of the other holder's declaration. It now takes the same lock, for which it waits up to 15 s, and first commits the declarations that its node has received.
 
-**Tests.** `FenceTest.oneOfTwoConcurrentRemovalsIsDelayed`, `AdminServiceTest.declarationsOfTwoSilentHoldersDoNotOverlap`.
+**Cost.** A removal as lost waits up to 4 s for each silent node with a lower id than the first one that answers.
+
+**Limit.** Requests through nodes that disagree on the lowest reachable id take different locks. `accept-loss` and the revocations still wait for such a pair.
+
+**Tests.** `FenceTest.oneOfTwoConcurrentRemovalsIsDelayed` and `removalThatOverlapsADeclarationWaitsForTheLease`, `AdminServiceTest.declarationsOfTwoSilentHoldersDoNotOverlap`,
+and `LostQuorumCheckTest.removalDoesNotCommitBetweenTheCheckAndTheCommitOfADeclaration`.
 
 ## What has no fix
 

@@ -3,6 +3,7 @@ package io.purgedb.cluster;
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.StateFile;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * node and commits it, so a late commit of the declaration does not apply to it. The local entry
  * {@link #LOST_GENERATION} marks this directory as lost.
  *
- * <p>Only {@link #listNodeIds} may be called from other threads.
+ * <p>Only {@link #listNodeIds} and {@link #commitPendingChanges} may be called from other threads.
  */
 final class LostDisks {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostDisks.class);
@@ -176,6 +177,31 @@ final class LostDisks {
           ? CompletableFuture.completedFuture(null)
           : UnconfirmedDeclarations.removeConfirmedRecord(metadata, distributor, localNodeId);
     }
+    return commitPendingCommand(metadata);
+  }
+
+  /** Completes once the cache includes every pending entry, whichever node commits it. */
+  CompletableFuture<Void> commitPendingChanges(MetadataService metadata) {
+    if (findPendingCommand(metadata.getCurrent()).isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long version = metadata.getCurrent().version();
+    return commitPendingCommand(metadata)
+        .exceptionallyCompose(
+            failure -> {
+              DatabaseException.requireStatus(failure, 409);
+              return metadata
+                  .readLatest()
+                  .thenCompose(
+                      latest ->
+                          latest.version() > version
+                              ? CompletableFuture.completedFuture(latest)
+                              : CompletableFuture.failedFuture(failure));
+            })
+        .thenCompose(_ -> commitPendingChanges(metadata));
+  }
+
+  private CompletableFuture<ClusterMetadata> commitPendingCommand(MetadataService metadata) {
     // An empty directory may end the declaration while this read waits for a majority.
     return metadata
         .readLatest()

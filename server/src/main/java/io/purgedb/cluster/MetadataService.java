@@ -126,6 +126,11 @@ public interface MetadataService {
    */
   CompletableFuture<Boolean> declareLost(int nodeId);
 
+  /** Completes once the metadata includes each {@link #declareLost} that this node has received. */
+  default CompletableFuture<Void> commitDeclarations() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** As {@link #declareLost}, but without the fence, so the directory may still return. */
   default CompletableFuture<Boolean> releaseVoter(int nodeId) {
     return CompletableFuture.completedFuture(false);

@@ -49,7 +49,8 @@ public final class PendingLosses {
       return metadata.submit(command);
     }
     return metadata
-        .readLatest()
+        .commitDeclarations()
+        .thenCompose(_ -> metadata.readLatest())
         .thenCompose(
             state -> {
               if (!state.hasFeatureLevel(FeatureLevels.LEVEL_6)) {

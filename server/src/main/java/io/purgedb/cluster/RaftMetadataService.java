@@ -264,6 +264,11 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   @Override
+  public CompletableFuture<Void> commitDeclarations() {
+    return lostDisks.commitPendingChanges(this);
+  }
+
+  @Override
   public CompletableFuture<Boolean> releaseVoter(int nodeId) {
     return CompletableFuture.completedFuture(nodeId).thenApplyAsync(this::skipNodeInRecovery, loop);
   }

@@ -148,7 +148,7 @@ final class HttpApi {
         new StandbyService(
             backups.getContext(), peerCluster, workers.getFirst().getJobRunner(), config.nodeId());
     new StandbyRoutes(standbys).addTo(routes);
-    new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
+    new TopologyRoutes(metadata, admin::checkLossOfNodes, admin::changeNodes).addTo(routes);
     new SecurityRoutes(metadata, pipeline, authenticator).addTo(routes);
     FeatureLevelRoutes.addTo(routes, metadata.getFeatureLevels());
     new AccessLogRoutes(

@@ -138,26 +138,23 @@ final class FenceTest {
   }
 
   @Test
-  void expectedFailureRemovalThatOverlapsADeclarationWaitsForTheLease() {
+  void removalThatOverlapsADeclarationWaitsForTheLease() {
     isolateNodes(lostIds);
     int declaredId = lostIds.getLast();
 
-    // The removal commits between the check and the commit of the declaration.
+    // The removal starts after the release of the declaration's lock, and before its commit.
     assertThat(listQuorumsOfDeclaration(declaredId)).isEmpty();
+    group.scheduler.await(group.services[0].declareLost(declaredId));
+    assertThat(LostDisks.isDeclared(group.services[0].getCurrent(), declaredId)).isFalse();
     requestRemoval(List.of(lostIds.getFirst()));
-    declareLost(declaredId);
+    group.scheduler.runFor(Duration.ofSeconds(10));
 
     assertThat(takeLease(declaredId).databases()).containsKey("db");
     ClusterMetadata state = group.readLatest(0);
     assertThat(group.services[0].listFencedNodeIds()).containsExactlyElementsOf(lostIds);
-    KnownBugs.expectFailure(
-        "K6",
-        () ->
-            assertThat(
-                    state.hasDeparted(lostIds.getFirst())
-                        && LostDisks.isDeclared(state, declaredId))
-                .as("both losses have taken effect while the pair has a lease")
-                .isFalse());
+    assertThat(state.hasDeparted(lostIds.getFirst()) && LostDisks.isDeclared(state, declaredId))
+        .as("both losses have taken effect while the pair has a lease")
+        .isFalse();
   }
 
   @Test

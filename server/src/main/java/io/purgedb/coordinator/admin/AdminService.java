@@ -4,8 +4,10 @@ import io.purgedb.cluster.AcceptedLosses;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.LostQuorums;
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.PendingLosses;
 import io.purgedb.cluster.ServerUuid;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.FeatureLevels;
@@ -210,7 +212,7 @@ public final class AdminService {
                               checkDeclarationFenced(lostNodeId, reachableIds, areLostNodesStopped)
                                   .thenCompose(
                                       _ -> sendDeclaration(lostNodeId, reachableIds, losses));
-                      // A silent holder may be the subject of a concurrent declaration.
+                      // A silent holder may be the subject of a concurrent declaration or removal.
                       return !areLostNodesStopped
                               && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
                               && losses.stream().anyMatch(loss -> !loss.unknownNodes().isEmpty())
@@ -280,6 +282,21 @@ public final class AdminService {
                   : CompletableFuture.completedFuture(losses);
             })
         .thenCompose(Function.identity());
+  }
+
+  /** As {@link PendingLosses#changeNodes}. A removal of lost nodes overlaps no declaration. */
+  public CompletableFuture<ClusterMetadata> changeNodes(ChangeNodes command) {
+    Supplier<CompletableFuture<ClusterMetadata>> change =
+        () -> PendingLosses.changeNodes(metadata, command);
+    return command.isLost()
+            && !command.removedNodeIds().isEmpty()
+            && metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
+        ? DeclarationLock.runRemoval(
+            workers.getFirst(),
+            listNodesExcept(null).stream().sorted().toList(),
+            command.removedNodeIds().getFirst(),
+            change)
+        : change.get();
   }
 
   /** Fails with status 409 if the loss of {@code nodeIds} would be the second loss of a shard. */

@@ -8,7 +8,6 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.MovePlanner;
 import io.purgedb.cluster.NodeInfo;
-import io.purgedb.cluster.PendingLosses;
 import io.purgedb.http.Access;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
@@ -30,10 +29,14 @@ public final class TopologyRoutes {
   private final MetadataService metadata;
 
   private final Function<List<Integer>, CompletableFuture<?>> lossCheck;
+  private final Function<ChangeNodes, CompletableFuture<ClusterMetadata>> submitChange;
 
   /** {@code lossCheck} fails if the loss of the given nodes may remove a saved change. */
   public TopologyRoutes(
-      MetadataService metadata, Function<List<Integer>, CompletableFuture<?>> lossCheck) {
+      MetadataService metadata,
+      Function<List<Integer>, CompletableFuture<?>> lossCheck,
+      Function<ChangeNodes, CompletableFuture<ClusterMetadata>> submitChange) {
+    this.submitChange = submitChange;
     this.lossCheck = lossCheck;
     this.metadata = metadata;
   }
@@ -64,7 +67,7 @@ public final class TopologyRoutes {
             ? lossCheck.apply(command.removedNodeIds())
             : CompletableFuture.completedFuture(null);
     return check
-        .thenCompose(_ -> PendingLosses.changeNodes(metadata, command))
+        .thenCompose(_ -> submitChange.apply(command))
         .thenApply(state -> describeTopology(202, state));
   }
 

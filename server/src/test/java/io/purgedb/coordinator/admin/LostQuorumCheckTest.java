@@ -64,6 +64,31 @@ final class LostQuorumCheckTest {
   }
 
   @Test
+  void removalDoesNotCommitBetweenTheCheckAndTheCommitOfADeclaration() {
+    QueryCluster nodes = new QueryCluster(9, 3);
+    AdminWorker worker = nodes.getWorkers(2).getFirst().getAdminWorker();
+    MetadataService shared = nodes.getQueries(0).getMetadata();
+    nodes.network.isolate(0);
+    nodes.network.isolate(7);
+    CompletableFuture<Boolean> declaration = new CompletableFuture<>();
+    CompletableFuture<?> lock = DeclarationLock.runExclusively(worker, 1, 7, () -> declaration);
+    nodes.scheduler.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<?> removal =
+        nodes
+            .createAdminService(3)
+            .changeNodes(new MetadataCommand.ChangeNodes(List.of(), List.of(0), true));
+    nodes.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(shared.getCurrent().listDepartedNodeIds()).isEmpty();
+    declaration.complete(true);
+    nodes.await(lock);
+    nodes.await(removal);
+    assertThat(shared.getCurrent().listDepartedNodeIds()).containsExactly(0);
+    nodes.await(DeclarationLock.runExclusively(worker, 1, 7, () -> declaration));
+  }
+
+  @Test
   void lossOfTwoRemovedHoldersWaitsForTheirLeases() {
     cluster
         .submit(new MetadataCommand.ChangeNodes(List.of(), holderIds.subList(0, 2), true))

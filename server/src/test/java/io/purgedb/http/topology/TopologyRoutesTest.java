@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.PendingLosses;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.Json;
 import io.purgedb.http.RouteTable;
@@ -35,7 +36,8 @@ final class TopologyRoutesTest {
                 nodeIds.contains(1)
                     ? CompletableFuture.failedFuture(
                         new DatabaseException(409, "conflict", "A second loss."))
-                    : CompletableFuture.completedFuture(null))
+                    : CompletableFuture.completedFuture(null),
+            command -> PendingLosses.changeNodes(cluster, command))
         .addTo(routes);
     cluster.createDatabase("db", 128);
     server = new TestServer(routes, cluster, HttpLimits.DEFAULT);
