@@ -26,4 +26,4 @@ so the operator must erase it, and the receipt of a design document lists every 
 Deleting the cache was rejected: removed nodes that restart together would form a new, empty cluster. No such fix covers a node that is stopped before it learns of its removal.
 
 **Tests.** `MetadataErasureTest.removedNodeRetainsNoDatabase` and `removedNodesFormNoClusterAfterAReboot`.
-`nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns` and `RemovedNodeTest` cover the lost node and the limit.
+`nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns` and `RemovedNodeTest` cover the lost node. `expectedFailureRemovedNodeThatIsCutOffRetainsNoDatabase` shows the limit.

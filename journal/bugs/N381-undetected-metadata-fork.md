@@ -32,6 +32,7 @@ Earlier attempts applied N380's rule to more cases, and were dropped because the
 ## Limits
 
 - If a majority of the voters returns to consistent older directories, and no node has a newer cache or marker, every disk is as after a power loss. The group resumes, and the fork is detected once a newer directory returns.
+  The expected failure is `MetadataForkTest.expectedFailureVotersOnFormerDirectoriesDoNotApplyRevokedRights`.
 - A state keeps 1,024 timelines, and any older state counts as an ancestor. States of 0.4.0 and before share timeline 0.
 - If `accept-loss` continues from a log entry that was never committed, a returning disk counts as diverged, and the command is needed again.
 

@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -91,6 +92,19 @@ class MetadataErasureTest {
 
     assertThat(group.services[nodeId].getCurrent().databases()).containsKey("other");
     assertThat(group.disks[nodeId].findFilesContaining("qzclinic")).isEmpty();
+  }
+
+  @Test
+  void expectedFailureRemovedNodeThatIsCutOffRetainsNoDatabase() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(4);
+    group.createDatabase(1, "qzclinic");
+    group.network.isolate(3);
+
+    removeNode(group, 3, /* isLost= */ true);
+    group.scheduler.runFor(MetadataService.MEMBERSHIP_TIMEOUT.plusMinutes(1));
+
+    KnownBugs.expectFailure(
+        "N331", () -> assertThat(group.disks[3].findFilesContaining("qzclinic")).isEmpty());
   }
 
   @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.MetadataHistory.Timeline;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,24 @@ final class MetadataForkTest {
     assertAllNodesHave(expectedNames);
     rebootOnDisks(sourceNodeId == 0 ? forkDisks : latestDisks, 2, 3);
     assertAllNodesHave(expectedNames);
+  }
+
+  @Test
+  void expectedFailureVotersOnFormerDirectoriesDoNotApplyRevokedRights() {
+    String security = "{\"members\":{\"names\":[\"owner\"]}}";
+    group.submit(
+        0,
+        new MetadataCommand.SetDatabaseProperty(
+            database.id(), DatabaseInfo.SECURITY_PROPERTY, security));
+
+    rebootOnDisks(formerDisks, ALL_NODE_IDS);
+
+    CompletableFuture<ClusterMetadata> lease = group.services[0].readFromQuorum(database);
+    group.scheduler.runUntil(lease::isDone);
+    boolean appliesFormerRights =
+        !lease.isCompletedExceptionally()
+            && !lease.join().getCurrentState(database).properties().containsValue(security);
+    KnownBugs.expectFailure("N381", () -> assertThat(appliesFormerRights).isFalse());
   }
 
   @Test
