@@ -80,6 +80,12 @@ public final class PeerLink {
 
   private int acknowledgedIncarnation;
 
+  /**
+   * An acknowledged update sequence that a complete round has followed. An acknowledgement alone
+   * proves only a merge, in which the peer may have stemmed a leaf or kept its own content.
+   */
+  private long savedUpdateSequence;
+
   // Volatile fields.
   /**
    * Whether the pending round with the other peer replaces the one with this peer. The link is
@@ -95,12 +101,6 @@ public final class PeerLink {
 
   /** The acknowledged update sequence at the start of the latest round. */
   private long roundStartSequence;
-
-  /**
-   * An acknowledged update sequence that a complete round has followed. An acknowledgement alone
-   * proves only a merge, in which the peer may have stemmed a leaf or kept its own content.
-   */
-  private long savedUpdateSequence;
 
   /** The synced value of {@link #purgeCursor}, which becomes the checkpoint on the peer. */
   long durablePurgeCursor;
@@ -435,7 +435,10 @@ public final class PeerLink {
 
   /** Records that the latest round was complete, and that the peer served. */
   public void recordSavedChanges() {
-    savedUpdateSequence = roundStartSequence;
+    if (savedUpdateSequence != roundStartSequence) {
+      savedUpdateSequence = roundStartSequence;
+      copy.markDirty();
+    }
   }
 
   /**
@@ -539,6 +542,14 @@ public final class PeerLink {
     acknowledgedUpdateSequence = readVarLong(buffer);
     pulledUpdateSequence = acknowledgedUpdateSequence;
     acknowledgedIncarnation = copy.getIncarnation().number();
+  }
+
+  void writeSavedSequence(ByteBuf buffer) {
+    writeVarLong(buffer, savedUpdateSequence);
+  }
+
+  void readSavedSequence(ByteBuf buffer) {
+    savedUpdateSequence = readVarLong(buffer);
   }
 
   void voidRound() {

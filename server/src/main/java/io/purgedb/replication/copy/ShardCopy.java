@@ -557,6 +557,7 @@ public final class ShardCopy {
     Encoding.writeList(buffer, lineage, Encoding::writeVarLong);
     links.forEach(link -> link.write(buffer));
     links.forEach(link -> link.writeAcknowledgement(buffer));
+    links.forEach(link -> link.writeSavedSequence(buffer));
     store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
     role.saveProgress();
     for (PeerLink link : role.getPulledLinks()) {
@@ -587,6 +588,10 @@ public final class ShardCopy {
     // The attribute ends here in format versions before 4.
     if (buffer.isReadable()) {
       links.forEach(link -> link.readAcknowledgement(buffer));
+    }
+    // Release 0.5.0 neither reads nor writes the rest.
+    if (buffer.isReadable()) {
+      links.forEach(link -> link.readSavedSequence(buffer));
     }
   }
 }

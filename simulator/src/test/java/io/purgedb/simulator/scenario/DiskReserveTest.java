@@ -153,6 +153,19 @@ class DiskReserveTest {
   }
 
   @SeededTest
+  void readOfAnAcknowledgedStateNeedsNoRepairSpaceAfterARestartOfItsHolder(long seed) {
+    startCluster(seed, 2);
+    fixture.saveDocument("missed", LARGE_BODY);
+    fixture.runForSeconds(5);
+    fixture.getNode(1).crashProcess();
+    fixture.getNode(0).crashProcess();
+    fixture.getNode(0).start();
+    fixture.runForSeconds(5);
+
+    assertThat(countLeaves("missed")).isOne();
+  }
+
+  @SeededTest
   void readReturnsNoUnsavedStateThatItCannotRepair(long seed) {
     startCluster(seed, 2);
     fixture.network.blockOneWay(0, 1);
