@@ -80,6 +80,7 @@ public final class Compactor {
 
   private long nextCheckPosition;
   private boolean isRunning;
+  private boolean hasStartedRound;
 
   public Compactor(
       EventLoop loop,
@@ -142,7 +143,7 @@ public final class Compactor {
   /** Returns whether the disk is full and only the space that compaction needs is left. */
   public boolean needsRemainingSpace() {
     // If no round can run, only further purges can free space.
-    long copyBytes = isRunning && !reserve.isCompactionBlocked() ? files.getMaxRecordBytes() : 0;
+    long copyBytes = isRunning && !files.isCompactionBlocked() ? files.getMaxRecordBytes() : 0;
     return files.isExhausted(
         SpaceTier.PURGES, log.getEndPosition() + copyBytes + reserve.getWithheldBytes());
   }
@@ -199,14 +200,24 @@ public final class Compactor {
             ? pacer.isInBurst()
             : sizeBytes - config.minSegmentBytes() / 2
                 > liveBytes * (isReadySpaceLow() ? 1 : FULL_DISK_RATIO);
-    if (isRunning || (!isOversized && !isRewriting())) {
+    boolean isDue = isOversized || mayNeedBypass();
+    if (isRunning || (!isDue && !isRewriting())) {
       return;
     }
     isRunning = true;
+    hasStartedRound = true;
     mover.beginRound(isRewriting());
     handleStepFailure(
-        prepareRound(selectRound(isOversized))
+        prepareRound(selectRound(isDue))
             .thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
+  }
+
+  /** After a start, only a round shows whether the first record blocks compaction. */
+  private boolean mayNeedBypass() {
+    return (files.isBlockedByLargeRecord() || !hasStartedRound)
+        && bypass.lacksOrderSpace()
+        && !files.hasReadySpace(
+            SpaceTier.COMPACTION, log.getEndPosition() + files.getMaxRecordBytes());
   }
 
   private SegmentSelector.Selection selectRound(boolean isOversized) {
@@ -274,13 +285,14 @@ public final class Compactor {
       }
       startNextRound();
     } else if (mover.isOutOfSpace() && position == files.getStartPosition()) {
-      reserve.setCompactionBlocked(true);
+      files.setBlockedRecordBytes(mover.getBlockedRecordBytes());
       handleStepFailure(bypass.selectSegment().thenCompose(this::startBypassRound));
     } else if (position < round.endPosition && !mover.isOutOfSpace()) {
       moveRecords(round, position);
     } else if (segment != null) {
       handleStepFailure(
-          log.stripSegment(segment, round.startPosition, round.isBypass)
+          log.stripSegment(
+                  segment, round.startPosition, round.isBypass && bypass.keepsHeaderSpace())
               .thenRun(() -> bypass.recordResult(segment))
               .thenRun(this::startNextRound));
     } else {
@@ -346,7 +358,7 @@ public final class Compactor {
   }
 
   private void retirePrefix(long newStartPosition) {
-    reserve.setCompactionBlocked(mover.isOutOfSpace());
+    files.setBlockedRecordBytes(mover.getBlockedRecordBytes());
     bypass.resetState();
     files.setCompactedPosition(newStartPosition);
     CompletableFuture<Void> fullCopy =
