@@ -14,7 +14,7 @@ A purge may be that of another order, after the target's own hold ended. The fur
 The first is among the [recorded missing states](D382-order-purges-target-of-another-hold.md). For the second, every hold counts.
 
 **What remains** (reasoned, not reproduced). An order that was running when the `--registry` file was taken purges a missing target if it had not tried that purge yet, or if the file is a backup and the order is by ids, so that it repeats its purges.
-A new order or `_purge` of that id does the same, because a hold covers only a document with a revision.
+[D402](D402-second-order-destroys-missing-target.md) covers further orders.
 
 **Tests.** `RestoredHoldTest.orderRetainsAHeldTargetThatTheRestoredBackupLacks`, `selectorHoldRetainsATargetWhoseHeldRevisionIsMissing` and `orderThatWasRunningAtTheExportRetainsAMissingTarget`.
 

@@ -1,6 +1,7 @@
 package io.purgedb.cli;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.backup.ScannedRules;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.http.erasure.RepositoryRoutes;
 import io.purgedb.model.Document;
@@ -175,7 +176,7 @@ final class RepositoryBackup {
                     index,
                     tables.isEmpty() ? null : tables.get(index),
                     plan,
-                    testsRules ? createRuleSet(preamble.rules().listRules(index)) : null));
+                    testsRules ? createShardRuleSet(preamble.rules(), index) : null));
     preamble.writeOrderProgress(scanner, writer, recordProgress);
     writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
     results.forEach(result -> packNames.addAll(result.packNames()));
@@ -209,6 +210,12 @@ final class RepositoryBackup {
             purgedThrough.getEpochSecond(),
             isUnresolved,
             options.report.listKeptVersions(plan.oldestBackupNumber())));
+  }
+
+  private RuleSet createShardRuleSet(ScannedRules rules, int shardIndex) {
+    List<Rule> shardRules = new ArrayList<>(rules.listRules(shardIndex));
+    shardRules.addAll(rules.listRulesWithMissingTargets());
+    return createRuleSet(shardRules);
   }
 
   /** A plain selector belongs to an order that is limited to the leaves of its time. */

@@ -104,7 +104,7 @@ public final class ShardUpdate implements AutoCloseable {
         checkServedVersion(version, registry, purges);
       }
     }
-    VersionPurger purger = new VersionPurger(packs, plan.report, plan.finishPurge);
+    VersionPurger purger = new VersionPurger(packs, plan.report, plan.finishPurge, registry);
     List<Version> versions = new ArrayList<>();
     for (Version version : candidates) {
       DocumentKey key = version.documentKey();

@@ -1,14 +1,17 @@
 package io.purgedb.repository;
 
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.repository.KeyTable.Version;
+import io.purgedb.rule.MissingTargetRules;
 import io.purgedb.rule.RuleSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * Applies covers and rules to stored versions, as a restore would. Not thread-safe.
  *
  * @param finishPurge maps a state and what a purge leaves of it to the state to store
+ * @param registry the current registry entries
  */
-record VersionPurger(Packs packs, PurgeReport report, BinaryOperator<Document> finishPurge) {
+record VersionPurger(
+    Packs packs,
+    PurgeReport report,
+    BinaryOperator<Document> finishPurge,
+    Map<DocumentKey, Document> registry) {
   /**
    * Returns what remains of {@code version}, under a new key if it lost a leaf.
    *
@@ -31,9 +39,7 @@ record VersionPurger(Packs packs, PurgeReport report, BinaryOperator<Document> f
     }
     try {
       Document state = packs.readState(version);
-      if (rules != null
-          && state.leaves().stream()
-              .anyMatch(leaf -> !rules.findViolatedRules(state.id(), leaf).isEmpty())) {
+      if (rules != null && violatesRules(state, version.documentKey(), rules)) {
         report.addPurgedVersion();
         return null;
       }
@@ -41,6 +47,13 @@ record VersionPurger(Packs packs, PurgeReport report, BinaryOperator<Document> f
     } catch (DamagedObjectException damage) {
       return report.resolveDamage(version, damage) ? null : version;
     }
+  }
+
+  private boolean violatesRules(Document state, DocumentKey key, RuleSet rules) {
+    Document entry = registry.getOrDefault(key, Document.createAbsent(key));
+    return new MissingTargetRules(rules)
+        .addExemptions(state, entry).leaves().stream()
+            .anyMatch(leaf -> !rules.findViolatedRules(state.id(), leaf).isEmpty());
   }
 
   /** Returns the leaves of {@code state} that {@code merge} does not prove to be purged. */

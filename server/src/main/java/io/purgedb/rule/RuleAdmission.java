@@ -37,7 +37,9 @@ public record RuleAdmission(RuleSet rules) {
       return new Blocked();
     }
     if (!(mutation instanceof Mutation.AddLeaf write)) {
-      return null;
+      return mutation instanceof Mutation.AddCovers purge
+          ? new MissingTargetRules(rules).findRefusal(document, purge.covers())
+          : null;
     }
     Forbidden byTarget = findStandingOrder(document);
     if (byTarget != null) {
@@ -47,12 +49,14 @@ public record RuleAdmission(RuleSet rules) {
     if (awaitedId != null) {
       // After a restore, the order retains such a target for as long as a legal hold lasts.
       return DiscardedHistory.lacksLatestLeaf(document)
-          ? new Forbidden(
-              awaitedId,
-              "The document is a retained target of the erasure order " + awaitedId + ".")
+          ? new Forbidden(awaitedId, describeRetention(awaitedId))
           : new Blocked();
     }
     return rules.hasSelector() ? findViolation(write) : null;
+  }
+
+  static String describeRetention(RuleId orderId) {
+    return "The document is a retained target of the erasure order " + orderId + ".";
   }
 
   /** Returns whether a leaf of {@code document} is pending, or violates a BLOCKED rule. */

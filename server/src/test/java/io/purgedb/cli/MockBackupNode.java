@@ -183,6 +183,17 @@ final class MockBackupNode implements AutoCloseable {
                 .withDeferredTargets(DeferredTargets.fromKeys(Stream.of(getState(id).key())))));
   }
 
+  /** Saves an order by ids that retains {@code id}, which the database lacks. */
+  synchronized RuleId retainMissingTarget(String id) {
+    RuleId orderId = saveReceipt();
+    ruleRecords.add(
+        RuleCodec.encodeRecord(
+            new Rule(orderId, RulePhase.ENFORCED, new RuleSelector.None())
+                .withDeferredTargets(
+                    new DeferredTargets(List.of(getState(id).key()), true, true))));
+    return orderId;
+  }
+
   @Override
   public void close() {
     server.stop(0);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
@@ -289,6 +290,25 @@ final class RepositoryBackupTest extends RepositoryTestBase {
     runBackup(command -> command.keepPath = keepFile);
 
     assertThat(readVersions(1)).hasSize(text.equals("match") ? 0 : 1);
+  }
+
+  @Test
+  void laterOrderSparesTheVersionOfAMissingTargetUntilItsPurge() throws Exception {
+    node.saveDocument("held", "match");
+    node.saveDocument("other", "match");
+    runBackup();
+    Document held = node.getState("held");
+    node.loseDocument("held");
+    node.loseDocument("other");
+    RuleId orderId = node.retainMissingTarget("held");
+    node.addRule("match");
+
+    runBackup(command -> command.isFull = true);
+
+    assertThat(readVersions(1)).map(Document::key).containsExactly(held.key());
+    node.putState(held.applyCovers(Covers.createClosed(0, 1, orderId)));
+    runBackup();
+    assertThat(readVersions(1)).isEmpty();
   }
 
   @Test

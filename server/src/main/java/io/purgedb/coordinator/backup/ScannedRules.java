@@ -4,6 +4,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleSelector;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ public final class ScannedRules {
   private final Map<Integer, Set<RuleId>> sparedIdsByShard = new HashMap<>();
   private final Map<RuleId, RulePhase> phasesById = new HashMap<>();
   private final Map<Integer, Set<Rule>> partitionRulesByShard = new HashMap<>();
+  private final Set<Rule> rulesWithMissingTargets = new LinkedHashSet<>();
   private boolean hasDeferredTargets;
 
   /** Returns the rules among {@code records} that the receiver still needs. */
@@ -32,6 +34,11 @@ public final class ScannedRules {
     selectorRules.addAll(batch.listSelectorRules());
     for (Rule rule : batch.rules()) {
       hasDeferredTargets |= !rule.deferredTargets().isEmpty();
+      if (rule.deferredTargets().hasMissingTarget()) {
+        rulesWithMissingTargets.add(
+            new Rule(rule.id(), rule.phase(), new RuleSelector.None())
+                .withDeferredTargets(rule.deferredTargets()));
+      }
       phasesById.merge(rule.id(), rule.phase(), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
     batch.rules().stream()
@@ -54,6 +61,11 @@ public final class ScannedRules {
 
   public synchronized boolean hasDeferredTargets() {
     return hasDeferredTargets;
+  }
+
+  /** Includes the orders by ids. No result has a selector. */
+  public synchronized List<Rule> listRulesWithMissingTargets() {
+    return List.copyOf(rulesWithMissingTargets);
   }
 
   public synchronized List<Rule> listRules() {

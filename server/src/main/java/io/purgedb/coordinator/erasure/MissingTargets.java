@@ -120,11 +120,9 @@ final class MissingTargets {
 
   /** Returns {@code keys} without those that a hold may cover in a backup. */
   CompletableFuture<List<DocumentKey>> removeMissingKeys(List<DocumentKey> keys) {
-    if (holds.isEmpty()) {
-      return completedFuture(keys);
-    }
+    List<DocumentKey> unclassified = holds.isEmpty() ? List.of() : removeClassifiedKeys(keys);
     return Futures.runInSequence(
-            keys.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
+            unclassified.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
             group ->
                 Futures.awaitAll(
                     group.stream()
@@ -135,8 +133,22 @@ final class MissingTargets {
                                     .readTarget(records.database().getShard(key), key)
                                     .thenAccept(this::classifyState))
                         .toList()))
-        .thenApply(
-            _ -> keys.stream().filter(key -> !missingTargetsByKey.containsKey(key)).toList());
+        .thenApply(_ -> removeClassifiedKeys(keys));
+  }
+
+  private List<DocumentKey> removeClassifiedKeys(List<DocumentKey> keys) {
+    return keys.stream().filter(key -> !missingTargetsByKey.containsKey(key)).toList();
+  }
+
+  /** Adds those of {@code keys} that are missing targets of the restored order {@code other}. */
+  CompletableFuture<?> addTargetsOf(OrderRecord other, List<DocumentKey> keys) {
+    if (keys.isEmpty()) {
+      return completedFuture(null);
+    }
+    MissingTargets targets = new MissingTargets(resources, records, other, true);
+    return targets
+        .removeMissingKeys(keys)
+        .thenRun(() -> missingTargetsByKey.putAll(targets.missingTargetsByKey));
   }
 
   private void classifyState(Document state) {

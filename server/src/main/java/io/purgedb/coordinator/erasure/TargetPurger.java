@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.FeatureLevels;
+import io.purgedb.model.RuleId;
 import io.purgedb.model.RulePhase;
 import io.purgedb.model.ShardId;
 import io.purgedb.rule.DeferredTargets;
@@ -20,6 +22,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,7 +75,10 @@ record TargetPurger(
   CompletableFuture<Boolean> purgeOrDeferTargets(
       List<Target> targets, Map<DocumentKey, String> feedIdsByKey) {
     return purgeTargets(targets, feedIdsByKey)
-        .thenCompose(held -> deferTargets(held).thenApply(_ -> !held.isEmpty()));
+        .thenCompose(
+            held ->
+                deferKeys(held.stream().map(HeldTarget::key), DeferredTargets.NONE)
+                    .thenApply(_ -> !held.isEmpty()));
   }
 
   /**
@@ -79,16 +87,52 @@ record TargetPurger(
    * other from its purges.
    */
   CompletableFuture<OrderRecord.Retention> purgeDeferredTargets() {
+    return findRestoredOrders().thenCompose(this::purgeDeferredTargets);
+  }
+
+  /**
+   * Returns the other orders whose missing targets this one must retain too. Only its first attempt
+   * needs them, because the record then has those targets.
+   */
+  private CompletableFuture<Map<RuleId, OrderRecord>> findRestoredOrders() {
+    if (order.retainsTargets()
+        || !RestoreRules.isRestored(records.database())
+        || records.getCurrentDatabase().getHolds().isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    ReceiptFilter filter = new ReceiptFilter(null, Set.of(Receipt.State.SAVED, Receipt.State.HELD));
+    return records
+        .findOrders(null, filter, Integer.MAX_VALUE, new ArrayList<>())
+        .thenApply(
+            orders -> {
+              Map<RuleId, OrderRecord> ordersById = new TreeMap<>();
+              orders.stream()
+                  .filter(other -> other.retainsTargets() && !other.getId().equals(order.getId()))
+                  .filter(
+                      other ->
+                          other.phase() instanceof OrderRecord.Saved saved
+                              && records.isRestoredFrom(saved.databaseInstance()))
+                  .forEach(other -> ordersById.put(other.getRuleId(), other));
+              return ordersById;
+            });
+  }
+
+  private CompletableFuture<OrderRecord.Retention> purgeDeferredTargets(
+      Map<RuleId, OrderRecord> restoredOrders) {
     StepLimiter limiter = new StepLimiter(resources.loop(), MAX_CONCURRENT_SHARD_COUNT);
     MissingTargets missing =
         new MissingTargets(resources, records, order, records.isRestoredFrom(databaseInstance));
     return Futures.concatenateAll(
             order.submission().listRuleShards().stream()
-                .map(index -> limiter.submitStep(() -> purgeDeferredTargets(index, missing)))
+                .map(
+                    index ->
+                        limiter.submitStep(
+                            () -> purgeDeferredTargets(index, missing, restoredOrders)))
                 .toList())
         .thenCompose(
             refused ->
                 purgeKeys(missing.listUnusedKeys())
+                    .thenCompose(_ -> markMissingTargets(missing))
                     .thenApply(
                         _ -> {
                           List<HeldTarget> held = new ArrayList<>(refused);
@@ -131,7 +175,7 @@ record TargetPurger(
   }
 
   private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(
-      int shardIndex, MissingTargets missing) {
+      int shardIndex, MissingTargets missing, Map<RuleId, OrderRecord> restoredOrders) {
     ShardId shard = new ShardId(records.database().id(), shardIndex);
     return resources
         .rules()
@@ -148,8 +192,41 @@ record TargetPurger(
                 (deferred.isEmpty() || deferred.outlastsRelease()
                         ? CompletableFuture.<Void>completedFuture(null)
                         : saveDeferredTargets(shard, new DeferredTargets(deferred.keys(), true)))
+                    .thenCompose(_ -> addSharedTargets(shard, deferred, missing, restoredOrders))
                     .thenCompose(_ -> missing.removeMissingKeys(deferred.keys()))
                     .thenCompose(this::purgeKeys));
+  }
+
+  private CompletableFuture<?> addSharedTargets(
+      ShardId shard,
+      DeferredTargets deferred,
+      MissingTargets missing,
+      Map<RuleId, OrderRecord> restoredOrders) {
+    if (deferred.isEmpty() || restoredOrders.isEmpty()) {
+      return completedFuture(null);
+    }
+    Set<DocumentKey> ownKeys = Set.copyOf(deferred.keys());
+    return resources
+        .rules()
+        .readRules(shard, List.copyOf(restoredOrders.keySet()))
+        .thenCompose(
+            rules ->
+                Futures.runInSequence(
+                    rules,
+                    rule ->
+                        missing.addTargetsOf(
+                            Objects.requireNonNull(restoredOrders.get(rule.id())),
+                            rule.deferredTargets().keys().stream()
+                                .filter(ownKeys::contains)
+                                .toList())));
+  }
+
+  private CompletableFuture<Void> markMissingTargets(MissingTargets missing) {
+    return records.queries().getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
+        ? deferKeys(
+            missing.collectHoldNames().keySet().stream(),
+            new DeferredTargets(List.of(), true, true))
+        : completedFuture(null);
   }
 
   private CompletableFuture<Void> saveDeferredTargets(ShardId shard, DeferredTargets targets) {
@@ -159,19 +236,18 @@ record TargetPurger(
         .applyRules(shard, List.of(), List.of(rule.withDeferredTargets(targets)));
   }
 
-  private CompletableFuture<Void> deferTargets(List<HeldTarget> held) {
+  /** Adds {@code keys} to the rule's deferred targets, with the flags of {@code template}. */
+  private CompletableFuture<Void> deferKeys(Stream<DocumentKey> keys, DeferredTargets template) {
     Map<ShardId, List<DocumentKey>> keysByShard =
-        held.stream()
-            .map(HeldTarget::key)
-            .collect(
-                Collectors.groupingBy(
-                    records.database()::getShard, LinkedHashMap::new, Collectors.toList()));
+        keys.collect(
+            Collectors.groupingBy(
+                records.database()::getShard, LinkedHashMap::new, Collectors.toList()));
     return Futures.awaitAll(
         keysByShard.entrySet().stream()
             .map(
                 entry ->
                     saveDeferredTargets(
-                        entry.getKey(), DeferredTargets.fromKeys(entry.getValue().stream())))
+                        entry.getKey(), template.withKeys(entry.getValue().stream())))
             .toList());
   }
 
@@ -215,7 +291,7 @@ record TargetPurger(
             .toList());
   }
 
-  /** Only a hold refuses a purge with status 403. */
+  /** Only a hold, or an order that retains the target, refuses a purge with status 403. */
   private static HeldTarget parseRefusal(Target target, Throwable failure) {
     DatabaseException.requireStatus(failure, 403);
     return new HeldTarget(

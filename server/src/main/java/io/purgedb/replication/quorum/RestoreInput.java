@@ -11,6 +11,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.quorum.UnresolvedDocument.Cause;
 import io.purgedb.rule.HoldSet;
+import io.purgedb.rule.MissingTargetRules;
 import io.purgedb.rule.RuleSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -51,7 +52,9 @@ public record RestoreInput(Document state, @Nullable Document live, boolean isKe
   }
 
   public Result mergeInto(Document stored, RuleSet rules) {
-    RestoreMerge merge = mergeWithoutViolations(stored, rules);
+    RestoreMerge merge =
+        new RestoreInput(new MissingTargetRules(rules).addExemptions(state, stored), live, isKept)
+            .mergeWithoutViolations(stored, rules);
     byte[] id = (stored.leaves().isEmpty() ? state : stored).id();
     if (merge.outcome() == RestoreMerge.Outcome.CLEAN || HiddenIds.isHidden(id)) {
       return new Result(merge.state(), null);

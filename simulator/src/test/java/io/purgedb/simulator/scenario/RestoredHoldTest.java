@@ -232,6 +232,41 @@ final class RestoredHoldTest extends RestoreTestBase {
     assertThat(readRevisions("a")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void secondOrderSparesAMissingTargetUntilItsHoldEnds(boolean isByIds, boolean hasSelectorHold) {
+    RetainedTarget target = restoreWithoutHeldTarget(hasSelectorHold);
+
+    String secondId = isByIds ? saveIdOrder("a") : saveSelectorOrder();
+    fixture.waitForState(secondId, isByIds ? Receipt.State.HELD : Receipt.State.ERASED);
+    scheduler.runFor(Duration.ofSeconds(30));
+    restores.restoreBackup(target.backup());
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(readRevisions("a")).containsExactly(target.revision());
+    releaseHold("case");
+    fixture.waitForState(target.orderId(), Receipt.State.ERASED);
+    assertThat(fixture.waitForState(secondId, Receipt.State.ERASED).error()).isNull();
+    assertThat(readRevisions("a")).isEmpty();
+    restores.restoreBackup(target.backup());
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @Test
+  void secondOrderOmitsAnEarlierRevisionOfATargetThatWasNeverMissing() {
+    startCluster(1);
+    Revision root = saveDocument("a", null, MATCH);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    saveDocument("a", root, "{\"patient\":2}");
+    placeHold("case", false);
+    fixture.waitForState(saveIdOrder("a"), Receipt.State.HELD);
+    saveSelectorOrder();
+
+    restoreInNewDatabase(earlier, restores.takeBackup());
+
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
   @Test
   void orderThatWasRunningAtTheExportRetainsAMissingTarget() {
     startCluster(1);

@@ -1,0 +1,26 @@
+# D402: a second order destroyed a held document that a restored backup lacked
+
+**Found by** an independent test on real processes, run by a model. It is a remainder of [D313](D313-order-purges-missing-held-document.md).
+
+**Symptom.** A new cluster restored a backup from before a held document, and the patient's erasure was ordered again. The next repository backup destroyed the held version, and the later backup no longer restored it. The first receipt still said `held`.
+
+**Cause.** No hold covers a document without a leaf. An order by ids purged the id, and the scan of a selector order found nothing to defer.
+
+**Fix** (`MissingTargetRules`).
+
+| Second order | What happens |
+|---|---|
+| By ids | The copies refuse its first purge of another order's retained target that lacks its latest leaf. It defers the target, and retains it under the first order's holds |
+| By selector | It cannot test the missing content, and becomes `erased`. From feature level 6, the first order's rule records that it has a missing target. For each target that it still retains in that shard, a repository then keeps the versions that match later orders, and a restore stores them with an exemption |
+
+| Rejected, on paper | Reason |
+|---|---|
+| Every later selector order retains the missing targets | The orders of other patients would stay `held` |
+| Later rules spare every retained target | A restore would return an erased revision of a target that was never missing |
+
+**What remains** (reasoned, not reproduced). `_purge` of the id still destroys the held revision. So does a selector order that matches a restored earlier revision which no hold covers,
+and an order by ids if that revision has no leaf marker above it.
+
+**Tests.** `RestoredHoldTest.secondOrderSparesAMissingTargetUntilItsHoldEnds`, `RestoredHoldTest.secondOrderOmitsAnEarlierRevisionOfATargetThatWasNeverMissing` and `RepositoryBackupTest.laterOrderSparesTheVersionOfAMissingTargetUntilItsPurge`.
+
+**Cost.** The second selector order's receipt does not count the spared document, and the exemption also applies to its earlier revisions. In a restored database with holds, each order that defers a target reads the unfinished receipts once.

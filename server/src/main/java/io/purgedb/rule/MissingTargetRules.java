@@ -1,0 +1,63 @@
+package io.purgedb.rule;
+
+import io.purgedb.model.Covers;
+import io.purgedb.model.DiscardedHistory;
+import io.purgedb.model.Document;
+import io.purgedb.model.Exemption;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.RuleId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps further orders from destroying the held revision of a retained target that a restored
+ * database lacks, and that no legal hold therefore covers. The retaining order purges that target
+ * once its holds end.
+ */
+public record MissingTargetRules(RuleSet rules) {
+  /**
+   * Returns the refusal of an order's purge with {@code covers}, or null. The order then defers the
+   * target, and its next purge is permitted.
+   */
+  RuleAdmission.@Nullable Forbidden findRefusal(Document document, Covers covers) {
+    RuleId awaitedId = covers.orderIds().isEmpty() ? null : rules.findAwaitedPurge(document);
+    if (awaitedId == null || !DiscardedHistory.lacksLatestLeaf(document)) {
+      return null;
+    }
+    return covers.orderIds().stream()
+        .filter(id -> !document.covers().orderIds().contains(id))
+        .filter(id -> !getDeferredTargets(id).containsIdHash(document.key().low()))
+        .findFirst()
+        .map(id -> new RuleAdmission.Forbidden(id, RuleAdmission.describeRetention(awaitedId)))
+        .orElse(null);
+  }
+
+  /**
+   * Returns the {@code state} of a backup with an exemption from each rule that followed its
+   * retaining order. The scan of such a rule may have missed it, and then did not defer it.
+   *
+   * @param entry has the current covers of the document
+   */
+  public Document addExemptions(Document state, Document entry) {
+    RuleId awaitedId = state.leaves().isEmpty() ? null : rules.findAwaitedPurge(entry);
+    if (awaitedId == null || !getDeferredTargets(awaitedId).hasMissingTarget()) {
+      return state;
+    }
+    List<Leaf> leaves = new ArrayList<>();
+    for (Leaf leaf : state.leaves()) {
+      TreeSet<Exemption> exemptions = new TreeSet<>(leaf.exemptions());
+      rules.findViolatedRules(state.id(), leaf).stream()
+          .filter(id -> id.compareTo(awaitedId) > 0)
+          .forEach(id -> exemptions.add(new Exemption(id, leaf.revision().generation())));
+      leaves.add(leaf.withExemptions(List.copyOf(exemptions)));
+    }
+    return state.withLeaves(leaves);
+  }
+
+  private DeferredTargets getDeferredTargets(RuleId id) {
+    Rule rule = rules.findRule(id);
+    return rule == null ? DeferredTargets.NONE : rule.deferredTargets();
+  }
+}
