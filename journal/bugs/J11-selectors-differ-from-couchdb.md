@@ -9,4 +9,6 @@
 - A JavaScript client cannot keep `1.0` apart from `1`, so with CouchDB's `$all` an edit of another member would change whether a document matches.
 
 **Review.** Another model [sees a fix](../documented-bugs.md#rejected-arguments) for a nested `{}` and `$all`, which is therefore open.
+A third comparison confirmed that CouchDB answers these alike in `_find` and `_changes`. Queries alone could copy it, by rewriting a nested `{}` to `{"$eq":{}}`, and stored selectors would keep their meaning.
+It was not built, because it breaks programs that follow the reference of 0.5.0, without an error: `{"$and":[{},{"type":"visit"}]}` would match nothing, and `{"$all":[1]}` would lose the documents with `1.0`.
 The expected failure is `SelectorTest.expectedFailureEmptyObjectAndDecimalOperandsMatchNoInteger`.
