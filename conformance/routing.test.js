@@ -169,14 +169,19 @@ for (const query of ['feed=longpoll&since=now', 'feed=continuous']) {
   });
 }
 
-/** Opens a continuous feed whose probes all fail, and returns its body and the server's response. */
+/** Opens a continuous feed whose node fails each probe of the `fetch` option, and returns its body and the server's response. */
 async function openFeedWithFailingProbes(context) {
   const cluster = await startMockCluster(context);
-  const urls = [`http://127.0.0.1:${cluster.servers[0].address().port}`];
+  const urls = cluster.servers.map((server) => `http://127.0.0.1:${server.address().port}`);
+  let isOpen = false;
   const fetchFromCopy = createShardAwareFetch({
     urls,
     failoverTimeoutMs: 10,
-    fetch: (url, init) => (url.endsWith('/_up') ? Promise.reject(new Error('probe timeout')) : fetch(url, init)),
+    async fetch(url, init) {
+      // Without a routing table or an earlier failed probe, the feed stays on node 0.
+      if (url.endsWith('/_routing') || (isOpen && url === `${urls[0]}/_up`)) throw new Error('timeout');
+      return url.endsWith('/_up') ? new Response() : fetch(url, init);
+    },
   });
   let serverResponse;
   cluster.handlers[0] = (response) => {
@@ -184,6 +189,7 @@ async function openFeedWithFailingProbes(context) {
     response.write('[');
   };
   const response = await fetchFromCopy(`${urls[0]}/db/_changes?feed=continuous`);
+  isOpen = true;
   return { body: response.text(), serverResponse };
 }
 
@@ -215,6 +221,33 @@ test('routing: a continuous feed fails after a long pause of its node, and an id
   }));
   serverResponse.end(']');
   assert.equal(await outcome, '[]');
+});
+
+test('routing: a body outlasts the timeouts of its probes if it flows, or if no node answers, as on a saturated link', OPTIONS, async (context) => {
+  const openFeed = async (fetch) => {
+    const cluster = await startMockCluster(context, fetch);
+    const serverResponses = [];
+    cluster.handlers = [0, 1, 2].map((node) => (response) => (serverResponses[node] = response).write('['));
+    const response = await cluster.sendRequest('GET', '_changes?feed=continuous');
+    const node = cluster.servers.findIndex((server) => server.address().port === Number(new URL(response.url).port));
+    return { cluster, node, serverResponse: serverResponses[node], outcome: response.json().catch((error) => error.message) };
+  };
+  const [idleFeed, controlFeed, ...flowingFeeds] = await Promise.all([undefined, undefined, undefined, PouchDB.fetch].map(openFeed));
+  const pauseNode = ({ cluster, node }) => { cluster.pausedNode = node; };
+  idleFeed.cluster.servers.forEach((server) => server.removeAllListeners('request').on('request', () => {}));
+  flowingFeeds.forEach(pauseNode);
+  const writer = setInterval(() => flowingFeeds.forEach(({ serverResponse }) => serverResponse.write(' ')), 20);
+  context.after(() => clearInterval(writer));
+  await sleep(1000);
+  pauseNode(controlFeed);
+
+  assert.match(await controlFeed.outcome, /consecutive probes/);
+
+  clearInterval(writer);
+  for (const { serverResponse, outcome } of [idleFeed, ...flowingFeeds]) {
+    serverResponse.end(']');
+    assert.deepEqual(await outcome, []);
+  }
 });
 
 test('routing: a read that waits for a paused node returns to the nodes that refused it', OPTIONS, async (context) => {

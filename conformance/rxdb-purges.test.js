@@ -806,6 +806,22 @@ for (const isSyncedBefore of [false, true]) {
   });
 }
 
+defineTest('RxDB withholds a creation over a purged document after a schema migration', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const formerDevice = await createDevice(context, clinic);
+  await formerDevice.syncOnce();
+  await formerDevice.records.bulkRemove(['c1:1']);
+  await formerDevice.records.insert({ id: 'c1:1', note: 'secret copy' });
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  await formerDevice.syncWithCheck();
+  await formerDevice.setNote('c1:1', 'secret edit');
+  const device = await migrateDevice(context, clinic, formerDevice, addStatus);
+
+  await device.startSync();
+
+  assert.deepEqual([await device.runCheck(), await listNotes(clinic), await device.getNote('c1:1')], [false, [], 'secret edit']);
+});
+
 defineTest('a check of RxDB waits for a schema migration, and then removes an erased document and its unsent edit', async ({ context, clinic }) => {
   await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
   const formerDevice = await createDevice(context, clinic);

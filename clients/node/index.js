@@ -190,8 +190,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
           if (refusal === undefined) {
             pendingAttempts.delete(attempt);
             pendingAttempts.forEach((_, other) => other.abort());
-            if (!isBuffered) bodyWatcher.watchBody(response, origin, createAbortAction(origin, attempt));
-            return resolve(response);
+            return resolve(isBuffered ? response : bodyWatcher.watchBody(response, origin, origins, createAbortAction(origin, attempt)));
           }
         } catch (error) {
           if (init.signal?.aborted || attempt.signal.aborted) return reject(error);

@@ -432,7 +432,7 @@ class RxDbStore {
     await this.#writeRows(storage, (await this.#readEntries(storage, ids)).map((entry) => {
       const { id, doc, assumedState, record, stored } = entry;
       // A strategy that returns null drops the document and its states. The application may have created another one since.
-      const isDropped = record.base && !assumedState && !otherStateIds.has(id) && (!doc || isLaterCreation(entry));
+      const isDropped = record.base && !assumedState && !otherStateIds.has(id) && (!doc || followsMigration(entry, this.startTimeMs));
       if (isDropped && !doc) return createMetaRow(id, '1', stored.record, { _deleted: true });
       if (isDropped) Object.assign(record, { base: undefined, mergedRevs: undefined });
       migrateDigests(entry);
@@ -522,10 +522,12 @@ function isUnsentCreation({ doc, record }) {
   return creationId === undefined ? record.base?.digest === DELETED_DIGEST && doc?._deleted === false : creationId !== null && creationId !== record.storedCreationId;
 }
 
-/** As `isUnsentCreation`, and also for a creation while the helper did not run, which lacks the `_meta` of its predecessor. @param {Entry} entry */
-function isLaterCreation(entry) {
-  const { doc, record } = entry;
-  return isUnsentCreation(entry) || (doc._meta.purgedbCreation === undefined && (record.storedPullId ?? record.storedCreationId) !== undefined);
+/** Returns whether the document was created after a migration whose records are not adapted yet. @param {Entry} entry @param {number} startTimeMs That of the helper. */
+function followsMigration({ doc, record }, startTimeMs) {
+  const creationId = doc._meta.purgedbCreation;
+  if (creationId !== undefined) return creationId > startTimeMs;
+  // Without the helper, a creation discards that member. Over a tombstone, it has at least the third local revision.
+  return (record.storedPullId ?? record.storedCreationId) !== undefined && getHeightOfRevision(doc._rev) < 3;
 }
 
 /** Returns whether a document from before the helper may be a creation over its replication state, instead of an edit. @param {Entry} entry */

@@ -24,6 +24,9 @@ the bodies that it watches. That is worse than the bug, so it was undone. Counti
 **Fix.** A failed probe counts only if a second one, on a connection outside that pool, also gets no response for 3 s. Three consecutive ones abort the body.
 That connection lacks the caller's certificates and proxy, so no error counts, and a timeout only if the client has ever connected directly to the node.
 
-**Cost.** One direct connection to each node that serves a long body, and one more per second while the pool is full.
+**Regression.** An independent test, run by a model, showed that both probes also time out behind a download that saturates its link, or in a busy event loop.
+So they count only while the body gets no chunk, and another node answers. A client with one URL aborts nothing.
 
-**Test.** "a continuous feed fails after a long pause of its node, and an idle feed in a full connection pool does not", and "a body that flows outlasts failed probes".
+**Cost.** A long body of the global `fetch` is copied once. One direct connection to each node that serves a long body, and one more per second while the pool is full.
+
+**Test.** "a continuous feed fails after a long pause of its node, and an idle feed in a full connection pool does not", "a body that flows outlasts failed probes" and "a body outlasts the timeouts of its probes …".
