@@ -12,5 +12,15 @@
 
 **Test.** `RuleSetTest.partlyHashedSelectorBoundsItsGrowthOverAllShards`.
 
-**A related stall, still open.** An ordinary order with 99,000 numbers, on the same busy cluster, was still `running` after 135 s, and its job was interrupted repeatedly. Release 0.5.0 did the same, in one run each.
-No node stopped, and unrelated writes succeeded afterwards. The likely cause is that about 4 MB of hashes go to all 128 shards at once. Not tried: bounding the bytes in flight in `DatabaseScan` and `RuleChanges`. It has no test.
+## An order with 99,000 values stays `running`
+
+**Symptom.** An ordinary order with 99,000 numbers on 128 shards was still `running` after 135 s, and its job was interrupted repeatedly. Release 0.5.0 did the same.
+
+**Cause.** Scan, Prepare, Apply and the release each sent about 4 MB of hashes to all shards at once, so calls failed in every attempt. A release got 503, because a node's send queue was full.
+
+**Fix.** Each of those steps calls the shards in groups of at most 16 MiB of selectors (`RuleFanOut`).
+On three processes with heaps of 1 GiB on a busy machine, the order was `saved` after 23 to 30 s in three runs. Without the fix it was `running` at the end of two runs, after 45 s and 70 s.
+
+**Cost** (reasoned). The release of a selector order first reads its rule from one shard. With a large selector, an unavailable shard delays the groups after it.
+
+**Test.** `RuleFanOutTest`.

@@ -8,7 +8,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.RuleId;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -99,15 +98,13 @@ final class DatabaseScan {
     if (prepared.isEmpty()) {
       return completedFuture(finalFindings);
     }
-    List<CompletableFuture<RulePreparer.Result>> preparations = new ArrayList<>();
-    for (RulePreparer.Scan scan : shardScans) {
-      List<RuleId> ruleIds =
-          prepared.keySet().stream().filter(scan.getResult().matchCounts()::containsKey).toList();
-      if (!ruleIds.isEmpty()) {
-        preparations.add(scan.prepareRules(ruleIds));
-      }
-    }
-    return Futures.collectAll(preparations)
+    Function<RulePreparer.Scan, List<RuleId>> selectRuleIds =
+        scan ->
+            prepared.keySet().stream().filter(scan.getResult().matchCounts()::containsKey).toList();
+    return RuleFanOut.callShards(
+            shardScans.stream().filter(scan -> !selectRuleIds.apply(scan).isEmpty()).toList(),
+            sumSelectorBytes(prepared.values().stream().map(findings -> findings.request).toList()),
+            scan -> scan.prepareRules(selectRuleIds.apply(scan)))
         .thenApplyAsync(
             results -> {
               for (RulePreparer.Result result : results) {
@@ -120,6 +117,10 @@ final class DatabaseScan {
               return finalFindings;
             },
             loop);
+  }
+
+  private static long sumSelectorBytes(List<ScanRequest> requests) {
+    return requests.stream().mapToLong(request -> request.selector().length()).sum();
   }
 
   private CompletableFuture<DatabaseScan> scanShards(int firstIndex, int shardCount) {
@@ -145,10 +146,10 @@ final class DatabaseScan {
                 .filter(index -> requests.get(index).includesShard(shard.index()))
                 .mapToObj(candidates::get)
                 .toList();
-    return Futures.collectAll(
-            shards.stream()
-                .map(shard -> preparer.scanShard(shard, selectCandidates.apply(shard)))
-                .toList())
+    return RuleFanOut.callShards(
+            shards,
+            sumSelectorBytes(requests),
+            shard -> preparer.scanShard(shard, selectCandidates.apply(shard)))
         .thenComposeAsync(
             scans -> {
               for (RulePreparer.Scan scan : scans) {

@@ -56,18 +56,32 @@ record OrderResources(
 
   /** Completes once every shard of the saved {@code order} admits the writes that it refused. */
   CompletableFuture<?> releaseRule(DatabaseInfo database, OrderRecord order) {
-    return applyRule(database, order, RulePhase.RELEASED, new RuleSelector.None());
+    return readSelectorBytes(database, order)
+        .thenCompose(
+            bytes ->
+                applyRule(database, order, RulePhase.RELEASED, new RuleSelector.None(), bytes));
+  }
+
+  /** A release reads the selector of each shard and sends it back. Returns 0 after a failure. */
+  private CompletableFuture<Integer> readSelectorBytes(DatabaseInfo database, OrderRecord order) {
+    List<Integer> shards = order.submission().listRuleShards();
+    return order.submission().kind() == Receipt.Kind.IDS || shards.size() <= 1
+        ? completedFuture(0)
+        : readRules(database, shards.subList(0, 1), order.getRuleId())
+            .thenApply(
+                found -> found.stream().mapToInt(rule -> rule.selector().json().length).sum())
+            .exceptionally(_ -> 0);
   }
 
   /** Ends the rule of {@code order}, which no shard may have enforced. */
   CompletableFuture<?> cancelRule(DatabaseInfo database, OrderRecord order) {
-    return applyRule(database, order, RulePhase.CANCELLED, new RuleSelector.None());
+    return applyRule(database, order, RulePhase.CANCELLED, new RuleSelector.None(), 0);
   }
 
   /** Merges {@code selector} into the enforced rule of {@code order}, or creates that rule. */
   CompletableFuture<?> mergeSelector(
       DatabaseInfo database, OrderRecord order, RuleSelector selector) {
-    return applyRule(database, order, RulePhase.ENFORCED, selector);
+    return applyRule(database, order, RulePhase.ENFORCED, selector, selector.json().length);
   }
 
   /** Completes on the loop once no node can authenticate a user that was purged before the call. */
@@ -79,11 +93,15 @@ record OrderResources(
   }
 
   private CompletableFuture<?> applyRule(
-      DatabaseInfo database, OrderRecord order, RulePhase phase, RuleSelector selector) {
+      DatabaseInfo database,
+      OrderRecord order,
+      RulePhase phase,
+      RuleSelector selector,
+      int selectorBytes) {
     List<Rule> changes = List.of(new Rule(order.getRuleId(), phase, selector));
-    return Futures.awaitAll(
-        order.submission().listRuleShards().stream()
-            .map(index -> rules.applyRules(new ShardId(database.id(), index), List.of(), changes))
-            .toList());
+    return RuleFanOut.callShards(
+        order.submission().listRuleShards(),
+        selectorBytes,
+        index -> rules.applyRules(new ShardId(database.id(), index), List.of(), changes));
   }
 }

@@ -7,7 +7,6 @@ import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.rule.RuleTarget;
-import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +29,7 @@ final class RuleChanges {
   private final SortedMap<Integer, List<Rule>> decidedRulesByShard = new TreeMap<>();
   private final Map<Integer, List<Rule>> releasedRulesByShard = new TreeMap<>();
   private final List<OrderRequest> deferringRequests = new ArrayList<>();
+  private final long selectorBytes;
   private boolean hasDeferredTargets;
 
   RuleChanges(
@@ -37,6 +37,8 @@ final class RuleChanges {
       List<OrderRequest> requests,
       Map<String, Decision> decisionsByOrderId) {
     this.database = database;
+    selectorBytes =
+        requests.stream().mapToLong(each -> each.createScanRequest().selector().length()).sum();
     for (OrderRequest request : requests) {
       OrderRecord order = request.order();
       Decision decision = Objects.requireNonNull(decisionsByOrderId.get(order.getId()));
@@ -113,12 +115,14 @@ final class RuleChanges {
       Applier store,
       Map<ShardId, List<RuleTarget>> targets,
       Map<Integer, List<Rule>> rulesByShard) {
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    rulesByShard.forEach(
-        (index, rules) -> {
-          ShardId shard = new ShardId(database.id(), index);
-          calls.add(store.applyRules(shard, targets.getOrDefault(shard, List.of()), rules));
-        });
-    return Futures.awaitAll(calls);
+    return RuleFanOut.callShards(
+            List.copyOf(rulesByShard.entrySet()),
+            selectorBytes,
+            entry -> {
+              ShardId shard = new ShardId(database.id(), entry.getKey());
+              return store.applyRules(
+                  shard, targets.getOrDefault(shard, List.of()), entry.getValue());
+            })
+        .thenRun(() -> {});
   }
 }
