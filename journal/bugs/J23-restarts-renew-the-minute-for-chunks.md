@@ -17,4 +17,4 @@ Orders that stay `saved` after a move have [another cause](C350-moved-copy-block
 **A restored receipt that seemed stuck.** An independent test, run by a model, saw restored selector orders owe `erase_bodies` of one shard on all three nodes for over 60 s, which was its timeout.
 With a longer timeout, its random history showed that twice, and the orders became `erased` after 59 and 60 s. That is the same minute; which chunks the restore had left unused was not examined.
 
-**Test.** `OrderGracePeriodTest.restartOfACopyDoesNotRestartTheGracePeriod`.
+**Test.** `OrderGracePeriodTest.restartOfACopyDoesNotRestartTheGracePeriod`. The remainder is `expectedFailureRestartsUnderChangingAttachmentsDoNotRestartTheGracePeriod`.

@@ -61,11 +61,12 @@ reads them from the committed cursor as a consumer would, and appends each id. T
 | An audit that started before the transfer does not cover its records | The audit extends to the end of the copy's last transfer |
 | The consumer commits on this copy meanwhile, so an id could be written after its receipt | The transfer stops |
 | An older disk of the copy lacks transferred records, and anti-entropy does not return them | A copy refuses a sequence that its log does not have. After a reboot it also refuses those of a transfer that it has not finished |
+| A transfer for each consumer multiplied the backlog, and expired the consumers on the new copy. An independent test, run by a model, found this in the first version | The consumers share one start record, each id is appended once, and those records do not count as pinned bytes (`consumersShareOneTransferOfTheirBacklog`) |
 | A consumer that never committed had only the stored origin, which precedes discarded records | The registration commits its first cursor |
 
 **Rejected** (reasoned). Purging the ids again on a quorum needs no local records. But the read would never reach the head, and every copy would hold ids after the sequence that its audit covers.
 
-**Cost** (reasoned). The move of a lost copy finishes only after the transfer, which takes a read and a sync for each 1,000 ids of each consumer. Ids may be delivered twice. A transfer that fails is logged and not repeated; the other copies keep the backlog.
+**Cost** (reasoned). The move of a lost copy finishes only after the transfer, which takes a read and a sync for each 1,000 ids of each consumer. It holds about 32 bytes of memory for each id. Ids may be delivered twice. A transfer that fails is logged and not repeated; the other copies keep the backlog.
 
 **Tests.** `backlogSurvivesTheLossOfEveryNodeInTurn`, `longBacklogOfANewConsumerSurvivesAMoveAndTwoLosses`, `receiptWaitsForTheTransferredIdOfItsOrder` and `diskFromBeforeTheEndOfATransferSkipsNoId`.
 

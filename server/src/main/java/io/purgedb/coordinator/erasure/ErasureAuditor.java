@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
-import io.purgedb.coordinator.feed.ConsumerCheckpoints;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.TransferredRecords;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
@@ -297,7 +297,7 @@ final class ErasureAuditor {
     int shard = copy.store.getShard().index();
     PurgeLog log = copy.store.getPurgeLog();
     long purgeSequence =
-        Math.max(copy.purgeSequence, ConsumerCheckpoints.getTransferEnd(copy.store));
+        Math.max(copy.purgeSequence, TransferredRecords.getEndSequence(copy.store));
     long laterRecordCount = log.getRecordCount(purgeSequence);
     List<Obligation> owed = new ArrayList<>();
     for (PurgeCheckpoint checkpoint : log.getCheckpoints()) {

@@ -43,11 +43,7 @@ record OrderPlanner(
    *     earlier order erases. It is empty if the feed has a consumer
    * @param feedIds those ids if the feed has a consumer, for the {@link FeedIdLogger}
    */
-  record Plan(OrderRequest request, Map<DocumentKey, String> feedIdsByKey, List<String> feedIds) {
-    List<Target> feedTargets() {
-      return List.of();
-    }
-  }
+  record Plan(OrderRequest request, Map<DocumentKey, String> feedIdsByKey, List<String> feedIds) {}
 
   /** A target and the state of its id. */
   record Candidate(Target target, IdState state, boolean hasEarlierOrder) {

@@ -251,14 +251,6 @@ record TargetPurger(
             .toList());
   }
 
-  /**
-   * Logs the {@link OrderPlanner.Plan#feedTargets} of {@code plan} for the purge feed. The order
-   * must be stored, because a purge also removes a document that was created after the plan.
-   */
-  CompletableFuture<?> purgeFeedTargets(OrderPlanner.Plan plan) {
-    return purgeTargets(plan.feedTargets(), plan.feedIdsByKey());
-  }
-
   private CompletableFuture<List<HeldTarget>> purgeTargets(
       List<Target> targets, Map<DocumentKey, String> feedIdsByKey) {
     List<HeldTarget> held = new ArrayList<>();

@@ -28,8 +28,6 @@ public final class ConsumerCheckpoints {
   /** As {@link #CURSOR_SUFFIX}, for the start sequence of an unfinished {@link BacklogTransfer}. */
   private static final String TRANSFER_START_SUFFIX = "/transfer";
 
-  private static final String TRANSFER_END_ATTRIBUTE = "backlog_transfer_end";
-
   private ConsumerCheckpoints() {}
 
   /**
@@ -121,32 +119,14 @@ public final class ConsumerCheckpoints {
 
   /** Returns the start sequence of an unfinished {@link BacklogTransfer}, or 0. */
   static long findTransferStart(ShardStore copy, Registration registration) {
-    return readSequence(copy, registration.formatCheckpointName() + TRANSFER_START_SUFFIX);
-  }
-
-  static void setTransferStart(ShardStore copy, Registration registration, long sequence) {
-    writeSequence(copy, registration.formatCheckpointName() + TRANSFER_START_SUFFIX, sequence);
-  }
-
-  /**
-   * Returns the sequence of the last record of a {@link BacklogTransfer}, or 0. The records through
-   * it may hold the ids of earlier purges.
-   */
-  public static long getTransferEnd(ShardStore copy) {
-    return readSequence(copy, TRANSFER_END_ATTRIBUTE);
-  }
-
-  static void recordTransferEnd(ShardStore copy) {
-    writeSequence(copy, TRANSFER_END_ATTRIBUTE, copy.getPurgeLog().getSequence());
-  }
-
-  private static long readSequence(ShardStore copy, String attributeName) {
-    byte[] value = copy.getAttribute(attributeName);
+    byte[] value = copy.getAttribute(registration.formatCheckpointName() + TRANSFER_START_SUFFIX);
     return value == null || value.length == 0 ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
-  private static void writeSequence(ShardStore copy, String attributeName, long sequence) {
-    copy.setAttribute(attributeName, ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
+  static void setTransferStart(ShardStore copy, Registration registration, long sequence) {
+    copy.setAttribute(
+        registration.formatCheckpointName() + TRANSFER_START_SUFFIX,
+        ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
   }
 
   private static void removeCursor(ShardStore copy, String checkpointName) {

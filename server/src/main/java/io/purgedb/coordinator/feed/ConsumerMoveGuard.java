@@ -8,7 +8,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.Move;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.FeatureLevels;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.ShardCopy;
@@ -20,14 +19,14 @@ import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the backlog of each consumer readable on two copies. The target of a move learns earlier
@@ -63,7 +62,6 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
               WorkerRouting.toOwner(
                   request -> new ShardId(request.databaseId, request.shardIndex)));
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConsumerMoveGuard.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final WorkerParts parts;
@@ -123,38 +121,18 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
             database.placement().get(shard.index()).stream()
                 .map(id -> fetchProgress(id, request).exceptionally(_ -> createNoProgress(request)))
                 .toList())
-        .thenCompose(
-            responses ->
-                Futures.runInSequence(
-                    IntStream.range(0, registrations.size()).boxed().toList(),
-                    index ->
-                        transferBacklog(
-                            database,
-                            copy,
-                            registrations.get(index),
-                            mergeCursors(responses, index))));
-  }
-
-  /** After a failure, the backlog stays on the other copies. */
-  private CompletableFuture<?> transferBacklog(
-      DatabaseInfo database,
-      ShardCopy copy,
-      Registration registration,
-      @Nullable CommittedCursor committed) {
-    return committed == null
-        ? completedFuture(null)
-        : completedFuture(committed)
-            .thenComposeAsync(
-                new BacklogTransfer(parts, database, copy, registration)::transferIds, parts.loop())
-            .exceptionally(
-                failure -> {
-                  LOGGER.warn(
-                      "The new copy of shard {} lacks the backlog of consumer {}: {}",
-                      copy.getShard(),
-                      registration.name(),
-                      DatabaseException.unwrap(failure).toString());
-                  return null;
-                });
+        .thenComposeAsync(
+            responses -> {
+              Map<Registration, CommittedCursor> cursors = new LinkedHashMap<>();
+              for (int index = 0; index < registrations.size(); index++) {
+                CommittedCursor committed = mergeCursors(responses, index);
+                if (committed != null) {
+                  cursors.put(registrations.get(index), committed);
+                }
+              }
+              return new BacklogTransfer(parts, database, copy).transferBacklogs(cursors);
+            },
+            parts.loop());
   }
 
   private static Response createNoProgress(Request request) {

@@ -6,6 +6,7 @@ import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.TransferredRecords;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -129,9 +130,10 @@ public final class CheckpointExpiry {
         checkpoint.sequence() >= previous.logSequence()
             || (hasAdvanced && lagCount <= previous.lagCount());
     long stalledSinceNanos = hasAdvanced ? nowNanos : previous.stalledSinceNanos();
-    // The records of a reseed do not count as pinned bytes.
-    long pinnedBytes =
-        log.getSizeBytes(Math.max(checkpoint.sequence(), copy.reseed.getLastPurgeSequence()));
+    // The records of a reseed or of a backlog transfer do not count as pinned bytes.
+    long exemptSequence =
+        Math.max(copy.reseed.getLastPurgeSequence(), TransferredRecords.getEndSequence(copy.store));
+    long pinnedBytes = log.getSizeBytes(Math.max(checkpoint.sequence(), exemptSequence));
     boolean isOverLimit =
         pinnedBytes > config.maxPinnedBytes() / copies.getCopies().size()
             || nowNanos - stalledSinceNanos > config.maxSilence().toNanos();

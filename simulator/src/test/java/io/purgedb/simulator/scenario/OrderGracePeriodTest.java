@@ -12,8 +12,10 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.selector.Selector;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** A selector order waits for the grace period of unused chunks once. All times are simulated. */
 class OrderGracePeriodTest {
@@ -76,6 +78,25 @@ class OrderGracePeriodTest {
     }
 
     assertErasedWithin(orderId, 20);
+  }
+
+  @Test
+  void expectedFailureRestartsUnderChangingAttachmentsDoNotRestartTheGracePeriod() {
+    startCluster(1);
+    String orderId = submitOrder(NODE_WITHOUT_COPIES, FIRST_BODY);
+
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      fixture.getNode(2).crashProcess();
+      fixture.restartNode(2);
+      for (int changeCount = 0; changeCount < 5; changeCount++) {
+        replaceAttachment("changing", "{}", "changed" + restartCount + "-" + changeCount);
+        fixture.runForSeconds(5);
+      }
+    }
+
+    Receipt.State state = readReceipt(orderId).state();
+    KnownBugs.expectFailure("J23", () -> assertThat(state).isEqualTo(Receipt.State.ERASED));
+    assertErasedWithin(orderId, 120);
   }
 
   private void startCluster(long seed) {

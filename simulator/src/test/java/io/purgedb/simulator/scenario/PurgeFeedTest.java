@@ -293,6 +293,27 @@ class PurgeFeedTest {
   }
 
   @SeededTest
+  void consumersShareOneTransferOfTheirBacklog(long seed) {
+    startClusterWithConsumedPurges(seed);
+    String otherCursor =
+        fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), "other"));
+    List<String> ids = purgeNewDocuments(0, "unread");
+    readAndCommit(0);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      fixture.replaceLostNode(nodeId, nodeId + 3);
+      assertMovesFinish();
+    }
+
+    assertThat(countRetainedRecords()).isEqualTo(3L * ids.size());
+    consumeFeed(3);
+    assertThat(deliveredIds).containsAll(ids);
+    PurgeFeed.Batch batch =
+        fixture.callFeed(
+            3, feed -> feed.readBatch(fixture.getDatabase(), "other", otherCursor, 10_000));
+    assertThat(batch.ids()).containsAll(ids);
+  }
+
+  @SeededTest
   void receiptWaitsForTheTransferredIdOfItsOrder(long seed) {
     startClusterWithConsumedPurges(seed);
     fixture.saveDocument("qzpatient", "{}");
