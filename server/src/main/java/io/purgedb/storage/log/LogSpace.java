@@ -41,7 +41,7 @@ public final class LogSpace {
     boolean isSmall = sizeBytes <= MAX_SMALL_RECORD_BYTES;
     boolean isPurge = tier == SpaceTier.PURGES;
     boolean isExempt =
-        !hadCopySpace && files.isDiskFull() ? isSmall || isPurge : isSmall && isPurge;
+        (!hadCopySpace && files.isDiskFull()) ? (isSmall || isPurge) : (isSmall && isPurge);
     // Each tier includes a segment for a round of compaction, so its copies must not count twice.
     long reclaimableBytes = files.hasFreeSpace() ? 0 : files.getReclaimableBytes();
     long withheldBytes =
