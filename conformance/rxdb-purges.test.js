@@ -822,6 +822,22 @@ defineTest('RxDB withholds a creation over a purged document after a schema migr
   assert.deepEqual([await device.runCheck(), await listNotes(clinic), await device.getNote('c1:1')], [false, [], 'secret edit']);
 });
 
+defineTest('after a schema migration, RxDB uploads a creation over the tombstone that has replaced a purged revision', async ({ context, database, clinic }) => {
+  await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
+  const formerDevice = await createDevice(context, clinic);
+  await formerDevice.syncOnce();
+  await database.fetchJson('POST', '/_purge', { 'c1:1': '*' });
+  await clinic.fetchJson('PUT', '/c1:1', { _deleted: true });
+  await formerDevice.runCheck();
+  const device = await migrateDevice(context, clinic, formerDevice, addStatus);
+  await device.syncWithCheck({ pull: undefined });
+  await device.records.insert({ id: 'c1:1', note: 'valid' });
+
+  await device.syncOnce({ pull: undefined });
+
+  assert.deepEqual(await listNotes(clinic), ['valid']);
+});
+
 defineTest('a check of RxDB waits for a schema migration, and then removes an erased document and its unsent edit', async ({ context, clinic }) => {
   await clinic.fetchJson('PUT', '/c1:1', { note: 'secret' });
   const formerDevice = await createDevice(context, clinic);

@@ -432,7 +432,8 @@ class RxDbStore {
     await this.#writeRows(storage, (await this.#readEntries(storage, ids)).map((entry) => {
       const { id, doc, assumedState, record, stored } = entry;
       // A strategy that returns null drops the document and its states. The application may have created another one since.
-      const isDropped = record.base && !assumedState && !otherStateIds.has(id) && (!doc || followsMigration(entry, this.startTimeMs));
+      const hasLiveBase = record.base && record.base.serverDigest !== DELETED_DIGEST;
+      const isDropped = hasLiveBase && !assumedState && !otherStateIds.has(id) && (!doc || followsMigration(entry, this.startTimeMs));
       if (isDropped && !doc) return createMetaRow(id, '1', stored.record, { _deleted: true });
       if (isDropped) Object.assign(record, { base: undefined, mergedRevs: undefined });
       migrateDigests(entry);
