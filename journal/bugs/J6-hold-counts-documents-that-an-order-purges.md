@@ -19,6 +19,11 @@ After it applies, it waits until those orders are saved, counts again, and store
 | It first asks the third copy whether the change was saved | That copy may be down, and the change may reach it during the question. Covers merge by union, so the first copy could not take its cover back either |
 | The hold stores every covered leaf again under a new revision | The old cover would spare it, unless it closes the epoch. But the hold would change the documents that it is to keep, and rewrite all of them |
 
+**Failed attempt.** The second option was built in `CopyWriter.merge`, and run against the expected failure. For the edit and for the purge, reads kept the held leaf, but the third copy still differed from its peers after 10 s.
+That copy cannot take its change back. The code was dropped.
+
+Not tried: a number in each document that the hold raises on a quorum, so that the state with the higher number replaces the other in a merge. It changes the format of documents and backups, and rewrites every held document.
+
 Refusing the merge safely needs an agreement of the copies on each unsaved change, which the protocol does not have. A wrong refusal undoes a purge, so the bug stays open.
 
 **Cost** (reasoned). A hold scans twice, and gets 503 while it applies if such an order takes over 10 s. A batch of selector orders takes one metadata read, and stores its targets in its rules if that fails.

@@ -19,6 +19,7 @@ The first version purged those ids before it stored the order, which [could purg
 **What remains.** The exception of 0.5.0 for the selector of an unfinished `leaves_only` order still applies to:
 
 - A range or pattern that names an id. No fix exists: every copy must evaluate it until the order is applied, and whoever can evaluate a range finds its bound by bisection.
+  Encrypting it hides nothing while the key is on the same disks. Keeping it only in memory would lose an accepted order in a restart, and cancelling a stalled order is a write, which lacks the same quorum.
 - An equality that shares an `$or`, `$not` or `$elemMatch` with one, or a selector whose hashes would [add over 12 MiB](C340-large-leaves-only-order-stops-nodes.md) across all shards. Not tried: hashing single operands.
 - A database with a standby. Its peer may run 0.5.0, where a promotion would resume the order, match nothing and sign `erased`. The link does not know the peer's release, so this can end with the support of 0.5.0.
 
