@@ -7,6 +7,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.LegalHoldRules;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.RepositoryProperties;
 import io.purgedb.cluster.lifecycle.DatabaseState;
 import io.purgedb.cluster.lifecycle.RestorePhase;
 import io.purgedb.coordinator.backup.BackupService;
@@ -24,11 +25,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Takes backups and runs restores and deletions through random nodes, as the commands do. */
@@ -127,7 +128,8 @@ final class RestoreFixture {
         source.getShardCount(),
         source.hashKey(),
         source.revsLimit(),
-        Map.of(),
+        RepositoryProperties.parseEntries(source).keySet().stream()
+            .collect(Collectors.toMap(name -> name, source.properties()::get)),
         cluster.metadata.getCurrent().databases().containsKey(source.name()),
         Long.toString(requests.random.nextLong()),
         new DatabaseState.Staging(

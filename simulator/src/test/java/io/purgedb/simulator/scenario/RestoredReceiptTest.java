@@ -10,6 +10,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -61,6 +62,36 @@ final class RestoredReceiptTest extends RestoreTestBase {
     RestoreFixture.Backup later = restores.takeBackup();
     restores.eraseDatabase();
     restores.restoreBackup(addsOrder ? earlier : later);
+    registerRepositoryAfter(receipt);
+    if (isDeleted) {
+      restores.deleteDatabase();
+    }
+
+    restores.restoreBackup(later);
+
+    assertThat(isRepositoryTimeBefore(receipt)).isEqualTo(addsOrder);
+  }
+
+  @Test
+  void expectedFailureLoweredRepositoryTimeOutlastsADeletionAndTheRestoreOfAnEarlierFile() {
+    startCluster(1);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Receipt receipt = fixture.waitForState(saveIdOrder("a"), Receipt.State.ERASED);
+    RestoreFixture.Backup later = restores.takeBackup();
+    restores.eraseDatabase();
+    restores.restoreBackup(earlier);
+    registerRepositoryAfter(receipt);
+    RestoreFixture.Backup registered = restores.takeBackup();
+    restores.restoreBackup(later);
+    assertThat(isRepositoryTimeBefore(receipt)).isTrue();
+
+    restores.deleteDatabase();
+    restores.restoreBackup(registered);
+
+    KnownBugs.expectFailure("R317", () -> assertThat(isRepositoryTimeBefore(receipt)).isTrue());
+  }
+
+  private void registerRepositoryAfter(Receipt receipt) {
     Instant backupTime = Instant.parse(receipt.erasedAt()).plus(Duration.ofHours(1));
     cluster
         .metadata
@@ -70,17 +101,11 @@ final class RestoredReceiptTest extends RestoreTestBase {
                 RepositoryProperties.formatName("/backups", null),
                 Long.toString(backupTime.getEpochSecond())))
         .join();
-    if (isDeleted) {
-      restores.deleteDatabase();
-    }
+  }
 
-    restores.restoreBackup(later);
-
-    Instant purgedThrough =
-        Instant.parse(
-            RepositoryProperties.listRepositories(cluster.getDatabase())
-                .getFirst()
-                .purgedThrough());
-    assertThat(purgedThrough.isBefore(Instant.parse(receipt.savedAt()))).isEqualTo(addsOrder);
+  private boolean isRepositoryTimeBefore(Receipt receipt) {
+    return Instant.parse(
+            RepositoryProperties.listRepositories(cluster.getDatabase()).getFirst().purgedThrough())
+        .isBefore(Instant.parse(receipt.savedAt()));
   }
 }
