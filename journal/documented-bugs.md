@@ -1,6 +1,6 @@
 # The bugs that release 0.5.0 documented
 
-The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 33 are fixed, 40 are open, 22 have no possible fix,
+The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 39 are fixed, 34 are open, 22 have no possible fix,
 19 need only speed, 7 are no defect, 6 were not reproduced, and 7 are unverified.
 A model that did not write the arguments for "no fix possible" reviewed them by reading, and [rejected some](#rejected-arguments); those rows count as open.
 
@@ -9,19 +9,19 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | Id | Symptom | State | Test |
 |---|---|---|---|
 | [K5](bugs/K5-witness-rolls-back-with-data.md) | Snapshots of every machine serve purged documents | **no fix possible** | `RollbackWitnessTest.expectedFailurePurgeOutlastsSnapshotsOfEveryMachine`† |
-| [K6](bugs/K6-removed-nodes-remain-a-quorum.md) | Lost nodes that still run acknowledge writes | **no fix possible** for a majority of the voters; fixed for other pairs, unless a removal overlaps a declaration | `FenceTest.expectedFailureDeclaredMajorityOfTheVotersHasNoLease`†, `expectedFailureRemovalThatOverlapsADeclarationWaitsForTheLease`†, `pairHasNoLeaseOnceItsSecondDeclarationIsPermitted` |
+| [K6](bugs/K6-removed-nodes-remain-a-quorum.md) | Lost nodes that still run acknowledge writes | **no fix possible** for a majority of the voters; fixed for other pairs | `FenceTest.expectedFailureDeclaredMajorityOfTheVotersHasNoLease`†, `removalThatOverlapsADeclarationWaitsForTheLease`, `pairHasNoLeaseOnceItsSecondDeclarationIsPermitted` |
 | [G3](bugs/G3-rxdb-repeats-a-refused-write.md) | RxDB without the helper stores an erased record again | **no fix possible** for an offline device or a `_purge`; fixed for a release | `devices.test.js`: "a release is refused while an unmodified RxDB repeats a refused write" |
 | [K7](bugs/K7-backup-before-an-erased-selector.md) | A match of an erased `leaves_only` order returns | **no fix possible** for devices and remounts; fixed for backups | `SuppressionTest.expectedFailureErasedLeavesOnlyOrderRefusesABranchOfADocumentThatWasNoTarget`† |
 | [L9](bugs/L9-short-history-bypasses-purge.md) | The helper deletes a document created under a purged id | **fixed** | `pouchdb-purges.test.js`: "keeps a document that it created under a purged id" |
 | [J1](bugs/D29-rxdb-keeps-named-revision-after-restore.md) | The RxDB helper removes a re-created document after a restore | **fixed** | `rxdb-purges.test.js`: "keeps a document that was created again" |
 | [J2](bugs/J2-forced-promotion-without-fence.md) | A forced promotion lacks writes, purges and holds | **no fix possible** while the primary is unreachable; otherwise fixed | `HandoverTest.forcedPromotionWithoutThePrimaryServesNoPurgedDocument`† |
-| [N381](bugs/N381-undetected-metadata-fork.md) | Voters on older directories apply older metadata | **no fix possible**, as K5; a restart no longer forgets a fork | `MetadataForkTest.refusalOutlastsARestartWhileTheDivergedNodeIsDown` |
+| [N381](bugs/N381-undetected-metadata-fork.md) | Voters on older directories apply older metadata | **no fix possible**, as K5; a restart no longer forgets a fork | `MetadataForkTest.refusalOutlastsARestartWhileTheDivergedNodeIsDown`, `expectedFailureVotersOnFormerDirectoriesDoNotApplyRevokedRights`† |
 | [J3](bugs/D110-repeated-order-removes-later-records.md) | A device pushes a superseded match after a restore elsewhere | **fixed** | `LaterOrderRestoreTest.restoreWithoutTheFormerDatabaseRefusesOnlyTheSupersededMatches` |
 | [N410](bugs/N410-keep-returns-purged-content.md) | `restore --keep` stores purged content | **open** ([argument rejected](#rejected-arguments)) | `TimelinesTest.purgeOfAReplicatedRevisionIsNoConflictWithAStemmedBackup`† |
-| [N1](bugs/N1-erased-id-returns-from-other-cluster.md) | Another cluster's backup returns an id purged before 0.5.0 | **open** ([argument rejected](#rejected-arguments)) | `TimelinesTest.purgesBeforeTheUpgradeOfTwoClustersDoNotCollide`† |
+| [N1](bugs/N1-erased-id-returns-from-other-cluster.md) | Another cluster's backup returns an id purged before 0.5.0 | **fixed**: the restore lists it as a conflict | `RestoreTimelineTest.purgeAndCreationBeforeTheUpgradeOfTwoClustersAreAConflict` |
 | [N210](bugs/N210-repeated-purge-spares-unsaved-child.md) | An unsaved sibling survives the repetition of a purge of 0.3.0 | **no fix possible** | `RandomPurgeHistoryTest.unsavedChildOfAnEarlierReleasesPurgeNeedsAPurgeOfAllRevisions`† |
 | [J4](bugs/J4-earlier-orders-do-not-stand.md) | Orders from before 0.5.0 do not stand | **no fix possible** | |
-| [L14](bugs/L14-unsaved-edit-appears-and-vanishes.md) | An unsaved edit appears and vanishes after a failed purge | **open** for queries; fixed for reads | `TwoPhasePurgeTest.expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves`†, `readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` |
+| [L14](bugs/L14-unsaved-edit-appears-and-vanishes.md) | An unsaved edit appears and vanishes after a failed purge | **open** for counts and reductions; otherwise fixed | `TwoPhasePurgeTest.expectedFailureCountOmitsALeafThatAnInterruptedSecondPhaseRemoves`†, `queryListsNoLeafThatAnInterruptedSecondPhaseMayRemove` |
 | [K4](bugs/K4-undetected-damage.md) | An unnoticed bit flip and a lost disk lose a write | **no fix possible**, but the scrubber now continues after a restart | `OperatorMistakeTest.unnoticedBitFlipAndALaterDiskLossRefuseService`, `ScrubberTest.passContinuesAfterARestartAndThenBeginsAgain` |
 | [N123](bugs/N123-failed-mapped-read.md) | A transient read error on all copies discards a record | **fixed** | `TransientReadErrorTest.errorOnAllCopiesOfARecordDiscardsNothing` |
 | [J5](bugs/J5-backup-destroys-ambiguous-version.md) | A repository backup destroys a possibly purged version | **fixed** | `RepositoryBackupTest.ambiguousVersionStaysUntilTheOperatorDecides` |
@@ -38,12 +38,12 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [N233](bugs/N233-erase-skips-invisible-id.md) | `verify-receipt` skips a row of invisible characters | **fixed** | `VerifyReceiptCommandTest.refusesARowOfOnlyInvisibleCharacters` |
 | [J10](bugs/D8-rejoin-loses-records.md) | A stemmed ancestor is a false conflict after a rejoin | **fixed** | `HandoverTest.leafThatMayBeAStemmedAncestorWaitsForTheOperator` |
 | [G17](bugs/G17-index-bytes-omits-spare-files.md) | `index_bytes` omits spare files | **fixed** | `FileReuseTest.diskSizeIncludesSpareFiles` |
-| [J11](bugs/J11-selectors-differ-from-couchdb.md) | Empty operands and `1.0` in `$all` differ from CouchDB | **open** ([argument rejected](#rejected-arguments)) | `SelectorTest.expectedFailureEmptyObjectAndDecimalOperandsMatchNoInteger`† |
+| [J11](bugs/J11-selectors-differ-from-couchdb.md) | Empty operands and `1.0` in `$all` differ from CouchDB | **open**, because a fix would silently change the results that 0.5.0 documents | `SelectorTest.expectedFailureEmptyObjectAndDecimalOperandsMatchNoInteger`† |
 | [J12](bugs/J12-manual-contradicts-the-system.md) | The manual is wrong about backups after a `reshard` | **fixed** | `RepositoryTest.purgesAfterAReshardReachEarlierBackupsWhichStayRestorable` |
 | [U12](bugs/U12-three-reported-leads.md) | A purge during a restore gets the error name `overloaded` | **fixed** | `DocumentRoutesTest.spentRetryBudgetHasTheDocumentedErrorName` |
 | [K22](bugs/K22-hash-key-confirms-guesses.md) | The hash key confirms a guessed id or value | **open** ([argument rejected](#rejected-arguments)) | `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId`† |
 | [J13](bugs/J13-purged-text-stays-until-the-deadline.md) | A text index keeps purged text until the deadline | **speed** for large indexes; fixed for small ones | `FileReuseTest.erasesPurgedTermOfASmallIndexLongBeforeTheDeadline` |
-| [N331](bugs/N331-removed-node-retains-databases.md) | A stopped, removed node keeps names and hash keys | **no fix possible** | `MetadataErasureTest.nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns` |
+| [N331](bugs/N331-removed-node-retains-databases.md) | A stopped, removed node keeps names and hash keys | **no fix possible** | `MetadataErasureTest.nodeThatMissedItsRemovalRetainsNoDatabaseOnceItRuns`, `expectedFailureRemovedNodeThatIsCutOffRetainsNoDatabase`† |
 | [J14](bugs/J14-find-duration-counts-other-partitions.md) | The duration of `_find` reveals other partitions | **fixed** | `PartitionIndexTest.pagesExamineOnlyThePartition` |
 | [N511](bugs/N511-counts-reveal-blocked-documents.md) | Counts and scores include blocked documents | **open** for `doc_count`; otherwise fixed | `NoninterferenceTest.expectedFailureBlockedDocumentDoesNotChangeTheDocumentCount`†, `blockedDocumentsChangeNoResponse` |
 | [J15](bugs/J15-cached-token-outlasts-its-key.md) | A JWT outlasts its key and its roles | **no fix possible** for polling and roles; the cache is fixed | `TokenVerifierTest.cachedTokensEndWithTheirKey` |
@@ -57,15 +57,15 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J21](bugs/C1-order-stays-saved-after-reshard.md) | Orders stay `saved` after a restore and a `reshard` | **fixed** | `SplitPartitionRuleTest.ordersStandAndFinishAfterARestoreAndARecreation` |
 | [J22](bugs/J22-restore-fails-other-purges.md) | A restore fails the purges of other databases | **fixed** in the simulator | `RestoreBandwidthTest.purgesSucceedDuringARestore` |
 | [N123](bugs/N123-failed-mapped-read.md) | An unreadable sector stops a node without intact peers | **fixed** up to 64 bad blocks | `TransientReadErrorTest.nodeWithABadSectorKeepsTheQuorumUntilItsPeerReturns` |
-| [N121](bugs/N121-upgraded-full-disk-misses-purges.md) | A large purge waits on a disk that was full at the upgrade | **open** | `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`† |
-| [N153](bugs/N153-upgraded-full-disk-refuses-orders.md) | Orders stop on such a disk | **open** | `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`† |
+| [N121](bugs/N121-upgraded-full-disk-misses-purges.md) | A large purge waits on a disk that was full at the upgrade | **open** above about 500 KiB | `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`† |
+| [N153](bugs/N153-upgraded-full-disk-refuses-orders.md) | Orders stop on such a disk | **fixed** until live records and header files fill the disk | `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, `orderRecordsReuseTheirOwnObsoleteSpace` |
 | [F1, N77](bugs/F1-compaction-exhausts-ready-space.md) | Purges stall on a full disk | **fixed**, but they may wait for a compaction | `FullDiskStoreTest.reclaimsReadySpaceBehindManySmallLiveRecords`, `writesThatPrecedeAFailedAllocationLeaveSpaceToRewriteTheLargestRecord` |
 | [N62](bugs/N62-scans-fail-with-full-peer.md) | Scans get 503 with one peer down and one full | **open** | `UnsavedChangeTest.feedListsASavedChangeThatNoPeerAcknowledgedOrCanStore`† |
-| [N81](bugs/N81-reads-need-repair-space.md) | Reads get 503 once their repairs do not fit | **open** for the latest writes, or after a restart; otherwise fixed | `DiskReserveTest.readSucceedsIfItsRepairExceedsTheReserve`†, `readOfAnAcknowledgedStateNeedsNoRepairSpace` |
-| [J23, N126](bugs/J23-restarts-renew-the-minute-for-chunks.md) | Selector orders stay `saved` for minutes | **speed** under load; fixed for restarts | `OrderGracePeriodTest.restartOfACopyDoesNotRestartTheGracePeriod` |
+| [N81](bugs/N81-reads-need-repair-space.md) | Reads get 503 once their repairs do not fit | **open** for the latest writes; otherwise fixed | `DiskReserveTest.readSucceedsIfItsRepairExceedsTheReserve`†, `readOfAnAcknowledgedStateNeedsNoRepairSpace` |
+| [J23, N126](bugs/J23-restarts-renew-the-minute-for-chunks.md) | Selector orders stay `saved` for minutes | **speed** under load; fixed for restarts | `OrderGracePeriodTest.restartOfACopyDoesNotRestartTheGracePeriod`, `expectedFailureRestartsUnderChangingAttachmentsDoNotRestartTheGracePeriod`† |
 | [N412](bugs/N412-emptied-move-target-counts-as-lost.md) | An emptied target of a move counts as lost | **fixed** | `MoveTest.emptiedTargetIsNoLossAfterARebootOfTheSource` |
 | [N411, N230, N350, N351](bugs/N350-refused-copies-count-as-lost.md) | Intact copies count as lost | **open** for N230 and N350 after a reboot; the others are fixed | `NewDatabaseRecoveryTest.expectedFailureDatabaseCreatedDuringARebootOfBothMountPointsServesAfterTheRemount`†, `expectedFailureDatabaseThatRebootedMountPointsRefusedServesAfterTheRemount`†, `RollbackWitnessTest.witnessThatReturnsAfterARestartDoesNotAccuseARecoveredCopy` |
-| [G3](bugs/G3-rxdb-repeats-a-refused-write.md) | RxDB without the helper repeats a refused write | **open** ([argument rejected](#rejected-arguments)) | `devices.test.js`: "expected failure G3"† |
+| [G3](bugs/G3-rxdb-repeats-a-refused-write.md) | RxDB without the helper repeats a refused write | **open** after a failed attempt | `devices.test.js`: "expected failure G3"† |
 | [L9](bugs/L9-short-history-bypasses-purge.md) | A valid edit with a short history gets 403 | **no fix possible** | `EditRulesTest.acceptsAShortHistoryOfARecreatedDocument`† |
 | [N12](bugs/N12-import-refuses-recreated-document.md) | `import` refuses a re-created document | **open** | `EditRulesTest.retainedRegistryAcceptsTheExportOfARecreatedDocument`† |
 | [K21](bugs/K21-legitimate-branch-gets-403.md) | A valid conflict gets 403 after a release | **open** | `SuppressionTest.expectedFailureEditOfARevisionThatWasSupersededAfterTheOrderIsStored`† |
@@ -74,8 +74,8 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [H32](bugs/H32-couchdb-pull-stops.md) | A purge ends the job of CouchDB's replicator | **no fix possible** | `couchdb.test.js`: "expected failure: a pull skips a document"† |
 | [O4](bugs/O4-pull-fails-after-concurrent-change.md) | A PouchDB pull fails if an attachment changes | **open** ([argument rejected](#rejected-arguments)) | `replication.test.js`: "expected failure O4"† |
 | [N341](bugs/N341-sorted-find-with-skip-loses-rows.md) | A sorted `_find` with `skip` gets 503 | **fixed** | `FindRoutesTest.deepSkipOmitsExactlyThatManyDocuments` |
-| [P76](bugs/P76-backlog-is-gone-after-moves.md) | A purge consumer gets 410 | **open** after lost nodes; fixed for moves | `PurgeFeedTest.expectedFailureBacklogSurvivesTheLossOfEveryNodeInTurn`†, `moveWaitsForTheBacklogWhileTheMovesOfLostCopiesAreQueued` |
-| [N133](bugs/N133-feed-waits-for-inherited-registry.md) | A new consumer gets 503 after a re-creation | **open** | `PurgeFeedTest.expectedFailureNewConsumerWaitsForAnUnconfirmedInheritedRegistry`† |
+| [P76](bugs/P76-backlog-is-gone-after-moves.md) | A purge consumer gets 410 | **fixed** | `PurgeFeedTest.backlogSurvivesTheLossOfEveryNodeInTurn`, `moveWaitsForTheBacklogWhileTheMovesOfLostCopiesAreQueued` |
+| [N133](bugs/N133-feed-waits-for-inherited-registry.md) | A new consumer gets 503 after a re-creation | **fixed** | `PurgeFeedTest.newConsumerDoesNotWaitForAnUnconfirmedInheritedRegistry` |
 | [N202](bugs/N202-slow-links-refuse-metadata-changes.md) | Slow links fail metadata changes | **open** | `SlowVoterTest.electionOverSlowLinksFailsNoMetadataChange`† |
 | [K16](bugs/K16-large-documents-without-reservation.md) | A first batch exceeds its memory reservation | **open** | `LargeDocumentMemoryTest.expectedFailureFirstBatchOfChangesFitsItsReservation`† |
 | [K16](bugs/K16-registry-filters-and-metadata-grow.md) | The heap grows with each purged id and order | **open** | `ColdRegistryTest.expectedFailureFilterMemoryIsIndependentOfThePurgeCount`† |
@@ -89,7 +89,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J25, U9](bugs/U9-exhausted-resources-block-remedies.md) | View sources exhaust the metadata | **open** | `MetadataLimitsTest.expectedFailureEqualViewsOfManyDatabasesFit`† |
 | [J26](bugs/J26-undecided-order-blocks-matches.md) | An undecided order blocks its matches | **open** | `OrderProtocolTest.expectedFailureUndecidedOrderAnswersAMatchWhileAnotherShardIsUnavailable`† |
 | [U12](bugs/U12-three-reported-leads.md) | An order fails a long, unrelated upload | **open** if the upload stalls; otherwise fixed | `UploadRuleTest.expectedFailureStalledUploadOutlastsTheAuditOfAnUnrelatedOrder`†, `slowUploadOutlastsTheAuditOfAnUnrelatedOrder` |
-| [N343, N362](bugs/N362-longpoll-stays-on-paused-node.md) | The Node.js client stays on a paused node | **open** for feeds and downloads (N362); N343 is fixed | `routing.test.js`: "a read that waits for a paused node", "expected failure: a continuous feed fails"† |
+| [N343, N362](bugs/N362-longpoll-stays-on-paused-node.md) | The Node.js client stays on a paused node | **fixed** | `routing.test.js`: "a read that waits for a paused node", "a continuous feed fails after a long pause of its node" |
 | [J27](where-the-time-goes.md) | Read p99 misses 50 ms on sixty nodes | **speed** | |
 | [K12](bugs/J12-manual-contradicts-the-system.md) | Read p99 misses 50 ms at the start of a split | **speed** for single seconds; three runs met it from the split on | |
 | [J28](cold-data.md) | `cold` misses its limits on 5M documents | **speed** | `KnownLoadIssueTest.expectedFailureScenarioMeetsItsLatencyLimits`† |
@@ -103,11 +103,11 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J32](partition-feeds.md) | A node's death under many feeds delays deliveries | **speed**, with 100,000 feeds not measured; met with 17,400 | |
 | [J33](standby.md) | Standby lag exceeds 5 s | **speed** | |
 | [J34](write-tail.md) | Search p99 misses 50 ms at 70% load | **speed** | |
-| [N402](bugs/N402-order-omits-a-purged-id-from-the-feed.md) | A resumed order omits ids from the purge feed | **open** if its node fails during the submission; otherwise fixed | `FeedIdRetentionTest.expectedFailureInterruptedSubmissionDeliversIdsWithoutARevision`†, `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision` |
+| [N402](bugs/N402-order-omits-a-purged-id-from-the-feed.md) | A resumed order omits ids from the purge feed | **fixed** | `FeedIdRetentionTest.submissionThatIsInterruptedOnceItsOrderIsStoredDeliversIdsWithoutARevision`, `PurgeFeedTest.resumedOrderDeliversIdsWithoutARevision` |
 | [K10](bugs/K10-erasure-on-slow-disks.md) | The expected failure for one slow disk became a pass | **open**, with the expected failure restored | `ErasureBackpressureTest.oneSlowDiskRefusesNoPurgeAndErasesLater`† |
 | [K7](bugs/K7-backup-before-an-erased-selector.md) | A test asserted that the match returns | **no fix possible**, with the expected failure restored | `SuppressionTest.expectedFailureErasedLeavesOnlyOrderRefusesABranchOfADocumentThatWasNoTarget`† |
 | [K22](bugs/K22-hash-key-confirms-guesses.md) | A test asserted the leak | **open** ([argument rejected](#rejected-arguments)), with the expected failure restored | `OpenEditBugTest.registryAndHashKeyConfirmOnlyAPurgedId`† |
-| [K5, K6, N381, N331, N9](rollback-witnesses.md) | Each lost its expected failure | **no fix possible**, as above; only K5 and K6 have one again | |
+| [K5, K6, N381, N331, N9](rollback-witnesses.md) | Each lost its expected failure | **no fix possible**, as above; all but N9 have one again |  |
 | [P83, N316](overlapping-requests.md) | A creation that overlaps a purge gets 201 | **no fix possible** | `StalledUploadTest.creationThatOverlapsAPurgeFollowsIt`, `pipelinedCreationThatOverlapsAPurgeFollowsIt` |
 | [K11](bugs/K11-expired-copy-serves.md) | An expired copy serves after a round with one peer | **no defect** | `CheckpointTest.copyThatBothPeersExpiredServesEverySavedChangeAfterARoundWithOne` |
 | [J35](bugs/leases-after-suspend.md) | Revocation and fencing depend on clocks | **open** ([argument rejected](#rejected-arguments)) | `StaleCacheTest.expectedFailureLeaseExpiresDuringAPauseThatTheClockOmits`† |
@@ -135,7 +135,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [U3](bugs/U3-aborted-history-lacks-revisions.md) | One recording lacked 8 saved revisions | **not reproduced** | |
 | [U4, U8, K24](bugs/U8-untried-upgrade-and-disk-faults.md) | Failed mounts in a cut-over, and upgrades during faults | **not reproduced** | `MoveTest.diskLossBeforeTheCutOverIsNoLossOfTheTarget` |
 | [J48](bugs/J48-J49-unexplained-failures-and-unchecked-searches.md) | Healthy runs had failed requests | **not reproduced** in one light run | |
-| [J49](bugs/J48-J49-unexplained-failures-and-unchecked-searches.md) | The load generator does not check large search results | **unverified**, because the generator is unchanged | `SearchHitOrderTest.pageOfOneBatchIsCompleteAndSortedByItsDocumentsDuringUpdates` |
+| [J49](bugs/J48-J49-unexplained-failures-and-unchecked-searches.md) | The load generator does not check large search results | **unverified**, because the generator is unchanged | `SearchHitOrderTest.pageIsCompleteAndSortedByItsDocumentsDuringUpdates` |
 | [J50](test-reliability.md) | CI skips the device and load tests | **unverified** | |
 | [J51](bugs/J51-earlier-release-keeps-its-connections.md) | An earlier release keeps its connections through a raise | **fixed** | `TcpTransportTest.raiseOfTheFeatureLevelDisconnectsOnlyNodesOfAnEarlierRelease` |
 | [K17](bugs/K17-voter-change-needs-every-new-voter.md) | Raft's `takeSnapshot` fails | **no defect**, because no code calls it | |
@@ -149,10 +149,10 @@ None of these fixes was built.
 
 | Id | What holds | The fix that the argument omits or declines |
 |---|---|---|
-| N1 | The covers of earlier releases do not order a purge and another cluster's re-creation | List such a document as unresolved, and omit it unless the operator keeps it, as a restore does with other ambiguous documents |
 | N410 | A tree from before 0.5.0 has no evidence, nor has a device without the root | Keep a hash of the root in each stemmed leaf. The device of the expected failure has that root |
 | K22 | A backup that alone restores the refusals also confirms guesses | Encrypt the hash key with an optional secret that is in no data directory or backup |
 | O4 | A purged attachment must not be served | Keep a replaced or removed attachment that no purge covers for a minute. CouchDB keeps it until a compaction |
-| G3 | The server cannot tell RxDB's later creation from a valid one | The endless repetition has no argument. A `conflict` row for that write was never tried |
 | J18, J35 | Fencing a node that is cut off needs a clock | A revocation needs none if each request carries the version of the rights that it passed, and copies refuse an older one. Requests without a quorum would take a round trip |
-| J11 | CouchDB has no single answer for an empty `$and`, `$or` or `$nor` | It has one for a nested `{}` and for `1.0` in `$all`. Not copying it is a decision, which the compatibility reference states |
+| [D260](bugs/D260-kept-root-identity.md) | Stored leaves and backups do not relate a stemmed ancestor to its branch | Let each leaf inherit a hash of its branch's first revision. That decides the expected failure, but not a later fork |
+| [D318](bugs/D318-document-kept-by-earlier-release.md) | A purge by 0.5.0, or of a stemmed tree, leaves no evidence | The kept root is a function of the content. Record its hash at the purge, and recompute it in the restore |
+| [D156](bugs/D156-rxdb-removes-unanswered-creation.md) | The purge state is equal whichever client created the document | Send a random token with each creation, and record its hash at the purge |

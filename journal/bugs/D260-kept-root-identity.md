@@ -28,10 +28,10 @@ A purge by revision now records its revisions also if it ends their life. Releas
 
 **Cost.** 13 bytes for each distinct revision in the paths of the kept leaves, and 26 more for each leaf. They remain in the registry, and each change of the document writes them again: 13 KB for a history of 1,000 revisions.
 
-**What has no fix.** If a kept leaf is purged by revision beside another of its tree, an ancestor that stemming has cut from its path is still listed, and `--keep` stores it.
+**What has no fix for stored data.** If a kept leaf is purged by revision beside another of its tree, an ancestor that stemming has cut from its path is still listed, and `--keep` stores it.
 Take two branches, each over `_revs_limit` edits long, and an earlier backup with the first revision of each. Both leaves are kept, and one is purged.
 One revision of that backup must now stay gone, and the other must be restorable. But neither occurs in the kept leaves or in the registry, and a revision id does not reveal its descendants,
-so exchanging the two changes no input of the restore. Omitting both would lose unpurged content without a report. Only an [unbounded history](../stemming.md) would tell them apart.
+so exchanging the two changes no input of the restore. Omitting both would lose unpurged content without a report. A review [named a partial fix](../documented-bugs.md#rejected-arguments) for new data, which was not built.
 The same holds without `--keep`, as the ambiguous case of a restore. `TimelinesTest.keepOmitsAStemmedAncestorOfAKeptLeafThatWasPurgedBesideASibling` is expected to fail.
 
 **Tests.** `RandomKeepTest` checks histories of 60 edits, conflicts, purges, backups and restores for returned and for lost content. It failed at seed 46 before the fix, and passes 100,000 seeds.
