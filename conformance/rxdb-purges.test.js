@@ -15,7 +15,7 @@ const { wrappedValidateAjvStorage } = require('rxdb/plugins/validate-ajv');
 const { computeMd5 } = require('../clients/node/md5');
 const { followRxDbPurges } = require('../clients/node/rxdb');
 const { RxDbStore } = require('../clients/node/rxdb-store');
-const { createDatabase, createLeaf, createRevision } = require('./client');
+const { Database, createDatabase, createLeaf, createRevision } = require('./client');
 const { createBackupActions, createRxDbDevice, defineTest, saveOrder, waitUntil } = require('./device-fixtures');
 
 /** Returns a device whose checks run only on request. */
@@ -1484,6 +1484,19 @@ defineTest('RxDB uploads a creation to a node that refuses _if_purge_state, as t
   await device.syncOnce({ fetch: async (url, init) => (init?.body?.includes('_if_purge_state') ? createRefusal() : device.sendRequest(url, init)) });
 
   assert.deepEqual([await listNotes(clinic), [...device.deniedIds]], [['valid'], []]);
+});
+
+test('devices: _if_purge_state also applies to a user whose tombstone has outlasted the purge', async () => {
+  const users = new Database(process.env.COUCH_URL, '_users');
+  const name = crypto.randomUUID();
+  const id = `org.couchdb.user:${name}`;
+  const putUser = () => users.sendRequest('PUT', `/${id}`, { name, type: 'user', roles: [], password: name, _if_purge_state: '' });
+  await users.sendRequest('PUT', '');
+  const { json: { rev } } = await putUser();
+  await users.fetchJson('DELETE', `/${id}?rev=${rev}`);
+  await users.fetchJson('POST', '/_purge', { [id]: [rev] });
+
+  assert.equal((await putUser()).status, 409);
 });
 
 defineTest('_if_purge_state admits a creation only until the next purge', async ({ database, clinic }) => {

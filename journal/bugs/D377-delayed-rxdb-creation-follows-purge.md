@@ -10,6 +10,7 @@
 A creation also names the `purge_state` of its decision in `_if_purge_state`, and is a conflict after a later purge. The record of a conflicting creation stays, because a repetition may have stored it.
 
 No message changes. A copy stores a creation only in the state that its assumption names, and the first assumption is that of an id without purges. The coordinator tests the condition before it accepts another one.
+In `_users` a creation can become the update of a tombstone, so it is tested before that. An independent test, run by a model, found that omission.
 
 **Rejected.** A lock across tabs, because a request can arrive after its sender has given up. A header, which a browser would send only if each node's CORS policy allowed it.
 

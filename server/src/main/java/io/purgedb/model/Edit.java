@@ -31,6 +31,17 @@ public sealed interface Edit {
       this(id, parent, content, null);
     }
 
+    /** Returns the error for a {@code document} that fails {@code expectedPurgeState}, or null. */
+    public @Nullable DatabaseException findPurgeConflict(Document document) {
+      String purgeState = ExternalLeafStatus.formatPurgeState(document);
+      return expectedPurgeState == null
+              || purgeState.isEmpty()
+              || purgeState.equals(expectedPurgeState)
+          ? null
+          : DatabaseException.createConflict(
+              "The purge state of the document differs from `_if_purge_state`.");
+    }
+
     public Update withContent(Content replacement) {
       return new Update(id, parent, replacement, expectedPurgeState);
     }

@@ -115,10 +115,16 @@ public final class UserDeletions {
     return documents
         .read(database, update.id(), true)
         .thenCompose(
-            document ->
-                update.content().isDeleted()
-                    ? saveTombstone(document, update)
-                    : saveUser(document, update));
+            document -> {
+              // A creation may become the update of a tombstone, which has no condition.
+              DatabaseException conflict = update.findPurgeConflict(document);
+              if (conflict != null) {
+                throw conflict;
+              }
+              return update.content().isDeleted()
+                  ? saveTombstone(document, update)
+                  : saveUser(document, update);
+            });
   }
 
   /**

@@ -4,7 +4,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import io.purgedb.model.ExternalLeafStatus;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
@@ -134,7 +133,7 @@ final class EditForwarding implements PeerHealth.Watcher {
       case EditProtocol.Saved(EditResult saved) -> result.complete(saved);
       case EditProtocol.Resend(long currentAssumption) -> {
         if (edit instanceof Edit.Update update && update.expectedPurgeState() != null) {
-          checkPurgeState(attempt, currentAssumption, update.expectedPurgeState());
+          checkPurgeState(attempt, currentAssumption, update);
         } else {
           resendEdit(attempt, currentAssumption);
         }
@@ -146,18 +145,15 @@ final class EditForwarding implements PeerHealth.Watcher {
    * The read follows the state that {@code currentAssumption} names, so it includes its purges. A
    * later purge invalidates that assumption. The first assumption holds only without any purge.
    */
-  private void checkPurgeState(int attempt, long currentAssumption, String expectedPurgeState) {
+  private void checkPurgeState(int attempt, long currentAssumption, Edit.Update update) {
     context.handleOutcome(
         reader.readDocument(replicaSet, key, edit.id(), false),
         document -> {
-          String purgeState = ExternalLeafStatus.formatPurgeState(document);
-          if (purgeState.isEmpty() || purgeState.equals(expectedPurgeState)) {
+          DatabaseException conflict = update.findPurgeConflict(document);
+          if (conflict == null) {
             resendEdit(attempt, currentAssumption);
           } else {
-            receiveError(
-                attempt,
-                DatabaseException.createConflict(
-                    "The purge state of the document differs from `_if_purge_state`."));
+            receiveError(attempt, conflict);
           }
         },
         error -> receiveError(attempt, error));
