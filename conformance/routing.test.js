@@ -24,6 +24,8 @@ async function startMockCluster(context, fetch = undefined) {
       if (cluster.pausedNode === node) return undefined;
       if (request.url === '/_up') return response.end();
       if (request.url.endsWith('/_routing')) return response.end(JSON.stringify({ ...cluster.table, node }));
+      // A second attempt of waitForRoute can arrive after a test has set its handlers.
+      if (request.url.endsWith('/route')) return response.end(String(node));
       cluster.writeCount += request.method === 'PUT' ? 1 : 0;
       return cluster.handlers[node] ? cluster.handlers[node](response) : response.end(String(node));
     });
@@ -35,8 +37,9 @@ async function startMockCluster(context, fetch = undefined) {
   const fetchFromCopy = createShardAwareFetch({ urls, fetch, refreshIntervalMs: 20, failoverTimeoutMs: 200 });
   cluster.sendRequest = (method, path = 'doc', signal = undefined) => fetchFromCopy(`${urls[0]}/db/${path}`, { method, signal, body: method === 'GET' ? undefined : '{}' });
   cluster.waitForRoute = async (node) => {
-    while ((await (await cluster.sendRequest('GET')).json()) !== node);
+    while ((await (await cluster.sendRequest('GET', 'route')).json()) !== node);
   };
+  cluster.findNode = (response) => urls.indexOf(new URL(response.url).origin);
   await cluster.waitForRoute(1);
   return cluster;
 }
@@ -212,8 +215,11 @@ test('routing: a continuous feed fails after a long pause of its node, and an id
 
   await Promise.all([undefined, PouchDB.fetch].map(async (fetch) => {
     const cluster = await startMockCluster(context, fetch);
-    pauseAfterResponseHead(cluster);
+    cluster.handlers = Array(3).fill((response) => response.write('{"results":['));
     const response = await cluster.sendRequest('GET', '_changes?feed=continuous');
+    // After an earlier pause, a late response head would let the client choose another node.
+    cluster.pausedNode = cluster.findNode(response);
+    cluster.handlers = Array(3).fill((response) => response.end('{"results":[1]}'));
 
     await assert.rejects(response.text());
 
@@ -229,7 +235,7 @@ test('routing: a body outlasts the timeouts of its probes if it flows, or if no 
     const serverResponses = [];
     cluster.handlers = [0, 1, 2].map((node) => (response) => (serverResponses[node] = response).write('['));
     const response = await cluster.sendRequest('GET', '_changes?feed=continuous');
-    const node = cluster.servers.findIndex((server) => server.address().port === Number(new URL(response.url).port));
+    const node = cluster.findNode(response);
     return { cluster, node, serverResponse: serverResponses[node], outcome: response.json().catch((error) => error.message) };
   };
   const [idleFeed, controlFeed, ...flowingFeeds] = await Promise.all([undefined, undefined, undefined, PouchDB.fetch].map(openFeed));

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.script.Script;
 import io.purgedb.script.ScriptResult;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -260,6 +261,23 @@ class FunctionSemanticsTest {
       assertThat(callMap(source.replace("INDEX", Integer.toString(index))).requireOutput())
           .isNotEmpty();
     }
+  }
+
+  @Test
+  void expectedFailureStoredValidationIsEnforcedBeforeAnUnusedHelperThatThrows() {
+    List<ScriptResult.Status> statuses =
+        listValidationStatuses(
+            "function validate(doc) BODY function check(value) { if (!value) throw 1; }");
+
+    KnownBugs.expectFailure("X220", () -> assertThat(statuses.getLast()).isNotEqualTo(RETURNED));
+  }
+
+  @Test
+  void sourceWithOnlyAHelperIsRefusedButEmitsNothingIfItIsStored() {
+    String source = "var api = {}; api.absent; " + HELPER;
+
+    assertThat(callScript(Script.Kind.MAP, source, "").status()).isEqualTo(ABORTED);
+    assertThat(callMap(source).requireOutput()).isEmpty();
   }
 
   /** Nothing but its position tells the validation from an unused function that throws. */

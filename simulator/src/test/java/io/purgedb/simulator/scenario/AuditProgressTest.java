@@ -36,16 +36,7 @@ class AuditProgressTest {
   @SeededTest
   void copyThatMovesDuringAnIndexRewriteBlocksNoOtherShard(long seed) {
     ErasureFixture fixture = new ErasureFixture(seed, 8);
-    fixture.saveDocuments("first", 8, "{\"patient\":\"first-marker\"}");
-    fixture.saveDocuments("second", 8, "{\"patient\":\"second-marker\"}");
-    // The pause after a slow rewrite lets the next one outlast the moves.
-    fixture.getNode(0).getProcess().setMaxOffloadDelay(Duration.ofSeconds(3));
-    String slowOrderId = submitOrder(fixture, "first-marker");
-    waitForReceipt(fixture, slowOrderId, AuditProgressTest::awaitsIndexOfFirstNode);
-    waitForReceipt(fixture, slowOrderId, receipt -> !awaitsIndexOfFirstNode(receipt));
-    fixture.getNode(0).getProcess().setMaxOffloadDelay(Duration.ofMillis(2));
-    String orderId = submitOrder(fixture, "second-marker");
-    waitForReceipt(fixture, orderId, AuditProgressTest::awaitsIndexOfFirstNode);
+    String orderId = submitOrderDuringRewritePause(fixture);
 
     NodeInfo spare = new NodeInfo(SPARE_NODE_ID, "", "spare", 1, false);
     fixture
@@ -69,7 +60,8 @@ class AuditProgressTest {
     // The rounds of an audit of this age are 2 s apart.
     fixture.scheduler.runFor(Duration.ofSeconds(40));
 
-    demoteAndStartAudit(fixture, orderId);
+    CompletableFuture<?> promotion = demoteAndStartAudit(fixture, orderId);
+    fixture.waitUntil(promotion::isDone);
     fixture.scheduler.runFor(Duration.ofSeconds(5));
     east.runCommand(standbys -> standbys.promoteStandby(NAME));
     fixture.healLink();
@@ -87,6 +79,7 @@ class AuditProgressTest {
     fixture.east.waitForState(orderId, Receipt.State.SAVED);
 
     demoteAndStartAudit(fixture, orderId);
+    fixture.scheduler.runFor(Duration.ofMillis(100));
     network.releaseHeldMessages();
 
     fixture.west.waitForState(orderId, Receipt.State.ERASED);
@@ -114,6 +107,32 @@ class AuditProgressTest {
     assertThat(audits).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
+  /**
+   * Returns an order that awaits the pause after a slow index rewrite of node 0. If the slow order
+   * takes two rewrites, the second can be too short for a pause, so the setup repeats.
+   */
+  private static String submitOrderDuringRewritePause(ErasureFixture fixture) {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      String slowMarker = "first-marker" + attempt;
+      String marker = "second-marker" + attempt;
+      fixture.saveDocuments("first-" + attempt, 8, "{\"patient\":\"" + slowMarker + "\"}");
+      fixture.saveDocuments("second-" + attempt, 8, "{\"patient\":\"" + marker + "\"}");
+      fixture.getNode(0).getProcess().setMaxOffloadDelay(Duration.ofSeconds(3));
+      String slowOrderId = submitOrder(fixture, slowMarker);
+      waitForReceipt(fixture, slowOrderId, AuditProgressTest::awaitsIndexOfFirstNode);
+      waitForReceipt(fixture, slowOrderId, receipt -> !awaitsIndexOfFirstNode(receipt));
+      fixture.getNode(0).getProcess().setMaxOffloadDelay(Duration.ofMillis(2));
+      String orderId = submitOrder(fixture, marker);
+      waitForReceipt(
+          fixture, orderId, receipt -> awaitsIndexOfFirstNode(receipt) || isErased(receipt));
+      fixture.runForSeconds(5);
+      if (awaitsIndexOfFirstNode(readReceipt(fixture, orderId))) {
+        return orderId;
+      }
+    }
+    throw new AssertionError("No order awaited a pause of the index rewrite in 10 attempts.");
+  }
+
   private static CompletableFuture<?> startAudit(
       Region region, DatabaseInfo standby, String orderId) {
     return runOnFirstNode(
@@ -124,18 +143,23 @@ class AuditProgressTest {
         .getFirst();
   }
 
-  /** Starts the audit that the new primary requests, before the job has noticed the demotion. */
-  private static void demoteAndStartAudit(StandbyFixture fixture, String orderId) {
+  /**
+   * Starts the audit that the new primary requests, before the job has noticed the demotion.
+   *
+   * @return the promotion of the other region
+   */
+  private static CompletableFuture<?> demoteAndStartAudit(StandbyFixture fixture, String orderId) {
     long databaseId = fixture.east.getDatabase().id();
     MetadataService metadata = fixture.east.cluster.nodes.getFirst().metadata;
     Supplier<DatabaseInfo> database =
         () -> metadata.getCurrent().findDatabase(databaseId).orElseThrow();
-    fixture.callWithRetries(
-        () -> fixture.west,
-        services -> services.standbys().promoteStandby(NAME).thenApply(_ -> true));
+    CompletableFuture<?> promotion =
+        fixture.callWithRetries(
+            () -> fixture.west,
+            services -> services.standbys().promoteStandby(NAME).thenApply(_ -> true));
     fixture.waitUntil(() -> !database.get().name().equals(NAME));
     startAudit(fixture.east, database.get(), orderId);
-    fixture.scheduler.runFor(Duration.ofMillis(100));
+    return promotion;
   }
 
   private static void assertNoBacklog(StandbyFixture fixture) {
