@@ -18,14 +18,17 @@ The reads of erasure orders, of purges, of `_revs_diff` and of `_purge_diff` are
 
 **Cost** (reasoned). While a copy is unreachable, a saved leaf gets 503 too if a failed purge of its parent has spread, and no edit has followed. The next edit with all copies reachable ends that. With all copies, such a read takes two more round trips.
 
-**Queries** listed such a leaf for longer. Two copies cannot omit it, because they hold the same state if it is a saved write. `DocumentLoader` now records each unresolved state that a query visits,
-and `ShardResponder` answers only if a document read returns that state. A view loads the documents of its rows that have covers. So only a query that reaches the document gets 503, and only while its read does.
-Backups, the standby, the scans of erasure orders and the server's own records are exempt.
+**Queries** still list an unresolved leaf, like any other edit whose outcome is unknown, until the purge removes it. They promise to reflect saved writes and saved purges, and neither request is saved.
+A copy could omit the row only by risking a saved write, and a refusal would stop all queries of the shard.
+The expected failure is `TwoPhasePurgeTest.expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves`.
 
-**Cost for queries** (reasoned). One resolved read for each such document, and two hashes for each row of a view in a shard with purges. A full scan and the feed of that shard stop while the read does.
+**A fix for queries was reverted.** With it, a shard answered a query only if a document read returned each unresolved state that the query had visited. Counts and reductions still included the leaf.
+An independent test, run by a model, showed the cost on real nodes. Only an edit stores the abandonment marker, so the saved leaf of an idle document stays unresolved indefinitely.
+One old failed purge then stopped every feed, scan, view and search of its database whenever any node was down, and so all replication during each rolling restart.
+`feedListsASavedLeafBesideAFailedPurgeWhileACopyIsUnreachable` failed with that fix on all 8 seeds.
 
-**Open.** Counts and reductions load no document, and include the leaf. Refusing them needs a list of a copy's unresolved keys, which takes a new flag in the stored format, and would fail `GET /{db}` for one document.
-The expected failure is `TwoPhasePurgeTest.expectedFailureCountOmitsALeafThatAnInterruptedSecondPhaseRemoves`.
+Storing the marker in the background was rejected on paper. A read or a merge as its trigger misses a document that nobody reads, a restart, and the states that 0.5.0 left, whose upgrade is itself a rolling restart.
+A legal hold refuses the marker, and a standby cannot store one. A complete fix needs a stored list of each copy's unresolved keys, a marker that holds permit, and a `safe-to-stop` that waits for it.
 
-**Tests.** `TwoPhasePurgeTest.readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` failed on all 8 seeds. `readReturnsALeafBesideAnInterruptedPurgeOnceEveryCopyHoldsIt` tests the other outcome. The two tests `queryLists…` do the same for queries.
+**Tests.** `TwoPhasePurgeTest.readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` failed on all 8 seeds. `readReturnsALeafBesideAnInterruptedPurgeOnceEveryCopyHoldsIt` tests the other outcome.
 `purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive` had asserted the wrong read as its precondition, and now asserts it for the stored state.

@@ -6,10 +6,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.DocumentSizes;
-import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
-import io.purgedb.model.ShardId;
-import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -22,9 +19,7 @@ import io.purgedb.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -34,15 +29,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads the documents of one {@link Evaluation} in order, in bounded memory and short tasks. A
  * document whose reads a legal hold blocks is absent, except in {@link #visitHistories} and {@link
- * #visitOffLoop}. Only those two and {@link #visitIds} add nothing to {@link #getUnresolvedStates}.
- * A visit fails with status 503 once its call is cancelled.
+ * #visitOffLoop}. A visit fails with status 503 once its call is cancelled.
  */
 public final class DocumentLoader {
   /** A document and the local copy that holds it. */
   record Target(ShardStore copy, DocumentKey key) {}
-
-  /** A visited state with its full history, from which an interrupted purge may remove a leaf. */
-  record UnresolvedState(ShardId shard, Document document) {}
 
   /** The size of the responses of all workers to one query. Each adds one document at most. */
   private static final int MAX_QUERY_BYTES = 2 << 20;
@@ -67,7 +58,6 @@ public final class DocumentLoader {
   private final QueryTicket ticket;
   private final HoldSet holds;
   private final long maxResponseBytes;
-  private final Queue<UnresolvedState> unresolvedStates = new ConcurrentLinkedQueue<>();
   private long visitedBytes;
 
   /** {@code queryFraction} is the evaluation's share of the shards of its query. */
@@ -92,11 +82,6 @@ public final class DocumentLoader {
     return visitedBytes;
   }
 
-  /** Returns the states that a result may reflect only if a document read would return them. */
-  List<UnresolvedState> getUnresolvedStates() {
-    return List.copyOf(unresolvedStates);
-  }
-
   /**
    * Passes the document of each target to {@code visitor}, until that returns false.
    *
@@ -107,22 +92,13 @@ public final class DocumentLoader {
       List<Target> targets, @Nullable Selector selector, Predicate<Document> visitor) {
     int maxInlineBytes =
         selector == null ? Integer.MAX_VALUE : selector.isExpensive() ? -1 : MAX_INLINE_BYTES;
-    Scan scan = new Scan(targets, maxInlineBytes, omitBlockedDocuments(visitor), false);
-    scan.recordsUnresolvedStates = true;
+    Predicate<Document> queryVisitor =
+        holds.blocksReads() ? document -> visitor.test(holds.omitIfBlocked(document)) : visitor;
+    Scan scan = new Scan(targets, maxInlineBytes, queryVisitor, false);
     scan.isTimeLimited = selector != null && selector.isExpensive();
     return scan.isTimeLimited && !targets.isEmpty()
         ? expensiveScans.submitTask(scan::startScan)
         : scan.startScan();
-  }
-
-  private Predicate<Document> omitBlockedDocuments(Predicate<Document> visitor) {
-    return holds.blocksReads() ? document -> visitor.test(holds.omitIfBlocked(document)) : visitor;
-  }
-
-  /** As {@link #visitDocuments}, for a visitor that depends on no leaf. */
-  CompletableFuture<Void> visitIds(List<Target> targets, Predicate<byte[]> visitor) {
-    Predicate<Document> idVisitor = omitBlockedDocuments(document -> visitor.test(document.id()));
-    return new Scan(targets, Integer.MAX_VALUE, idVisitor, false).startScan();
   }
 
   /** As {@link #visitDocuments}, with the full history of each document. */
@@ -191,7 +167,6 @@ public final class DocumentLoader {
     private long loadedBytes;
     private long startNanos;
     private boolean isTimeLimited;
-    private boolean recordsUnresolvedStates;
     private boolean isStopped;
 
     Scan(
@@ -272,27 +247,16 @@ public final class DocumentLoader {
               });
     }
 
-    /**
-     * Only the full history tells whether a pending leaf is related to another, or a leaf is
-     * unresolved.
-     */
+    /** Only the full history tells whether a pending leaf is related to another leaf. */
     private CompletableFuture<Document> loadDocument(Target target) {
       return target
           .copy()
           .load(target.key(), needsFullHistory)
           .thenCompose(
               document ->
-                  (document.hasPendingLeaf() || mayBeUnresolved(document))
-                          && !document.hasFullHistory()
+                  document.hasPendingLeaf() && !document.hasFullHistory()
                       ? target.copy().load(target.key(), true)
                       : CompletableFuture.completedFuture(document));
-    }
-
-    /** The server's own records are exempt, so that erasure orders need no third copy. */
-    private boolean mayBeUnresolved(Document document) {
-      return recordsUnresolvedStates
-          && UnresolvedPurges.mayHaveUnresolvedLeaf(document)
-          && !HiddenIds.isHidden(document.id());
     }
 
     private long getSizeBytes(Document document) {
@@ -317,12 +281,7 @@ public final class DocumentLoader {
     }
 
     private void visitDocument() {
-      Target target = targets.get(loadedCount - loadedDocuments.size());
-      Document document = loadedDocuments.remove();
-      if (mayBeUnresolved(document) && UnresolvedPurges.hasUnresolvedLeaf(document)) {
-        unresolvedStates.add(new UnresolvedState(target.copy().getShard(), document));
-      }
-      isStopped = !visitor.test(document);
+      isStopped = !visitor.test(loadedDocuments.remove());
     }
   }
 }

@@ -75,13 +75,14 @@ record PartitionOrdinals(int[] live, int[] deleted, int[] changed, int[] unteste
     IntArrayList members = new IntArrayList();
     IntIterator remaining = IntIterators.wrap(ordinals);
     return loader
-        .visitIds(
+        .visitDocuments(
             Arrays.stream(ordinals)
                 .mapToObj(ordinal -> new DocumentLoader.Target(copy, copy.getKey(ordinal)))
                 .toList(),
-            id -> {
+            null,
+            document -> {
               int ordinal = remaining.nextInt();
-              return !partition.containsId(id) || members.add(ordinal);
+              return !partition.containsId(document.id()) || members.add(ordinal);
             })
         .thenApply(_ -> members.toIntArray());
   }

@@ -2,21 +2,17 @@ package io.purgedb.shard;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeConfirmation;
-import io.purgedb.runtime.Callback;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.QueryTicket;
-import io.purgedb.shard.DocumentLoader.UnresolvedState;
 import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
 import io.purgedb.shard.ShardQuery.Answer;
@@ -39,9 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Divides a request among the workers of the node, and on each runs the steps that let one copy
  * answer alone. The barrier gives it every saved write and purge, the evaluator catches up its
  * indexes and reads, and the final sync keeps state that a crash could undo from leaving the node.
- * A scan also waits for a {@link ChangeConfirmation}, so that the loss of a disk cannot undo it. It
- * reflects a leaf that an interrupted purge may remove only if a document read returns it too. See
- * also {@link PendingLeafCheck}.
+ * A scan also waits for a {@link ChangeConfirmation}, so that the loss of a disk cannot undo it.
+ * See also {@link PendingLeafCheck}.
  */
 public final class ShardResponder {
   private record Registration<Q, R>(ShardEvaluator<Q, R> evaluator, Barrier barrier) {}
@@ -56,7 +51,6 @@ public final class ShardResponder {
   private final EventLoop loop;
   private final Rpc rpc;
   private final Store store;
-  private final Replication replication;
   private final Barrier barrier;
   private final ChangeConfirmation confirmation;
   private final Function<ShardId, @Nullable CopyRules> findRules;
@@ -74,7 +68,6 @@ public final class ShardResponder {
     this.loop = loop;
     this.rpc = rpc;
     this.store = store;
-    this.replication = replication;
     this.barrier = replication.getQueryBarrier();
     this.confirmation = replication.getChangeConfirmation();
     this.findRules = replication::findRules;
@@ -252,33 +245,7 @@ public final class ShardResponder {
         answeredShards.add(copy.getShard());
       }
     }
-    CompletableFuture<Boolean> isConfirmed = confirmation.confirmChanges(answeredShards);
-    for (UnresolvedState state : evaluation.getLoader().getUnresolvedStates()) {
-      isConfirmed =
-          isConfirmed.thenCompose(
-              isSaved -> isSaved ? confirmState(state) : CompletableFuture.completedFuture(false));
-    }
-    return isConfirmed;
-  }
-
-  /** Returns whether a document read returns {@code state}, so that no purge can still undo it. */
-  private CompletableFuture<Boolean> confirmState(UnresolvedState state) {
-    Document document = state.document();
-    CompletableFuture<Document> read = new CompletableFuture<>();
-    replication
-        .getReader()
-        .readResolvedDocument(
-            replication.getReplicaSet(state.shard()),
-            document.key(),
-            document.id(),
-            true,
-            Callback.createForFuture(read));
-    return read.thenApply(resolved -> resolved.computeDigest() == document.computeDigest())
-        .exceptionally(
-            failure -> {
-              DatabaseException.requireStatus(failure, 503);
-              return false;
-            });
+    return confirmation.confirmChanges(answeredShards);
   }
 
   /** A copy that finds a damaged record forgets its key, so a concurrent result may lack a row. */

@@ -57,32 +57,8 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
                             request.mayBlockReads()
                                 ? isUnreadable(evaluation, copy, id)
                                 : completedFuture(false))
-                    .thenCompose(
-                        page -> {
-                          addPage(pages, page, request);
-                          return visitPurgedDocuments(evaluation, copy, page);
-                        }))
+                    .thenAccept(page -> addPage(pages, page, request)))
         .thenApply(_ -> ViewPage.mergePages(pages, request.isDescending()));
-  }
-
-  /**
-   * Loads the documents of the rows that have purge covers, so the loader finds unresolved ones.
-   */
-  private static CompletableFuture<Void> visitPurgedDocuments(
-      Evaluation evaluation, ShardStore copy, ViewPage page) {
-    if (copy.getStatistics().registryCount() == 0) {
-      return completedFuture(null);
-    }
-    List<DocumentLoader.Target> targets =
-        page.rows().stream()
-            .filter(row -> row.id().length > 0)
-            .mapToInt(row -> copy.findOrdinal(evaluation.getDatabase().computeKey(row.id())))
-            .filter(
-                ordinal -> ordinal >= 0 && (copy.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0)
-            .distinct()
-            .mapToObj(ordinal -> new DocumentLoader.Target(copy, copy.getKey(ordinal)))
-            .toList();
-    return evaluation.getLoader().visitDocuments(targets, null, _ -> true);
   }
 
   /** The loader removes the leaves of a document whose reads a legal hold blocks. */

@@ -6,27 +6,16 @@ import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
 import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.changes.ChangeFeed;
-import io.purgedb.coordinator.find.FindReader;
-import io.purgedb.coordinator.find.FindRequest;
-import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.view.ViewOptions;
-import io.purgedb.index.search.IdRange;
-import io.purgedb.index.view.ViewRange;
-import io.purgedb.model.Content;
 import io.purgedb.model.Covers;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.ExactCover;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
-import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
@@ -37,15 +26,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Faults before, between and during the two phases of a purge by revision. */
 class TwoPhasePurgeTest {
   /** The method id of the call that stores the second phase. */
   private static final int MERGE_METHOD_ID = 2;
-
-  private static final String VIEW_DESIGN_ID = "_design/app";
 
   @SeededTest
   void purgeOfEveryLeafCoversUnsavedEditsOnACutOffCopy(long seed) {
@@ -225,52 +210,36 @@ class TwoPhasePurgeTest {
     }
   }
 
-  /** The two copies cannot omit the leaf instead: in the next test, they hold an equal state. */
   @SeededTest
-  void queryListsNoLeafThatAnInterruptedSecondPhaseMayRemove(long seed) {
+  void expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves(long seed) {
     Scenario scenario = Scenario.createWithForwarding(seed);
-    defineView(scenario);
-    storeSecondPhaseOnFirstOnly(scenario, scenario.saveUpdate(scenario.first, null));
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    KnownRevision child = storeSecondPhaseOnFirstOnly(scenario, parent);
     scenario.runForSeconds(10);
     assertThat(scenario.tryRead(scenario.third)).isFalse();
 
-    assertThat(queryDocument(scenario, scenario.third)).containsOnly("503");
+    List<Revision> listedRevisions = listFeedRevisions(scenario, scenario.third);
 
-    scenario.network.heal();
-    scenario.awaitEqualCopies();
-    assertThat(queryDocument(scenario, scenario.third)).containsOnly("absent");
+    scenario.assertConvergesTo();
+    assertThat(listFeedRevisions(scenario, scenario.third)).isEmpty();
+    KnownBugs.expectFailure(
+        "L14", () -> assertThat(listedRevisions).doesNotContain(child.revision));
   }
 
   @SeededTest
-  void queryListsALeafBesideAnInterruptedPurgeOnceEveryCopyHoldsIt(long seed) {
+  void feedListsASavedLeafBesideAFailedPurgeWhileACopyIsUnreachable(long seed) {
     Scenario scenario = new Scenario(seed);
-    defineView(scenario);
     KnownRevision parent = scenario.saveUpdate(scenario.first, null);
     scenario.storeOnThirdOnly(createPurge(parent));
     KnownRevision child = scenario.saveUpdate(scenario.first, parent);
     scenario.network.heal();
     scenario.awaitEqualCopies();
     scenario.runForSeconds(10);
-    assertThat(queryDocument(scenario, scenario.third)).containsOnly("listed");
-    scenario.saveUpdate(scenario.second, child);
 
     scenario.network.isolate(scenario.first.id);
     scenario.runForSeconds(10);
 
-    assertThat(queryDocument(scenario, scenario.third)).containsOnly("listed");
-  }
-
-  @SeededTest
-  void expectedFailureCountOmitsALeafThatAnInterruptedSecondPhaseRemoves(long seed) {
-    Scenario scenario = Scenario.createWithForwarding(seed);
-    storeSecondPhaseOnFirstOnly(scenario, scenario.saveUpdate(scenario.first, null));
-    scenario.runForSeconds(10);
-
-    long unresolvedCount = readDocumentCount(scenario, scenario.third);
-
-    scenario.assertConvergesTo();
-    long expectedCount = readDocumentCount(scenario, scenario.third);
-    KnownBugs.expectFailure("L14", () -> assertThat(unresolvedCount).isEqualTo(expectedCount));
+    assertThat(listFeedRevisions(scenario, scenario.third)).containsExactly(child.revision);
   }
 
   @SeededTest
@@ -535,66 +504,20 @@ class TwoPhasePurgeTest {
     return document.leaves().stream().map(Leaf::revision).toList();
   }
 
-  private static void defineView(Scenario scenario) {
-    byte[] body = "{\"views\":{\"all\":{\"map\":\"(doc) => emit(1)\"}}}".getBytes(UTF_8);
-    Edit edit =
-        new Edit.Update(
-            VIEW_DESIGN_ID.getBytes(UTF_8), null, new Content(false, body, new byte[0]));
-    scenario.saveEdit(scenario.first, edit);
-  }
-
-  /**
-   * Returns "listed", "absent" or the error status for {@link Scenario#ID} in each kind of query.
-   */
-  private static List<String> queryDocument(Scenario scenario, SimulatedNode node) {
-    DatabaseInfo database = scenario.simulation.cluster.getDatabase();
-    QueryService queries = node.getQueries();
-    ChangeFeed.Options feed = new ChangeFeed.Options("0", 10, 10, false, ChangeFilter.NONE);
-    Selector selector = Selector.parse("{}".getBytes(UTF_8));
-    FindRequest find = new FindRequest(null, selector, List.of(), List.of(), true, null, 0, 10);
-    ViewOptions view = new ViewOptions(null, List.of(ViewRange.ALL), false, null, 0, false, 0, 10);
-    List<Supplier<CompletableFuture<Stream<byte[]>>>> idQueries =
-        List.of(
-            () ->
-                queries
-                    .openChanges(database, feed)
-                    .thenCompose(ChangeFeed::readBatch)
-                    .thenApply(rows -> rows.stream().map(row -> row.document().id())),
-            () ->
-                queries
-                    .openRange(database, IdRange.ALL, 0, 10, false)
-                    .readBatch()
-                    .thenApply(rows -> rows.stream().map(Document::id)),
-            () ->
-                queries
-                    .openFind(database, find)
-                    .thenCompose(FindReader::readBatch)
-                    .thenApply(rows -> rows.stream().map(Document::id)),
-            () ->
-                queries
-                    .openView(database, VIEW_DESIGN_ID, "all", view, _ -> completedFuture(null))
-                    .thenApply(
-                        reader -> reader.takeRows().stream().map(row -> row.emitted().id())));
-    return idQueries.stream()
-        .map(query -> node.call(() -> query.get().handle(TwoPhasePurgeTest::describeOutcome)))
-        .map(scenario.scheduler::await)
+  private static List<Revision> listFeedRevisions(Scenario scenario, SimulatedNode node) {
+    ChangeFeed.Options options = new ChangeFeed.Options("0", 10, 1, false, ChangeFilter.NONE);
+    List<ChangeFeed.Row> rows =
+        scenario.scheduler.await(
+            node.call(
+                () ->
+                    node.getQueries()
+                        .openChanges(scenario.simulation.cluster.getDatabase(), options)
+                        .thenCompose(ChangeFeed::readBatch)));
+    return rows.stream()
+        .filter(row -> Arrays.equals(row.document().id(), ID.getBytes(UTF_8)))
+        .flatMap(row -> row.document().leaves().stream())
+        .map(Leaf::revision)
         .toList();
-  }
-
-  private static String describeOutcome(Stream<byte[]> ids, Throwable failure) {
-    if (failure != null) {
-      DatabaseException.requireStatus(failure, 503);
-      return "503";
-    }
-    return ids.anyMatch(id -> Arrays.equals(id, ID.getBytes(UTF_8))) ? "listed" : "absent";
-  }
-
-  private static long readDocumentCount(Scenario scenario, SimulatedNode node) {
-    DatabaseInfo database = scenario.simulation.cluster.getDatabase();
-    return scenario
-        .scheduler
-        .await(node.call(() -> node.getQueries().readSummary(database)))
-        .documentCount();
   }
 
   private static boolean hasSecondPhase(Covers covers) {
