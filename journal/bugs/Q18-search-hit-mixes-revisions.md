@@ -17,6 +17,9 @@ A response cannot be complete, sorted and current while it streams, so it needs 
 A second pass checks each in the batch that sends it. A hit that has moved out of that batch is sent as it was spooled, if `SupersededRowFilter` finds it readable, unpurged and outside every erasure order.
 That filter now tests every leaf, because `_conflicts` could name a purged one.
 
+**A regression of that fix**, found before its release by an independent test, run by a model. With `attachments=true`, the response was cut off at a spooled revision whose attachment an update had removed, once its chunks were erased.
+Such a hit now has its current revision, unless the document still uses all those chunks (`movedHitNeedsNoChunkOfARemovedAttachment`).
+
 **Remains.** Where the earlier revision must not be sent, and below feature level 6, where no shard can test it against the orders, the hit is consistent but out of order.
 
 **Tests.** `hitThatMovesIntoAnotherBatchNamesTheRevisionOfItsDocument` and `pageIsCompleteAndSortedByItsDocumentsDuringUpdates`.

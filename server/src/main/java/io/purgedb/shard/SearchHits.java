@@ -48,9 +48,10 @@ public record SearchHits(
      * It passes none before it has seen the document of each hit.
      *
      * @param documents those of a prefix of {@link #streamRemainingIds}
+     * @param needsChunks whether {@code consumer} reads the attachments of each document
      */
     CompletableFuture<Void> consumeBatch(
-        List<Document> documents, BiPredicate<Hit, Document> consumer);
+        List<Document> documents, boolean needsChunks, BiPredicate<Hit, Document> consumer);
   }
 
   /** A score with the precision that decides the rank. */

@@ -6,6 +6,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.find.SupersededRowFilter;
 import io.purgedb.index.search.SortOrder;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.shard.SearchHits;
@@ -99,9 +100,10 @@ final class RankedHitCursor implements SearchHits.HitCursor {
 
   @Override
   public CompletableFuture<Void> consumeBatch(
-      List<Document> documents, BiPredicate<Hit, Document> consumer) {
+      List<Document> documents, boolean needsChunks, BiPredicate<Hit, Document> consumer) {
     if (unreadHits.isEmpty()) {
-      return checkSpooledHits(documents).thenCompose(batch -> consumeInOrder(batch, consumer));
+      return checkSpooledHits(documents, needsChunks)
+          .thenCompose(batch -> consumeInOrder(batch, consumer));
     }
     List<LoadedHit> batch = new ArrayList<>(documents.size());
     for (Document document : documents) {
@@ -148,7 +150,8 @@ final class RankedHitCursor implements SearchHits.HitCursor {
   }
 
   /** Removes the spooled hits of a prefix of {@code documents}, and returns those to send. */
-  private CompletableFuture<List<LoadedHit>> checkSpooledHits(List<Document> documents) {
+  private CompletableFuture<List<LoadedHit>> checkSpooledHits(
+      List<Document> documents, boolean needsChunks) {
     int hitCount = 0;
     for (long sizeBytes = 0; hitCount < documents.size() && sizeBytes < MAX_SPOOLED_BATCH_BYTES; ) {
       sizeBytes += spooledHits.get(hitCount++).entry().length();
@@ -172,7 +175,7 @@ final class RankedHitCursor implements SearchHits.HitCursor {
         movedHits.add(new MovedHit(former, new LoadedHit(current, document, null)));
       }
     }
-    return selectRevisions(movedHits)
+    return selectRevisions(movedHits, needsChunks)
         .thenApply(
             selected -> {
               batch.addAll(selected);
@@ -186,7 +189,8 @@ final class RankedHitCursor implements SearchHits.HitCursor {
             || order.compare(position, spooledHits.getFirst().ranked().position()) < 0);
   }
 
-  private CompletableFuture<List<LoadedHit>> selectRevisions(List<MovedHit> movedHits) {
+  private CompletableFuture<List<LoadedHit>> selectRevisions(
+      List<MovedHit> movedHits, boolean needsChunks) {
     if (movedHits.isEmpty()) {
       return completedFuture(List.of());
     }
@@ -200,13 +204,21 @@ final class RankedHitCursor implements SearchHits.HitCursor {
                         permittedKeys -> {
                           List<LoadedHit> selected = new ArrayList<>(formerHits.size());
                           for (LoadedHit former : formerHits) {
-                            selected.add(
+                            LoadedHit current = movedHits.get(selected.size()).current();
+                            boolean canSendFormer =
                                 permittedKeys.contains(former.document().key())
-                                    ? former
-                                    : movedHits.get(selected.size()).current());
+                                    && (!needsChunks
+                                        || retainsChunks(current.document(), former.document()));
+                            selected.add(canSendFormer ? former : current);
                           }
                           return selected;
                         }));
+  }
+
+  /** A chunk that no leaf of {@code current} uses may be erased at any time. */
+  private static boolean retainsChunks(Document current, Document former) {
+    return Chunks.collectIds(current)
+        .containsAll(Chunks.collectIds(Objects.requireNonNull(former.getWinner()).content()));
   }
 
   private LoadedHit readHit(SpooledHit hit) {

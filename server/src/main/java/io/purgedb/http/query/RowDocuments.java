@@ -59,6 +59,10 @@ final class RowDocuments {
     return isIncluded;
   }
 
+  boolean includesAttachments() {
+    return leafWriter != null;
+  }
+
   void recordAccess(byte[] id) {
     request.recordAccess(id);
   }

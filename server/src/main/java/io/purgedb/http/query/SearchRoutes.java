@@ -214,6 +214,7 @@ final class SearchRoutes {
               documents ->
                   cursor.consumeBatch(
                       documents,
+                      renderer.includesAttachments(),
                       (hit, document) -> {
                         renderHit(writer, hit, document);
                         return highlighting == null

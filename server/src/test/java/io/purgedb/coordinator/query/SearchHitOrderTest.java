@@ -4,8 +4,10 @@ import static io.purgedb.coordinator.query.QueryCluster.createContent;
 import static io.purgedb.coordinator.query.QueryCluster.createIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
+import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import java.util.Comparator;
 import java.util.List;
@@ -140,6 +142,37 @@ class SearchHitOrderTest {
         .containsExactly(-1.0);
   }
 
+  /** No leaf uses the chunks of a removed attachment, so they may be erased at any time. */
+  @ParameterizedTest
+  @CsvSource({"true, false, -1", "true, true, 60", "false, false, 60"})
+  void movedHitNeedsNoChunkOfARemovedAttachment(
+      boolean includesAttachments, boolean retainsAttachment, double expectedSortValue) {
+    AttachmentService attachments = cluster.createAttachmentService(1);
+    new DocumentRoutes(cluster.createPipeline(1), attachments).addTo(routes);
+    String template = "{\"docs\":[{\"_id\":\"60\",\"note\":\"asthma\",%s,\"_attachments\":{%s}}]}";
+    String attachment = "\"x\":{\"data\":\"%s\"}".formatted("MDEy".repeat(20));
+    JsonNode created =
+        client.sendPost("/patients/_bulk_docs", template.formatted("\"n\":60", attachment)).json();
+    String update =
+        template.formatted(
+            "\"n\":-1,\"_rev\":" + created.path(0).path("rev"),
+            retainsAttachment ? "\"x\":{\"stub\":true}" : "");
+
+    List<JsonNode> hits =
+        searchLargeDocuments(
+            "n",
+            includesAttachments,
+            () ->
+                assertThat(client.sendPost("/patients/_bulk_docs", update).json().path(0).has("ok"))
+                    .isTrue());
+
+    assertThat(hits)
+        .hasSize(61)
+        .filteredOn(hit -> hit.path("id").asInt() == 60)
+        .extracting(hit -> getSortValue(hit, 0))
+        .containsExactly(expectedSortValue);
+  }
+
   /** In the last row, the size of the highlighted hits ends a batch before its last hit. */
   @ParameterizedTest
   @CsvSource({
@@ -181,15 +214,20 @@ class SearchHitOrderTest {
     }
   }
 
-  /** Runs {@code change} between two batches of 60 hits, whose id is their {@code n}. */
   private List<JsonNode> searchLargeDocuments(String sort, Runnable change) {
+    return searchLargeDocuments(sort, false, change);
+  }
+
+  /** Runs {@code change} between two batches of 60 hits, whose id is their {@code n}. */
+  private List<JsonNode> searchLargeDocuments(
+      String sort, boolean includesAttachments, Runnable change) {
     String template = "{\"note\":\"asthma\",\"n\":%d,\"padding\":\"" + "x".repeat(200_000) + "\"}";
     for (int index = 0; index < 60; index++) {
       cluster.write(Integer.toString(index), template.formatted(index));
     }
     return client
         .sendPostWithPause(
-            PATH + "?include_docs=true",
+            PATH + "?include_docs=true&attachments=" + includesAttachments,
             "{\"q\":\"asthma\",\"sort\":\"%s\",\"limit\":99}".formatted(sort),
             change)
         .json()
