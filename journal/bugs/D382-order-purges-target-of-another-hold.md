@@ -17,14 +17,14 @@ From feature level 6, each attempt to purge the retained targets stores `HoldFin
 | The holds by selector or partition that covered no target | Every other hold counts for a missing target. Only a record without findings still compares creation times |
 | The state of each target that no hold covers, although the restored database has every hold that the record names | At the last attempt, one of those holds covered it. It counts as missing until a restore or a purge changes that state |
 | The state of each held target below a leaf that an earlier restore discarded | That marker does not make it missing ([R401](R401-unrelated-hold-retains-reverted-target.md)) |
-| The states of all targets, if one of those holds covers none of them and the others cover them all | Any may lack the revision that this hold matched |
+| The states of all targets, if one of those holds covers none of them, the others cover them all, and none was missing before ([R403](R403-recovered-target-stays-retained.md)) | Any may lack the revision that this hold matched |
 
 | Rejected, on paper | Reason |
 |---|---|
 | A hash of every retained target's leaves in the record | Every held order would pay for it, and an export of 0.5.0 lacks it |
 | A count of targets for each hold | It does not say which target is missing, so the release of another hold would no longer purge the intact ones |
 
-**What remains** (reasoned, not reproduced). A target under two holds is purged with the release of the one that covers its restored revision, if the other is by selector,
+**What remains** (`expectedFailureSelectorHoldRetainsARevertedTargetOfAnotherHold`). A target under two holds is purged with the release of the one that covers its restored revision, if the other is by selector,
 the order has a further target that is missing or under that other hold, and no leaf marker has a higher generation. A cluster below feature level 6 stores no findings, so there the release of any of the order's holds has only the first fix.
 
 **Tests.** In `RestoredHoldTest`: `replacementOfAHoldRetainsAMissingTarget`, `selectorHoldRetainsATargetWhoseHeldRevisionIsMissing`, `laterHoldThatCoveredNoTargetRetainsNoMissingOne` and `releaseOfAHoldPurgesItsRestoredTargetWhileAnotherIsMissing`.

@@ -18,7 +18,7 @@
 | Every later selector order retains the missing targets | The orders of other patients would stay `held` |
 | Later rules spare every retained target | A restore would return an erased revision of a target that was never missing |
 
-**What remains** (reasoned, not reproduced). `_purge` of the id still destroys the held revision. So does a selector order that matches a restored earlier revision which no hold covers,
+**What remains.** `_purge` of the id still destroys the held revision (`expectedFailurePurgeSparesAMissingTarget`). By the code, so does a selector order that matches a restored earlier revision which no hold covers,
 and an order by ids if that revision has no leaf marker above it.
 
 **Tests.** `RestoredHoldTest.secondOrderSparesAMissingTargetUntilItsHoldEnds`, `RestoredHoldTest.secondOrderOmitsAnEarlierRevisionOfATargetThatWasNeverMissing` and `RepositoryBackupTest.laterOrderSparesTheVersionOfAMissingTargetUntilItsPurge`.

@@ -230,11 +230,13 @@ final class MissingTargets {
 
   /**
    * Returns the recorded holds that cover no target, although other holds cover them all. Any of
-   * those targets may lack a held revision. Call it like {@link #listUnusedKeys}.
+   * those targets may lack a held revision. It returns none once a target was missing, because the
+   * record may then name holds that never covered one. Call it like {@link #listUnusedKeys}.
    */
   List<String> listUnmatchedHoldNames() {
     return isRestored
             && hasAllRecordedHolds
+            && recordedStateHashes.isEmpty()
             && !coveredStateHashes.isEmpty()
             && collectHoldNames().isEmpty()
         ? order.getRetention().holdNames().stream()

@@ -2,17 +2,20 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.RestoredOrders;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -265,6 +268,51 @@ final class RestoredHoldTest extends RestoreTestBase {
     restoreInNewDatabase(earlier, restores.takeBackup());
 
     assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @Test
+  void holdThatRetainedOnlyAMissingTargetDoesNotRetainItsRestoredRevision() {
+    RetainedTarget target = restoreWithoutHeldTarget(false);
+    placeHold("later", List.of(), "{\"patient\":3}");
+    scheduler.runFor(Duration.ofSeconds(30));
+    restores.restoreBackup(target.backup());
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    releaseHold("case");
+
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @Test
+  void expectedFailureSelectorHoldRetainsARevertedTargetOfAnotherHold() {
+    startCluster(1);
+    Revision root = saveDocument("a", null, "{}");
+    saveDocument("b", null, MATCH);
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    Revision held = saveDocument("a", root, MATCH);
+    placeHold("case", true);
+    placeHold("ids", false);
+    fixture.waitForState(saveSelectorOrder(), Receipt.State.HELD);
+    RestoreFixture.Backup later = restores.takeBackup();
+    restoreInNewDatabase(earlier, later);
+
+    releaseHold("ids");
+    restores.restoreBackup(later);
+
+    List<Revision> revisions = readRevisions("a");
+    KnownBugs.expectFailure("D382", () -> assertThat(revisions).containsExactly(held));
+  }
+
+  @Test
+  void expectedFailurePurgeSparesAMissingTarget() {
+    RetainedTarget target = restoreWithoutHeldTarget(false);
+
+    Throwable failure = catchThrowable(() -> purgeId("a"));
+    restores.restoreBackup(target.backup());
+
+    assertThat(failure == null || DatabaseException.hasStatus(failure, 403)).isTrue();
+    List<Revision> revisions = readRevisions("a");
+    KnownBugs.expectFailure("D402", () -> assertThat(revisions).containsExactly(target.revision()));
   }
 
   @Test
