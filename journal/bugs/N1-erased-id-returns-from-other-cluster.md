@@ -30,6 +30,8 @@ It does so if the backup has a tree that an earlier release created after a purg
 That purge then counts once more on a timeline of its own, in a form that 0.5.0 reads, so keeping and later purges work as for any conflict.
 
 The list also has a valid document whose purge the standby had only inherited, if the primary re-created it between the standby's last restore and the upgrade. Each restore of that tree lists it again.
+An independent test found the same in one cluster that restored a backup from between the purge and the re-creation, and then a later one. A replaced or deleted database therefore records its re-creation in the covers.
+That document is still listed if the first of those restores ran in a new cluster or in an earlier release.
 The restore reads the staging database once for each document that an earlier release re-created. A tree that was created after the upgrade is not listed.
 
 ## Rejected options

@@ -12,7 +12,29 @@ public final class LegacyCollisions {
   private static final long PURGE_TIMELINE = -1;
   private static final long CREATION_TIMELINE = -2;
 
+  private static final long KNOWN_CREATION_TIMELINE = -3;
+
   private LegacyCollisions() {}
+
+  /**
+   * Returns the registry {@code entry} of a replaced or deleted database, which records if that
+   * database had created its id again. The purge in one of its earlier backups is then no collision.
+   */
+  public static Document recordCreation(Document entry) {
+    Covers covers = entry.covers();
+    int epoch = covers.getRootEpoch();
+    return entry.leaves().isEmpty()
+            && entry.version() <= entry.stemVersion()
+            && epoch > 0
+            && covers.timelines().getEpochCount(Timelines.LEGACY) == epoch
+        ? entry.applyCovers(
+            covers.addTimelines(new ForeignTimelines(List.of(), List.of(createKnownLife(epoch)))))
+        : entry;
+  }
+
+  private static ForeignTimelines.Entry createKnownLife(int epoch) {
+    return new ForeignTimelines.Entry(KNOWN_CREATION_TIMELINE, epoch);
+  }
 
   /** Returns whether {@code backup} has a tree that an earlier release created after a purge. */
   public static boolean isRecreated(Document backup) {
@@ -34,6 +56,7 @@ public final class LegacyCollisions {
     int epoch = covers.getRootEpoch();
     return stored.leaves().isEmpty()
             && stored.version() > stored.stemVersion()
+            && !covers.timelines().removedLives().contains(createKnownLife(epoch))
             && covers.timelines().getEpochCount(Timelines.LEGACY) == epoch
             && backup.leaves().stream().anyMatch(leaf -> isLegacy(leaf) && leaf.epoch() == epoch)
         ? stored.applyCovers(

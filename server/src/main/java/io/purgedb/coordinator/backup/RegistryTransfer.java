@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.backup;
 
+import io.purgedb.model.LegacyCollisions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -43,7 +44,7 @@ final class RegistryTransfer {
       List<StateReader.Source> sources, StateScan.Scope scope, DatabaseInfo target) {
     return reader
         .scanSources(
-            sources, scope, (_, states) -> writer.storeStates(target, states).thenApply(_ -> true))
+            sources, scope, (_, states) -> writer.storeStates(target, states.stream().map(LegacyCollisions::recordCreation).toList()).thenApply(_ -> true))
         .thenCompose(_ -> copyRules(sources, target))
         .thenApply(rules -> new RuleSet(target.hashKey(), rules.listRules()));
   }

@@ -86,6 +86,9 @@ class RestoreTimelineTest extends RestoreTestBase {
       assertThat(restores.restoreBackup(recreated).unresolved()).as("without that purge").isEmpty();
       assertThat(readRevisions("visit")).hasSize(1);
     }
+    restores.restoreBackup(createLegacyBackup(applyEdit(created, purge)));
+    assertThat(restores.restoreBackup(recreated).unresolved()).as("after its own purge").isEmpty();
+    assertThat(readRevisions("visit")).hasSize(1);
     restores.eraseDatabase();
     restores.restoreBackup(erased);
 
