@@ -11,7 +11,7 @@
 | Second order | What happens |
 |---|---|
 | By ids | The copies refuse its first purge of another order's retained target that lacks its latest leaf. It defers the target, and retains it under the first order's holds |
-| By selector | It cannot test the missing content, and becomes `erased`. From feature level 6, the first order's rule records that it has a missing target. For each target that it still retains in that shard, a repository then keeps the versions that match later orders, and a restore stores them with an exemption |
+| By selector | It cannot test the missing content, and becomes `erased`. From feature level 6, the first order's rule marks each missing target. Until its purge, a repository keeps its versions that match later orders, and a restore stores them with an exemption |
 
 | Rejected, on paper | Reason |
 |---|---|
@@ -19,8 +19,12 @@
 | Later rules spare every retained target | A restore would return an erased revision of a target that was never missing |
 
 **What remains.** `_purge` of the id still destroys the held revision (`expectedFailurePurgeSparesAMissingTarget`). By the code, so does a selector order that matches a restored earlier revision which no hold covers,
-and an order by ids if that revision has no leaf marker above it.
+and below feature level 6 an order by ids if that revision has no leaf marker above it. Writes of such a revision then get 503 after the release of the order.
 
-**Tests.** `RestoredHoldTest.secondOrderSparesAMissingTargetUntilItsHoldEnds`, `RestoredHoldTest.secondOrderOmitsAnEarlierRevisionOfATargetThatWasNeverMissing` and `RepositoryBackupTest.laterOrderSparesTheVersionOfAMissingTargetUntilItsPurge`.
+The first version ignored the other orders in a promoted database, which a second independent test found.
+It also had one mark for a whole shard, which spared the erased matches of intact targets, and writes of a missing target without a leaf marker got 503 instead of 403.
+
+**Tests.** `RestoredHoldTest.secondOrderSparesNoIntactTargetInTheShardOfAMissingOne`, `RestoredHoldTest.missingTargetWithoutALeafMarkerRefusesWritesAndFurtherPurges`,
+`RestoredHoldTest.secondOrderRetainsAMissingTargetAfterAPromotion`, `RestoredHoldTest.secondOrderSparesAMissingTargetUntilItsHoldEnds`, `RestoredHoldTest.secondOrderOmitsAnEarlierRevisionOfATargetThatWasNeverMissing` and `RepositoryBackupTest.laterOrderSparesTheVersionOfAMissingTargetUntilItsPurge`.
 
 **Cost.** The second selector order's receipt does not count the spared document, and the exemption also applies to its earlier revisions. In a restored database with holds, each order that defers a target reads the unfinished receipts once.

@@ -18,7 +18,8 @@ public final class LegacyCollisions {
 
   /**
    * Returns the registry {@code entry} of a replaced or deleted database, which records if that
-   * database had created its id again. The purge in one of its earlier backups is then no collision.
+   * database had created its id again. The purge in one of its earlier backups is then no
+   * collision.
    */
   public static Document recordCreation(Document entry) {
     Covers covers = entry.covers();

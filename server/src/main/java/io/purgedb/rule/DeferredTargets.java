@@ -4,6 +4,9 @@ import io.purgedb.model.DocumentKey;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -13,18 +16,18 @@ import java.util.stream.Stream;
  * @param keys distinct, and ordered by {@link Routing#hashId}
  * @param outlastsRelease whether each target refuses writes until its purge, even if the rule is
  *     RELEASED. The purge covers every revision that the target has by then
- * @param hasMissingTarget whether a restored database has lacked the held revision of one; see
- *     {@link MissingTargetRules}. It needs feature level 6
+ * @param missingIdHashes the targets whose held revision a restored database has lacked; see {@link
+ *     MissingTargetRules}. It needs feature level 6
  */
 public record DeferredTargets(
-    List<DocumentKey> keys, boolean outlastsRelease, boolean hasMissingTarget) {
+    List<DocumentKey> keys, boolean outlastsRelease, Set<Long> missingIdHashes) {
   public static final DeferredTargets NONE = new DeferredTargets(List.of(), false);
 
   /** Encodes {@code outlastsRelease}. Release 0.5.0 takes it for a target without a document. */
   private static final DocumentKey OUTLASTS_RELEASE_KEY = new DocumentKey(0, 0);
 
-  /** Encodes {@code hasMissingTarget} in the same way. */
-  private static final DocumentKey MISSING_TARGET_KEY = new DocumentKey(0, 1);
+  /** With the id hash of a target, encodes one of {@code missingIdHashes} in the same way. */
+  private static final long MARKER_HIGH = 0;
 
   private static final Comparator<DocumentKey> ID_HASH_ORDER =
       Comparator.comparingLong(DocumentKey::low);
@@ -32,43 +35,62 @@ public record DeferredTargets(
       ID_HASH_ORDER.thenComparing(Comparator.naturalOrder());
 
   public DeferredTargets(List<DocumentKey> keys, boolean outlastsRelease) {
-    this(keys, outlastsRelease, false);
+    this(keys, outlastsRelease, Set.of());
   }
 
   public static DeferredTargets fromKeys(Stream<DocumentKey> keys) {
     return NONE.withKeys(keys);
   }
 
+  /** Returns {@code keys} as missing targets. */
+  public static DeferredTargets createMissing(List<DocumentKey> keys) {
+    return new DeferredTargets(List.of(), true, collectIdHashes(keys.stream()))
+        .withKeys(keys.stream());
+  }
+
   /** {@code keys} is a result of {@link #listEncodedKeys}. */
   static DeferredTargets decodeKeys(List<DocumentKey> keys) {
+    Set<Long> targetIdHashes =
+        collectIdHashes(keys.stream().filter(key -> key.high() != MARKER_HIGH));
+    Predicate<DocumentKey> isMissingMarker =
+        key -> key.high() == MARKER_HIGH && targetIdHashes.contains(key.low());
     return new DeferredTargets(
-            List.of(), keys.contains(OUTLASTS_RELEASE_KEY), keys.contains(MISSING_TARGET_KEY))
+            List.of(),
+            keys.contains(OUTLASTS_RELEASE_KEY),
+            collectIdHashes(keys.stream().filter(isMissingMarker)))
         .withKeys(
             keys.stream()
-                .filter(
-                    key -> !key.equals(OUTLASTS_RELEASE_KEY) && !key.equals(MISSING_TARGET_KEY)));
+                .filter(key -> !key.equals(OUTLASTS_RELEASE_KEY) && !isMissingMarker.test(key)));
   }
 
   List<DocumentKey> listEncodedKeys() {
-    return outlastsRelease || hasMissingTarget
-        ? sortKeys(
+    return countEncodedKeys() == keys.size()
+        ? keys
+        : sortKeys(
             Stream.concat(
                 keys.stream(),
                 Stream.concat(
                     Stream.ofNullable(outlastsRelease ? OUTLASTS_RELEASE_KEY : null),
-                    Stream.ofNullable(hasMissingTarget ? MISSING_TARGET_KEY : null))))
-        : keys;
+                    missingIdHashes.stream().map(idHash -> new DocumentKey(MARKER_HIGH, idHash)))));
   }
 
   int countEncodedKeys() {
-    return keys.size() + (outlastsRelease ? 1 : 0) + (hasMissingTarget ? 1 : 0);
+    return keys.size() + (outlastsRelease ? 1 : 0) + missingIdHashes.size();
   }
 
   public DeferredTargets withKeys(Stream<DocumentKey> newKeys) {
     List<DocumentKey> sortedKeys = sortKeys(newKeys);
     return sortedKeys.isEmpty()
         ? NONE
-        : new DeferredTargets(sortedKeys, outlastsRelease, hasMissingTarget);
+        : new DeferredTargets(
+            sortedKeys,
+            outlastsRelease,
+            collectIdHashes(
+                sortedKeys.stream().filter(key -> missingIdHashes.contains(key.low()))));
+  }
+
+  private static Set<Long> collectIdHashes(Stream<DocumentKey> keys) {
+    return keys.map(DocumentKey::low).collect(Collectors.toUnmodifiableSet());
   }
 
   /** Returns the targets that belong to one of {@code shardCount} shards. */
@@ -90,13 +112,14 @@ public record DeferredTargets(
 
   DeferredTargets mergeTargets(DeferredTargets other) {
     return (outlastsRelease || !other.outlastsRelease)
-            && (hasMissingTarget || !other.hasMissingTarget)
+            && missingIdHashes.containsAll(other.missingIdHashes)
             && other.keys.stream()
                 .allMatch(key -> Collections.binarySearch(keys, key, KEY_ORDER) >= 0)
         ? this
         : new DeferredTargets(
             sortKeys(Stream.concat(keys.stream(), other.keys.stream())),
             outlastsRelease || other.outlastsRelease,
-            hasMissingTarget || other.hasMissingTarget);
+            Stream.concat(missingIdHashes.stream(), other.missingIdHashes.stream())
+                .collect(Collectors.toUnmodifiableSet()));
   }
 }

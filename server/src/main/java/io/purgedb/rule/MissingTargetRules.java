@@ -23,7 +23,7 @@ public record MissingTargetRules(RuleSet rules) {
    */
   RuleAdmission.@Nullable Forbidden findRefusal(Document document, Covers covers) {
     RuleId awaitedId = covers.orderIds().isEmpty() ? null : rules.findAwaitedPurge(document);
-    if (awaitedId == null || !DiscardedHistory.lacksLatestLeaf(document)) {
+    if (awaitedId == null || !lacksHeldLeaf(document, awaitedId)) {
       return null;
     }
     return covers.orderIds().stream()
@@ -42,7 +42,7 @@ public record MissingTargetRules(RuleSet rules) {
    */
   public Document addExemptions(Document state, Document entry) {
     RuleId awaitedId = state.leaves().isEmpty() ? null : rules.findAwaitedPurge(entry);
-    if (awaitedId == null || !getDeferredTargets(awaitedId).hasMissingTarget()) {
+    if (awaitedId == null || !wasMissing(entry, awaitedId)) {
       return state;
     }
     List<Leaf> leaves = new ArrayList<>();
@@ -54,6 +54,17 @@ public record MissingTargetRules(RuleSet rules) {
       leaves.add(leaf.withExemptions(List.copyOf(exemptions)));
     }
     return state.withLeaves(leaves);
+  }
+
+  /**
+   * Returns whether {@code document}, which awaits the purge of {@code orderId}, may be missing.
+   */
+  boolean lacksHeldLeaf(Document document, RuleId orderId) {
+    return DiscardedHistory.lacksLatestLeaf(document) || wasMissing(document, orderId);
+  }
+
+  private boolean wasMissing(Document document, RuleId orderId) {
+    return getDeferredTargets(orderId).missingIdHashes().contains(document.key().low());
   }
 
   private DeferredTargets getDeferredTargets(RuleId id) {

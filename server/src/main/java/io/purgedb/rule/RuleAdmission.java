@@ -48,7 +48,7 @@ public record RuleAdmission(RuleSet rules) {
     RuleId awaitedId = rules.findAwaitedPurge(document);
     if (awaitedId != null) {
       // After a restore, the order retains such a target for as long as a legal hold lasts.
-      return DiscardedHistory.lacksLatestLeaf(document)
+      return new MissingTargetRules(rules).lacksHeldLeaf(document, awaitedId)
           ? new Forbidden(awaitedId, describeRetention(awaitedId))
           : new Blocked();
     }

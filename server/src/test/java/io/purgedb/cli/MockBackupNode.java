@@ -189,8 +189,7 @@ final class MockBackupNode implements AutoCloseable {
     ruleRecords.add(
         RuleCodec.encodeRecord(
             new Rule(orderId, RulePhase.ENFORCED, new RuleSelector.None())
-                .withDeferredTargets(
-                    new DeferredTargets(List.of(getState(id).key()), true, true))));
+                .withDeferredTargets(DeferredTargets.createMissing(List.of(getState(id).key())))));
     return orderId;
   }
 

@@ -1,11 +1,11 @@
 package io.purgedb.coordinator.backup;
 
-import io.purgedb.model.LegacyCollisions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
+import io.purgedb.model.LegacyCollisions;
 import io.purgedb.model.RestoreMerge;
 import io.purgedb.replication.quorum.RestoreInput;
 import io.purgedb.replication.quorum.RestoreProtocol;
@@ -44,7 +44,13 @@ final class RegistryTransfer {
       List<StateReader.Source> sources, StateScan.Scope scope, DatabaseInfo target) {
     return reader
         .scanSources(
-            sources, scope, (_, states) -> writer.storeStates(target, states.stream().map(LegacyCollisions::recordCreation).toList()).thenApply(_ -> true))
+            sources,
+            scope,
+            (_, states) ->
+                writer
+                    .storeStates(
+                        target, states.stream().map(LegacyCollisions::recordCreation).toList())
+                    .thenApply(_ -> true))
         .thenCompose(_ -> copyRules(sources, target))
         .thenApply(rules -> new RuleSet(target.hashKey(), rules.listRules()));
   }

@@ -34,7 +34,7 @@ public final class ScannedRules {
     selectorRules.addAll(batch.listSelectorRules());
     for (Rule rule : batch.rules()) {
       hasDeferredTargets |= !rule.deferredTargets().isEmpty();
-      if (rule.deferredTargets().hasMissingTarget()) {
+      if (!rule.deferredTargets().missingIdHashes().isEmpty()) {
         rulesWithMissingTargets.add(
             new Rule(rule.id(), rule.phase(), new RuleSelector.None())
                 .withDeferredTargets(rule.deferredTargets()));

@@ -95,6 +95,11 @@ final class MissingTargets {
             : Collections.binarySearch(findings.unrelatedHoldHashes(), hashHold(hold)) < 0);
   }
 
+  static boolean hasMissingStates(OrderRecord order) {
+    HoldFindings findings = order.getRetention().findings();
+    return findings != null && !findings.missingStateHashes().isEmpty();
+  }
+
   /** A released name can be used again. */
   private long hashHold(LegalHold hold) {
     return hashText(hold.name() + " " + hold.createdAt());
@@ -140,12 +145,13 @@ final class MissingTargets {
     return keys.stream().filter(key -> !missingTargetsByKey.containsKey(key)).toList();
   }
 
-  /** Adds those of {@code keys} that are missing targets of the restored order {@code other}. */
-  CompletableFuture<?> addTargetsOf(OrderRecord other, List<DocumentKey> keys) {
+  /** Adds those of {@code keys} that are missing targets of the order {@code other}. */
+  CompletableFuture<?> addTargetsOf(
+      OrderRecord other, boolean isOtherRestored, List<DocumentKey> keys) {
     if (keys.isEmpty()) {
       return completedFuture(null);
     }
-    MissingTargets targets = new MissingTargets(resources, records, other, true);
+    MissingTargets targets = new MissingTargets(resources, records, other, isOtherRestored);
     return targets
         .removeMissingKeys(keys)
         .thenRun(() -> missingTargetsByKey.putAll(targets.missingTargetsByKey));

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseProperty;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +79,9 @@ record TargetPurger(
     return purgeTargets(targets, feedIdsByKey)
         .thenCompose(
             held ->
-                deferKeys(held.stream().map(HeldTarget::key), DeferredTargets.NONE)
+                deferKeys(
+                        held.stream().map(HeldTarget::key),
+                        keys -> DeferredTargets.fromKeys(keys.stream()))
                     .thenApply(_ -> !held.isEmpty()));
   }
 
@@ -95,8 +99,13 @@ record TargetPurger(
    * needs them, because the record then has those targets.
    */
   private CompletableFuture<Map<RuleId, OrderRecord>> findRestoredOrders() {
+    boolean isPromoted =
+        records
+            .getCurrentDatabase()
+            .properties()
+            .containsKey(DatabaseProperty.PROMOTION_VERSION.getPropertyName());
     if (order.retainsTargets()
-        || !RestoreRules.isRestored(records.database())
+        || !(RestoreRules.isRestored(records.database()) || isPromoted)
         || records.getCurrentDatabase().getHolds().isEmpty()) {
       return completedFuture(Map.of());
     }
@@ -108,10 +117,7 @@ record TargetPurger(
               Map<RuleId, OrderRecord> ordersById = new TreeMap<>();
               orders.stream()
                   .filter(other -> other.retainsTargets() && !other.getId().equals(order.getId()))
-                  .filter(
-                      other ->
-                          other.phase() instanceof OrderRecord.Saved saved
-                              && records.isRestoredFrom(saved.databaseInstance()))
+                  .filter(other -> isRestoredOrder(other) || MissingTargets.hasMissingStates(other))
                   .forEach(other -> ordersById.put(other.getRuleId(), other));
               return ordersById;
             });
@@ -197,6 +203,11 @@ record TargetPurger(
                     .thenCompose(this::purgeKeys));
   }
 
+  private boolean isRestoredOrder(OrderRecord other) {
+    return other.phase() instanceof OrderRecord.Saved saved
+        && records.isRestoredFrom(saved.databaseInstance());
+  }
+
   private CompletableFuture<?> addSharedTargets(
       ShardId shard,
       DeferredTargets deferred,
@@ -213,19 +224,20 @@ record TargetPurger(
             rules ->
                 Futures.runInSequence(
                     rules,
-                    rule ->
-                        missing.addTargetsOf(
-                            Objects.requireNonNull(restoredOrders.get(rule.id())),
-                            rule.deferredTargets().keys().stream()
-                                .filter(ownKeys::contains)
-                                .toList())));
+                    rule -> {
+                      OrderRecord other = Objects.requireNonNull(restoredOrders.get(rule.id()));
+                      return missing.addTargetsOf(
+                          other,
+                          isRestoredOrder(other),
+                          rule.deferredTargets().keys().stream()
+                              .filter(ownKeys::contains)
+                              .toList());
+                    }));
   }
 
   private CompletableFuture<Void> markMissingTargets(MissingTargets missing) {
     return records.queries().getMetadata().getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6)
-        ? deferKeys(
-            missing.collectHoldNames().keySet().stream(),
-            new DeferredTargets(List.of(), true, true))
+        ? deferKeys(missing.collectHoldNames().keySet().stream(), DeferredTargets::createMissing)
         : completedFuture(null);
   }
 
@@ -236,8 +248,12 @@ record TargetPurger(
         .applyRules(shard, List.of(), List.of(rule.withDeferredTargets(targets)));
   }
 
-  /** Adds {@code keys} to the rule's deferred targets, with the flags of {@code template}. */
-  private CompletableFuture<Void> deferKeys(Stream<DocumentKey> keys, DeferredTargets template) {
+  /**
+   * Adds {@code keys} to the rule's deferred targets, as {@code createTargets} of each shard's
+   * keys.
+   */
+  private CompletableFuture<Void> deferKeys(
+      Stream<DocumentKey> keys, Function<List<DocumentKey>, DeferredTargets> createTargets) {
     Map<ShardId, List<DocumentKey>> keysByShard =
         keys.collect(
             Collectors.groupingBy(
@@ -245,9 +261,7 @@ record TargetPurger(
     return Futures.awaitAll(
         keysByShard.entrySet().stream()
             .map(
-                entry ->
-                    saveDeferredTargets(
-                        entry.getKey(), template.withKeys(entry.getValue().stream())))
+                entry -> saveDeferredTargets(entry.getKey(), createTargets.apply(entry.getValue())))
             .toList());
   }
 

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseProperty;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.LegalHoldService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -12,6 +15,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
+import io.purgedb.model.ShardId;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -19,6 +23,7 @@ import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -252,6 +257,68 @@ final class RestoredHoldTest extends RestoreTestBase {
     assertThat(fixture.waitForState(secondId, Receipt.State.ERASED).error()).isNull();
     assertThat(readRevisions("a")).isEmpty();
     restores.restoreBackup(target.backup());
+    assertThat(readRevisions("a")).isEmpty();
+  }
+
+  @Test
+  void secondOrderRetainsAMissingTargetAfterAPromotion() {
+    restoreWithoutHeldTarget(false);
+    cluster
+        .metadata
+        .submit(
+            new MetadataCommand.SetDatabaseProperty(
+                cluster.getDatabase().id(),
+                DatabaseProperty.PROMOTION_VERSION.getPropertyName(),
+                "1"))
+        .join();
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    String secondId = saveIdOrder("a");
+
+    assertThat(fixture.waitForState(secondId, Receipt.State.SAVED).retainedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void missingTargetWithoutALeafMarkerRefusesWritesAndFurtherPurges() {
+    startCluster(1);
+    Revision root = saveDocument("a", null, "{}");
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    saveDocument("a", root, MATCH);
+    placeHold("case", true);
+    String orderId = saveIdOrder("a");
+    fixture.waitForState(orderId, Receipt.State.HELD);
+    releaseOrder(orderId);
+    restoreInNewDatabase(earlier, restores.takeBackup());
+
+    assertThat(pushRevision("a", "{}", root)).isNull();
+    assertThat(fixture.waitForState(saveIdOrder("a"), Receipt.State.SAVED).retainedCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void secondOrderSparesNoIntactTargetInTheShardOfAMissingOne() {
+    startCluster(1);
+    DatabaseInfo database = cluster.getDatabase();
+    ShardId shard = database.getShard(database.computeKey("a".getBytes(UTF_8)));
+    String missingId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "missing" + index)
+            .filter(id -> database.getShard(database.computeKey(id.getBytes(UTF_8))).equals(shard))
+            .findFirst()
+            .orElseThrow();
+    Revision root = saveDocument("a", null, MATCH);
+    RestoreFixture.Backup oldest = restores.takeBackup();
+    saveDocument("a", root, "{}");
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    saveDocument(missingId, null, "{}");
+    placeHold("case", List.of("a", missingId), null);
+    fixture.waitForState(
+        saveOrder(new ErasureService.IdScope(List.of("a", missingId))), Receipt.State.HELD);
+    restoreInNewDatabase(earlier, restores.takeBackup());
+    saveSelectorOrder();
+
+    restoreInNewDatabase(oldest, restores.takeBackup());
+
     assertThat(readRevisions("a")).isEmpty();
   }
 
