@@ -27,4 +27,5 @@ It also had one mark for a whole shard, which spared the erased matches of intac
 **Tests.** `RestoredHoldTest.secondOrderSparesNoIntactTargetInTheShardOfAMissingOne`, `RestoredHoldTest.missingTargetWithoutALeafMarkerRefusesWritesAndFurtherPurges`,
 `RestoredHoldTest.secondOrderRetainsAMissingTargetAfterAPromotion`, `RestoredHoldTest.secondOrderSparesAMissingTargetUntilItsHoldEnds`, `RestoredHoldTest.secondOrderOmitsAnEarlierRevisionOfATargetThatWasNeverMissing` and `RepositoryBackupTest.laterOrderSparesTheVersionOfAMissingTargetUntilItsPurge`.
 
-**Cost.** The second selector order's receipt does not count the spared document, and the exemption also applies to its earlier revisions. In a restored database with holds, each order that defers a target reads the unfinished receipts once.
+**Cost.** The second selector order's receipt does not count the spared document, and the exemption also applies to its earlier revisions. In a restored database with holds, an order reads its deferred targets once more, and the unfinished receipts if one of them is reverted or not covered.
+At first every such order read those receipts, which made 1,500 orders of held documents five times slower.

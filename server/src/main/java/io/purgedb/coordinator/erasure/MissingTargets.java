@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -125,20 +126,37 @@ final class MissingTargets {
 
   /** Returns {@code keys} without those that a hold may cover in a backup. */
   CompletableFuture<List<DocumentKey>> removeMissingKeys(List<DocumentKey> keys) {
-    List<DocumentKey> unclassified = holds.isEmpty() ? List.of() : removeClassifiedKeys(keys);
-    return Futures.runInSequence(
-            unclassified.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
-            group ->
-                Futures.awaitAll(
-                    group.stream()
-                        .map(
-                            key ->
-                                resources
-                                    .rules()
-                                    .readTarget(records.database().getShard(key), key)
-                                    .thenAccept(this::classifyState))
-                        .toList()))
+    return visitStates(
+            holds.isEmpty() ? List.of() : removeClassifiedKeys(keys), this::classifyState)
         .thenApply(_ -> removeClassifiedKeys(keys));
+  }
+
+  /** Omits the targets that a hold covers with their latest leaf, as it does in ordinary use. */
+  CompletableFuture<Set<DocumentKey>> selectPossiblyMissingKeys(List<DocumentKey> keys) {
+    Set<DocumentKey> selected = ConcurrentHashMap.newKeySet();
+    return visitStates(
+            keys,
+            state -> {
+              if (!currentHolds.coversDocument(state) || DiscardedHistory.lacksLatestLeaf(state)) {
+                selected.add(state.key());
+              }
+            })
+        .thenApply(_ -> selected);
+  }
+
+  private CompletableFuture<Void> visitStates(List<DocumentKey> keys, Consumer<Document> visitor) {
+    return Futures.runInSequence(
+        keys.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
+        group ->
+            Futures.awaitAll(
+                group.stream()
+                    .map(
+                        key ->
+                            resources
+                                .rules()
+                                .readTarget(records.database().getShard(key), key)
+                                .thenAccept(visitor))
+                    .toList()));
   }
 
   private List<DocumentKey> removeClassifiedKeys(List<DocumentKey> keys) {

@@ -91,49 +91,12 @@ record TargetPurger(
    * other from its purges.
    */
   CompletableFuture<OrderRecord.Retention> purgeDeferredTargets() {
-    return findRestoredOrders().thenCompose(this::purgeDeferredTargets);
-  }
-
-  /**
-   * Returns the other orders whose missing targets this one must retain too. Only its first attempt
-   * needs them, because the record then has those targets.
-   */
-  private CompletableFuture<Map<RuleId, OrderRecord>> findRestoredOrders() {
-    boolean isPromoted =
-        records
-            .getCurrentDatabase()
-            .properties()
-            .containsKey(DatabaseProperty.PROMOTION_VERSION.getPropertyName());
-    if (order.retainsTargets()
-        || !(RestoreRules.isRestored(records.database()) || isPromoted)
-        || records.getCurrentDatabase().getHolds().isEmpty()) {
-      return completedFuture(Map.of());
-    }
-    ReceiptFilter filter = new ReceiptFilter(null, Set.of(Receipt.State.SAVED, Receipt.State.HELD));
-    return records
-        .findOrders(null, filter, Integer.MAX_VALUE, new ArrayList<>())
-        .thenApply(
-            orders -> {
-              Map<RuleId, OrderRecord> ordersById = new TreeMap<>();
-              orders.stream()
-                  .filter(other -> other.retainsTargets() && !other.getId().equals(order.getId()))
-                  .filter(other -> isRestoredOrder(other) || MissingTargets.hasMissingStates(other))
-                  .forEach(other -> ordersById.put(other.getRuleId(), other));
-              return ordersById;
-            });
-  }
-
-  private CompletableFuture<OrderRecord.Retention> purgeDeferredTargets(
-      Map<RuleId, OrderRecord> restoredOrders) {
     StepLimiter limiter = new StepLimiter(resources.loop(), MAX_CONCURRENT_SHARD_COUNT);
     MissingTargets missing =
         new MissingTargets(resources, records, order, records.isRestoredFrom(databaseInstance));
     return Futures.concatenateAll(
             order.submission().listRuleShards().stream()
-                .map(
-                    index ->
-                        limiter.submitStep(
-                            () -> purgeDeferredTargets(index, missing, restoredOrders)))
+                .map(index -> limiter.submitStep(() -> purgeDeferredTargets(index, missing)))
                 .toList())
         .thenCompose(
             refused ->
@@ -181,7 +144,7 @@ record TargetPurger(
   }
 
   private CompletableFuture<List<HeldTarget>> purgeDeferredTargets(
-      int shardIndex, MissingTargets missing, Map<RuleId, OrderRecord> restoredOrders) {
+      int shardIndex, MissingTargets missing) {
     ShardId shard = new ShardId(records.database().id(), shardIndex);
     return resources
         .rules()
@@ -198,7 +161,7 @@ record TargetPurger(
                 (deferred.isEmpty() || deferred.outlastsRelease()
                         ? CompletableFuture.<Void>completedFuture(null)
                         : saveDeferredTargets(shard, new DeferredTargets(deferred.keys(), true)))
-                    .thenCompose(_ -> addSharedTargets(shard, deferred, missing, restoredOrders))
+                    .thenCompose(_ -> addSharedTargets(shard, deferred.keys(), missing))
                     .thenCompose(_ -> missing.removeMissingKeys(deferred.keys()))
                     .thenCompose(this::purgeKeys));
   }
@@ -208,30 +171,67 @@ record TargetPurger(
         && records.isRestoredFrom(saved.databaseInstance());
   }
 
+  /**
+   * Adds those of {@code keys} that other orders retain as missing targets. Only the first attempt
+   * needs that, because the record then has them.
+   */
   private CompletableFuture<?> addSharedTargets(
-      ShardId shard,
-      DeferredTargets deferred,
-      MissingTargets missing,
-      Map<RuleId, OrderRecord> restoredOrders) {
-    if (deferred.isEmpty() || restoredOrders.isEmpty()) {
+      ShardId shard, List<DocumentKey> keys, MissingTargets missing) {
+    DatabaseInfo database = records.getCurrentDatabase();
+    boolean isPromoted =
+        database.properties().containsKey(DatabaseProperty.PROMOTION_VERSION.getPropertyName());
+    if (order.retainsTargets()
+        || !(RestoreRules.isRestored(database) || isPromoted)
+        || database.getHolds().isEmpty()) {
       return completedFuture(null);
     }
-    Set<DocumentKey> ownKeys = Set.copyOf(deferred.keys());
+    return missing
+        .selectPossiblyMissingKeys(keys)
+        .thenCompose(
+            candidates ->
+                candidates.isEmpty()
+                    ? completedFuture(null)
+                    : findRestoredOrders()
+                        .thenCompose(orders -> addTargetsOf(orders, shard, candidates, missing)));
+  }
+
+  /** Reads every unfinished order. */
+  private CompletableFuture<Map<RuleId, OrderRecord>> findRestoredOrders() {
+    ReceiptFilter filter = new ReceiptFilter(null, Set.of(Receipt.State.SAVED, Receipt.State.HELD));
+    return records
+        .findOrders(null, filter, Integer.MAX_VALUE, new ArrayList<>())
+        .thenApply(
+            orders -> {
+              Map<RuleId, OrderRecord> ordersById = new TreeMap<>();
+              orders.stream()
+                  .filter(other -> other.retainsTargets() && !other.getId().equals(order.getId()))
+                  .filter(other -> isRestoredOrder(other) || MissingTargets.hasMissingStates(other))
+                  .forEach(other -> ordersById.put(other.getRuleId(), other));
+              return ordersById;
+            });
+  }
+
+  private CompletableFuture<Void> addTargetsOf(
+      Map<RuleId, OrderRecord> ordersById,
+      ShardId shard,
+      Set<DocumentKey> keys,
+      MissingTargets missing) {
+    if (ordersById.isEmpty()) {
+      return completedFuture(null);
+    }
     return resources
         .rules()
-        .readRules(shard, List.copyOf(restoredOrders.keySet()))
+        .readRules(shard, List.copyOf(ordersById.keySet()))
         .thenCompose(
             rules ->
                 Futures.runInSequence(
                     rules,
                     rule -> {
-                      OrderRecord other = Objects.requireNonNull(restoredOrders.get(rule.id()));
+                      OrderRecord other = Objects.requireNonNull(ordersById.get(rule.id()));
                       return missing.addTargetsOf(
                           other,
                           isRestoredOrder(other),
-                          rule.deferredTargets().keys().stream()
-                              .filter(ownKeys::contains)
-                              .toList());
+                          rule.deferredTargets().keys().stream().filter(keys::contains).toList());
                     }));
   }
 
