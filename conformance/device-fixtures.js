@@ -41,11 +41,18 @@ async function createRxDbDevice(context, clinic, { name = clinic.name, storage =
   context.after(() => device.close());
   const schema = { version: migrateDocument ? 1 : 0, primaryKey: 'id', type: 'object', properties: { id: { type: 'string', maxLength: 100 }, note: { type: 'string' } }, ...attachments && { attachments } };
   const { records } = await device.addCollections({ records: { schema, conflictHandler, ...migrateDocument && { migrationStrategies: { 1: migrateDocument }, autoMigrate } } });
-  const sendRequest = (url, init) => fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } });
+  let openedFeedCount = 0;
+  async function sendRequest(url, init) {
+    const response = await fetch(url, { ...init, headers: { ...init?.headers, authorization: clinic.authorization } });
+    if (url.includes('since=now')) openedFeedCount++;
+    return response;
+  }
+  // The first longpoll of a replication misses a write that precedes its arrival, and `awaitInSync` does not wait for it.
+  const waitForFeeds = (count) => waitUntil(() => openedFeedCount >= count);
   const startReplication = (options) => replicateCouchDB({
     replicationIdentifier: 'clinic', collection: records, url: `${clinic.url}/`, live: true, pull: {}, push: {}, fetch: sendRequest, ...options,
   });
-  return { records, sendRequest, startReplication };
+  return { records, sendRequest, startReplication, waitForFeeds };
 }
 
 /** Returns functions that back up `database`, and replace it with that backup. */

@@ -130,9 +130,10 @@ defineTest('PouchDB removes purged revisions from IndexedDB, and keeps all other
 
 defineTest('an unmodified RxDB syncs with a partition', async ({ context, database, clinic }) => {
   await database.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'c1:1', note: 'first' }, { _id: 'c2:1' }] });
-  const { records, startReplication } = await createRxDbDevice(context, clinic);
+  const { records, startReplication, waitForFeeds } = await createRxDbDevice(context, clinic);
   const replication = startReplication();
   await replication.awaitInSync();
+  await waitForFeeds(1);
 
   await (await records.findOne('c1:1').exec()).patch({ note: 'second' });
   await clinic.fetchJson('PUT', '/c1:2', {});

@@ -20,11 +20,12 @@ const { createBackupActions, createRxDbDevice, defineTest, saveOrder, waitUntil 
 
 /** Returns a device whose checks run only on request. */
 async function createDevice(context, clinic, settings) {
-  const { records, sendRequest, startReplication } = await createRxDbDevice(context, clinic, settings);
+  const { records, sendRequest, startReplication, waitForFeeds } = await createRxDbDevice(context, clinic, settings);
   const device = {
     records,
     sendRequest,
     startReplication,
+    waitForFeeds,
     deniedIds: new Set(),
     startSync({ isAwaited = true, ...options } = {}) {
       device.replication = startReplication({ retryTime: 20, ...options });
@@ -56,11 +57,15 @@ async function createDevice(context, clinic, settings) {
       device.startSync({
         ...options,
         async fetch(url, init) {
-          const response = isOffline || await sendRequest(url, init);
-          isOffline ||= url.includes('_bulk_docs');
-          if (!isOffline) return response;
-          resolve();
-          throw new TypeError('the device is offline');
+          if (isOffline) throw new TypeError('the device is offline');
+          const isUpload = url.includes('_bulk_docs');
+          isOffline = isUpload;
+          const response = await sendRequest(url, init);
+          // The body of a pending pull can report the upload before its response arrives.
+          await response.clone().arrayBuffer();
+          if (isUpload) resolve();
+          if (isOffline) throw new TypeError('the device is offline');
+          return response;
         },
       });
       await promise;
@@ -113,6 +118,7 @@ defineTest('RxDB resolves a refused edit against a later revision of the server'
   await device.startSync();
   await device.setNote('c1:1', 'forbidden');
   await waitUntil(() => device.deniedIds.size > 0);
+  await device.waitForFeeds(1);
 
   await clinic.fetchJson('PUT', '/c1:1', { _rev: rev, note: 'later' });
 
@@ -269,6 +275,7 @@ defineTest('RxDB applies the deletion of a document that it has received and not
       return response;
     },
   });
+  await device.waitForFeeds(1);
   await clinic.fetchJson('PUT', '/c1:first', {});
   await waitUntil(async () => (await device.records.findOne('c1:first').exec()) !== null);
   // RxDB stores no pull during a push.
@@ -671,8 +678,10 @@ defineTest('RxDB purges a replaced and a superseded revision from the state of a
   const device = await createDevice(context, clinic);
   await device.startSync({ replicationIdentifier: 'former' });
   const formerStates = device.replication.metaInstance;
+  await device.waitForFeeds(1);
   await device.replication.pause();
   await device.startSync();
+  await device.waitForFeeds(2);
   await clinic.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: ['c1:superseded', 'c1:kept'].map((id) => createLeaf(id, 'ba', { note: 'corrected' })) });
   await waitUntil(async () => await device.getNote('c1:superseded') === 'corrected' && await device.getNote('c1:kept') === 'corrected');
   await database.fetchJson('POST', '/_purge', { 'c1:replaced': [createRevision(2, 'c')] });

@@ -48,7 +48,7 @@ Another model that had made none of them read every line that these commits remo
 | `FunctionSemanticsTest` (`2fae847c`) | A stored source with only a helper no longer had to fail, because 0.5.0 ran it | **Added again**: it is refused if new, and emits nothing if stored |
 | `AuditProgressTest` (`ac6cfb7a`) | It no longer waited for the first promotion to finish | **Restored.** It passes |
 | `FunctionSemanticsTest` (`2fae847c`) | Five sources that had to fail must run. A map whose source ends in the assignment of its helper must be refused | The assertions are exact, and the validations still refuse the invalid write. CouchDB would run that helper |
-| `TwoPhasePurgeTest` (`d3f2c346`) | An expected failure that required 200 without the row became a test that requires 503 | Two copies hold the same state for a saved write. Neither answer lists the leaf, and four kinds of query are tested instead of one |
+| `TwoPhasePurgeTest` (`d3f2c346`) | An expected failure became a test that required 503 | `9b2ed041` undid that fix, and restored the expected failure |
 | `FeedIdRetentionTest` (`b74ecffe`) | At its crash point there is no order and no cover, instead of both | The order is stored later. A second test crashes the node after that, and has the former assertions for all ids |
 | `FenceTest` (`5837a63a`) | The removal follows the uncommitted declaration | A lock excludes the former order, which `LostQuorumCheckTest` asserts. The final assertion is unchanged |
 | `TimelinesTest` (`b60f691a`) | Two expected failures became assertions, and their setup calls the fix | `RestoreTimelineTest` shows that the server calls it too |
@@ -60,6 +60,9 @@ Another model that had made none of them read every line that these commits remo
 
 **A race.** With stalls of 250 ms injected into the event loop, "a continuous feed fails after a long pause of its node" failed 4 of 16 runs: a second attempt of a read could pause another node than that of the feed.
 The test now pauses the node that answered, and the fixture's reads bypass the handlers. It passed 48 of 48 such runs.
+
+**Two older races** showed with delays in `fetch`. A pull could report an upload whose response `loseResponse` was about to drop, which failed two tests; the device is now offline from the start of that upload.
+Four tests wrote to the server before the first longpoll of RxDB had arrived, which starts at `now`; they now wait for it. No assertion changed.
 
 **A setup that depended on the schedule.** `AuditProgressTest.copyThatMovesDuringAnIndexRewriteBlocksNoOtherShard` needs an order that waits for the pause after a slow rewrite. At seed 1 there was no such pause any more, so the order was erased before the move.
 The setup now repeats until the order waits. The seeds and the assertions are unchanged, and all 8 seeds fail without the fix of C350. The model that reviewed the other changes made this one.
