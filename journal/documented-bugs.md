@@ -1,6 +1,6 @@
 # The bugs that release 0.5.0 documented
 
-The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 39 are fixed, 34 are open, 22 have no possible fix,
+The manual and the journal of 0.5.0 recorded 134 defects, limits and suspicions. In 0.6.0, 38 are fixed, 35 are open, 22 have no possible fix,
 19 need only speed, 7 are no defect, 6 were not reproduced, and 7 are unverified.
 A model that did not write the arguments for "no fix possible" reviewed them by reading, and [rejected some](#rejected-arguments); those rows count as open.
 
@@ -57,8 +57,8 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [J21](bugs/C1-order-stays-saved-after-reshard.md) | Orders stay `saved` after a restore and a `reshard` | **fixed** | `SplitPartitionRuleTest.ordersStandAndFinishAfterARestoreAndARecreation` |
 | [J22](bugs/J22-restore-fails-other-purges.md) | A restore fails the purges of other databases | **fixed** in the simulator | `RestoreBandwidthTest.purgesSucceedDuringARestore` |
 | [N123](bugs/N123-failed-mapped-read.md) | An unreadable sector stops a node without intact peers | **fixed** up to 64 bad blocks | `TransientReadErrorTest.nodeWithABadSectorKeepsTheQuorumUntilItsPeerReturns` |
-| [N121](bugs/N121-upgraded-full-disk-misses-purges.md) | A large purge waits on a disk that was full at the upgrade | **open** above about 500 KiB | `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`† |
-| [N153](bugs/N153-upgraded-full-disk-refuses-orders.md) | Orders stop on such a disk | **fixed** until live records and header files fill the disk | `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, `orderRecordsReuseTheirOwnObsoleteSpace` |
+| [N121](bugs/N121-upgraded-full-disk-misses-purges.md) | A large purge waits on a disk that was full at the upgrade | **open** after failed attempts | `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`† |
+| [N153](bugs/N153-upgraded-full-disk-refuses-orders.md) | Orders stop on such a disk | **open** after failed attempts | `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`† |
 | [F1, N77](bugs/F1-compaction-exhausts-ready-space.md) | Purges stall on a full disk | **fixed**, but they may wait for a compaction | `FullDiskStoreTest.reclaimsReadySpaceBehindManySmallLiveRecords`, `writesThatPrecedeAFailedAllocationLeaveSpaceToRewriteTheLargestRecord` |
 | [N62](bugs/N62-scans-fail-with-full-peer.md) | Scans get 503 with one peer down and one full | **open** | `UnsavedChangeTest.feedListsASavedChangeThatNoPeerAcknowledgedOrCanStore`† |
 | [N81](bugs/N81-reads-need-repair-space.md) | Reads get 503 once their repairs do not fit | **open** for the latest writes; otherwise fixed | `DiskReserveTest.readSucceedsIfItsRepairExceedsTheReserve`†, `readOfAnAcknowledgedStateNeedsNoRepairSpace` |

@@ -17,10 +17,7 @@ Index files are not deleted for this purpose: a start on data of 0.3.0 already r
 
 **Obsolete bytes count too.** Compaction now reclaims them [behind a record that it cannot copy](N153-upgraded-full-disk-refuses-orders.md), which also admits a large purge.
 
-**Rewrites that fit.** If the largest record has had no space since the start, a purge of any size now leaves only the space for a copy of its own record. With three ready segments, that admits at least half a segment,
-which is 512 KiB by default, and a whole one while that record blocks compaction.
-
-**Still open.** Without that many obsolete bytes, a larger purge waits, because the remaining leaves must be durable elsewhere before their record is overwritten. During a reseed, the later pages of the registry wait too. Receipts wait for both.
+**Still open.** Without that many obsolete bytes, the large purge waits, because the remaining leaves must be durable elsewhere before their record is overwritten. During a reseed, the later pages of the registry wait too. Receipts wait for both.
 
 **Why it needs space.** Let a record of S bytes hold a purged leaf and a retained one of R bytes, and let the ready, free and reclaimable space total less than R. One checksum covers both leaves,
 so zeros over the purged leaf invalidate the record. The retained leaf must therefore be in another durable record first, and none fits. If no peer has that leaf, every
@@ -31,10 +28,8 @@ A third option was rejected on paper: the rewrite could use the two segments tha
 The second design fails where it is needed: the three copies hold the same data, so their disks tend to be full together, and each drop leaves a saved leaf on fewer disks.
 
 **Failed attempt.** A build that admitted a purge without any space for a later copy of its record still refused the rewrite in the test below. It was dropped.
-
-A second look at the first design did not lead to an attempt. The eraser would have to spare a range of an obsolete record, and compaction, replay and the scrubber would have to treat that range as live.
-That is a new record format, on the paths that every erasure takes.
+A [second attempt](N153-upgraded-full-disk-refuses-orders.md) admitted rewrites of up to 500 KiB, and was reverted.
 
 **Upgrade step.** Before the upgrade of a node that is below `storage.disk_reserve`, free space until it accepts writes, and keep twice the largest document free for each worker.
 
-**Tests.** `FullDiskStoreTest.admitsARewriteThatFitsTwiceIfTheLargestRecordNeverHadSpace`, `FullDiskStoreTest.deletesTheSnapshotWhenAPurgeLacksSpaceForTheLargestRecord`, `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`, whose last assertion is expected to fail, and `FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterPurges`.
+**Tests.** `FullDiskStoreTest.deletesTheSnapshotWhenAPurgeLacksSpaceForTheLargestRecord`, `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`, whose last assertion is expected to fail, and `FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterPurges`.

@@ -16,23 +16,19 @@ A round that cannot copy the record no longer withholds that record's space from
 
 **Cost.** The header files stay until the start of the log moves. If another writer takes the space of the deleted segment, purges stop one segment earlier.
 
-**Third fix.** Orders still stopped after less than a segment, although most of what they had written was obsolete. There were three causes.
-
-| Cause | Fix |
-|---|---|
-| Purges and orders left a segment for a pass that could not run | They may use it while a record of about two segments or more blocks compaction (`SpaceTier`). That also pays for the deleted segment, so a gain of half a segment suffices |
-| Only a complete segment can be stripped, and refused orders never completed the last one | Empty commits complete it if a quarter of it is obsolete |
-| The freed segment was deleted for later header files, and with it the gain | It is reused if orders need it and nothing else can be stripped |
-
-With three ready segments of 16 KiB and no free byte, the test's store admitted 7 to 13 order records in most layouts before. It now admitted at least 35 in each of 200 layouts, and all 100 in 151 of them.
-Replacing the deleted segment by a smaller one was rejected on paper: it would misalign all later segments with the buckets of `LiveByteMap`.
-
-**Cost.** In that state, purges can get 503 for the duration of a round.
-
-**Limit.** Orders stop once their live records and the header files have taken the remaining space, as on any disk that is full of live data. No fix exists for that:
-an order must be durable before it may remove anything, its rule and receipt stay for good, and its targets may be smaller than those. Purges then still have a quarter of a segment.
+**Still open.** If the log has less than about one segment of obsolete bytes, nothing can be stripped, and orders stop until space is freed. No fix exists for a disk without free or obsolete space:
+an order must be durable before it may remove anything, its rule and receipt stay for good, and its targets may be smaller than those. Only the threshold of one segment could be lowered, by compacting in place, which is not crash-safe with this format.
 
 **Failed attempt.** A build that let small order records use the ready space of purges still stalled in the test below, whose orders exceed the ready space. It would also have blocked purges sooner, and was dropped.
 
-**Tests.** `FullDiskStoreTest.purgesFreeTheSegmentsBehindARecordThatHasNoSpace`, which stalled before, and `crashesBehindARecordThatHasNoSpaceLoseNothing`; `smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord`.
-For the third fix, `admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord` and `orderRecordsReuseTheirOwnObsoleteSpace` failed before; `crashesWhileOrderRecordsReuseTheirSpaceLoseNothing` and `storeIsIdleAndAdmitsAPurgeOnceOrderRecordsHaveTakenTheirSpace` cover its risks.
+**Second failed attempt, reverted** (`a5d4c81f`). Orders and purges could use the segment that is reserved for a pass, empty commits completed a partly obsolete segment, and a freed segment was reused.
+The simulated store then admitted at least 35 order records instead of 7 to 13, and a purge could rewrite 500 KiB. On a real, full ext4 with data of 0.3.0, an independent test, run by a model, found it worse:
+
+| Build | Orders accepted | Orders left `saved` | Purges after a restart | Runs with a read timeout |
+|---|---|---|---|---|
+| Before | 17 to 26 | 0 | 70 to 157, in 4 of 4 runs | 0 of 4 |
+| The attempt | about 120 | about 80 | none in 11 of 16 runs | 2 of 17 |
+
+That test also showed that small purges stall on both builds although 140 documents of 5 kB are obsolete.
+
+**Tests.** `FullDiskStoreTest.purgesFreeTheSegmentsBehindARecordThatHasNoSpace`, which stalled before, and `crashesBehindARecordThatHasNoSpaceLoseNothing`; `FullDiskStoreTest.admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord`, whose last assertion is expected to fail, and `smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord`.

@@ -22,11 +22,6 @@ final class CompactionBypass {
   /** The least share of a segment that its round must free. */
   private static final double MIN_GAIN_SHARE = 0.125;
 
-  /**
-   * The least obsolete share for which the last segment is padded. It exceeds a round's commits.
-   */
-  private static final double MIN_PADDING_GAIN_SHARE = 0.25;
-
   private final Log log;
   private final LogSegmentFiles files;
   private final StoreState state;
@@ -37,9 +32,6 @@ final class CompactionBypass {
   /** The free space that did not hold the last header file, or 0. */
   private long insufficientFreeBytes;
 
-  /** The obsolete bytes of the candidates that the latest selection left. */
-  private long remainingGainBytes;
-
   CompactionBypass(Log log, StoreState state) {
     this.log = log;
     this.files = log.getFiles();
@@ -48,54 +40,11 @@ final class CompactionBypass {
 
   /** Returns a segment for whose live records and header file there is space, if any. */
   CompletableFuture<Optional<SegmentRange>> selectSegment() {
-    return selectCompleteSegment()
-        .thenCompose(
-            segment ->
-                segment.isEmpty() && shouldPadLastSegment()
-                    ? log.padBeyond(files.getSegment(log.getEndPosition()).endPosition())
-                        .thenCompose(_ -> selectCompleteSegment())
-                    : completedFuture(segment));
-  }
-
-  /** Returns whether a full disk is about to refuse small order records. */
-  boolean lacksOrderSpace() {
-    return files.isExhausted(
-        SpaceTier.PRIORITY_RECORDS, log.getEndPosition() + files.getMinCapacityBytes() / 8);
-  }
-
-  /** Returns whether the freed file may give its space to later header files. */
-  boolean keepsHeaderSpace() {
-    long segmentBytes = files.getLargestCapacityBytes();
-    return !files.isBlockedByLargeRecord()
-        || remainingGainBytes >= segmentBytes / 2
-        || files.hasReadySpace(SpaceTier.PRIORITY_RECORDS, log.getEndPosition() + segmentBytes);
-  }
-
-  /** Only a complete segment can be stripped, and refused records would never complete the last. */
-  private boolean shouldPadLastSegment() {
-    long endPosition = log.getEndPosition();
-    if (!files.isBlockedByLargeRecord()
-        || !lacksOrderSpace()
-        || !files.hasReadySpace(SpaceTier.COMPACTION, endPosition)) {
-      return false;
-    }
-    SegmentRange last = files.getSegment(endPosition);
-    double headerBytes =
-        SegmentSelector.computeHeaderShare(files.listSegments(endPosition)) * last.storedBytes();
-    return endPosition - last.basePosition() - countLiveBytes(last)
-            >= MIN_PADDING_GAIN_SHARE * last.storedBytes()
-        && last.basePosition() >= files.getBlockedEndPosition()
-        && files.getFreeBytes() > Math.max(insufficientFreeBytes, (long) (2 * headerBytes))
-        && files.hasReadySpace(SpaceTier.COMPACTION, last.endPosition() + computeCopyBytes(last));
-  }
-
-  private CompletableFuture<Optional<SegmentRange>> selectCompleteSegment() {
     List<SegmentRange> segments = files.listSegments(log.getSyncedPosition());
     double maxLiveShare = 1 - SegmentSelector.computeHeaderShare(segments) - MIN_GAIN_SHARE;
     List<SegmentRange> candidates =
         segments.stream()
             .skip(1)
-            .filter(each -> each.basePosition() >= files.getBlockedEndPosition())
             .filter(each -> !each.isStripped() && !blockedPositions.contains(each.basePosition()))
             .filter(each -> countLiveBytes(each) <= maxLiveShare * each.storedBytes())
             .toList();
@@ -104,16 +53,11 @@ final class CompactionBypass {
     if (best.isEmpty()) {
       return completedFuture(best);
     }
-    long copyBytes = computeCopyBytes(best.get());
+    // The margin holds the padding of the round's commits.
+    long copyBytes = countLiveBytes(best.get()) + best.get().storedBytes() / 8;
     long gainBytes =
         candidates.stream().mapToLong(each -> each.storedBytes() - countLiveBytes(each)).sum();
-    remainingGainBytes = gainBytes - best.get().storedBytes() + countLiveBytes(best.get());
-    // The tiers leave one segment less behind a large record, which pays for the deleted one.
-    boolean acceptsHalfGain =
-        files.isBlockedByLargeRecord()
-            && files.getFreeBytes()
-                <= Math.max(insufficientFreeBytes, files.getLargestCapacityBytes() / 8);
-    return log.releaseSpaceForHeaders(copyBytes, acceptsHalfGain ? 2 * gainBytes : gainBytes)
+    return log.releaseSpaceForHeaders(copyBytes, gainBytes)
         .thenApply(
             _ ->
                 best.filter(
@@ -137,11 +81,6 @@ final class CompactionBypass {
   void resetState() {
     blockedPositions.clear();
     insufficientFreeBytes = 0;
-  }
-
-  /** The margin holds the padding of the round's commits. */
-  private long computeCopyBytes(SegmentRange segment) {
-    return countLiveBytes(segment) + segment.storedBytes() / 8;
   }
 
   private long countLiveBytes(SegmentRange segment) {

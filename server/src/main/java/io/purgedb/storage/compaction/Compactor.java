@@ -80,7 +80,6 @@ public final class Compactor {
 
   private long nextCheckPosition;
   private boolean isRunning;
-  private boolean hasStartedRound;
 
   public Compactor(
       EventLoop loop,
@@ -143,7 +142,7 @@ public final class Compactor {
   /** Returns whether the disk is full and only the space that compaction needs is left. */
   public boolean needsRemainingSpace() {
     // If no round can run, only further purges can free space.
-    long copyBytes = isRunning && !files.isCompactionBlocked() ? files.getMaxRecordBytes() : 0;
+    long copyBytes = isRunning && !reserve.isCompactionBlocked() ? files.getMaxRecordBytes() : 0;
     return files.isExhausted(
         SpaceTier.PURGES, log.getEndPosition() + copyBytes + reserve.getWithheldBytes());
   }
@@ -200,24 +199,14 @@ public final class Compactor {
             ? pacer.isInBurst()
             : sizeBytes - config.minSegmentBytes() / 2
                 > liveBytes * (isReadySpaceLow() ? 1 : FULL_DISK_RATIO);
-    boolean isDue = isOversized || mayNeedBypass();
-    if (isRunning || (!isDue && !isRewriting())) {
+    if (isRunning || (!isOversized && !isRewriting())) {
       return;
     }
     isRunning = true;
-    hasStartedRound = true;
     mover.beginRound(isRewriting());
     handleStepFailure(
-        prepareRound(selectRound(isDue))
+        prepareRound(selectRound(isOversized))
             .thenAccept(round -> scheduleStep(round, round.startPosition, 0)));
-  }
-
-  /** After a start, only a round shows whether the first record blocks compaction. */
-  private boolean mayNeedBypass() {
-    return (files.isBlockedByLargeRecord() || !hasStartedRound)
-        && bypass.lacksOrderSpace()
-        && !files.hasReadySpace(
-            SpaceTier.COMPACTION, log.getEndPosition() + files.getMaxRecordBytes());
   }
 
   private SegmentSelector.Selection selectRound(boolean isOversized) {
@@ -285,14 +274,13 @@ public final class Compactor {
       }
       startNextRound();
     } else if (mover.isOutOfSpace() && position == files.getStartPosition()) {
-      files.setBlockedRecordBytes(mover.getBlockedRecordBytes());
+      reserve.setCompactionBlocked(true);
       handleStepFailure(bypass.selectSegment().thenCompose(this::startBypassRound));
     } else if (position < round.endPosition && !mover.isOutOfSpace()) {
       moveRecords(round, position);
     } else if (segment != null) {
       handleStepFailure(
-          log.stripSegment(
-                  segment, round.startPosition, round.isBypass && bypass.keepsHeaderSpace())
+          log.stripSegment(segment, round.startPosition, round.isBypass)
               .thenRun(() -> bypass.recordResult(segment))
               .thenRun(this::startNextRound));
     } else {
@@ -358,7 +346,7 @@ public final class Compactor {
   }
 
   private void retirePrefix(long newStartPosition) {
-    files.setBlockedRecordBytes(mover.getBlockedRecordBytes());
+    reserve.setCompactionBlocked(mover.isOutOfSpace());
     bypass.resetState();
     files.setCompactedPosition(newStartPosition);
     CompletableFuture<Void> fullCopy =

@@ -56,8 +56,8 @@ final class RecordMover {
   private long copiedBytes;
   private boolean isRewrite;
 
-  /** The size of the live record without space for its copy that ended the latest round, or 0. */
-  private long blockedRecordBytes;
+  /** Whether the latest round ended at a live record for whose copy the disk had no space. */
+  private boolean isOutOfSpace;
 
   RecordMover(EventLoop loop, Log log, StoreState state, Compactor.Owner store) {
     this.loop = loop;
@@ -69,15 +69,11 @@ final class RecordMover {
 
   void beginRound(boolean isRewrite) {
     this.isRewrite = isRewrite;
-    blockedRecordBytes = 0;
+    isOutOfSpace = false;
   }
 
   boolean isOutOfSpace() {
-    return blockedRecordBytes > 0;
-  }
-
-  long getBlockedRecordBytes() {
-    return blockedRecordBytes;
+    return isOutOfSpace;
   }
 
   /** Returns the size of the records that were moved since the store was opened. */
@@ -106,7 +102,7 @@ final class RecordMover {
     }
     long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
     long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
-    return cachedEndPosition > position || isOutOfSpace()
+    return cachedEndPosition > position || isOutOfSpace
         ? CompletableFuture.completedFuture(cachedEndPosition)
         : moveUncachedRecords(position, stepEndPosition, MAX_STEP_RECORD_COUNT);
   }
@@ -162,7 +158,7 @@ final class RecordMover {
             records -> {
               for (LogRecord record : records) {
                 moveIfLive(record);
-                if (isOutOfSpace()) {
+                if (isOutOfSpace) {
                   return record.position();
                 }
               }
@@ -198,7 +194,7 @@ final class RecordMover {
 
   /** Moves {@code record}, which a blocking read returned, or reports its damage. */
   private void moveIfLive(LogRecord record) {
-    if (record.type() == RecordType.GAP || (!tryMoveIfLive(record) && !isOutOfSpace())) {
+    if (record.type() == RecordType.GAP || (!tryMoveIfLive(record) && !isOutOfSpace)) {
       reportInvalidRecord(record);
     }
   }
@@ -292,10 +288,9 @@ final class RecordMover {
     }
     // A commit that waits for space would block the commits that free it.
     long copyEndPosition = log.getEndPosition() + record.endPosition() - record.position();
-    boolean hasSpace =
-        files.hasFreeSpace() || files.hasReadySpace(SpaceTier.COMPACTION, copyEndPosition);
-    blockedRecordBytes = hasSpace ? 0 : record.endPosition() - record.position();
-    if (!hasSpace) {
+    isOutOfSpace =
+        !files.hasFreeSpace() && !files.hasReadySpace(SpaceTier.COMPACTION, copyEndPosition);
+    if (isOutOfSpace) {
       return false;
     }
     copiedBytes += record.getSizeBytes();

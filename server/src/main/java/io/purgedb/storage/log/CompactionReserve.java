@@ -23,6 +23,8 @@ public final class CompactionReserve {
   /** An upper bound of the size of the log after a pass. */
   private long maxCompactedBytes;
 
+  private boolean isCompactionBlocked;
+
   CompactionReserve(Log log, LogSegmentFiles files, int blockBytes) {
     this.log = log;
     this.files = files;
@@ -51,10 +53,19 @@ public final class CompactionReserve {
         Math.max(0, linkGrowthBytes + 2 * paddingBytes - segmentBytes / 2));
   }
 
+  /** Records whether the latest round ended at a record for whose copy the disk had no space. */
+  public void setCompactionBlocked(boolean isBlocked) {
+    isCompactionBlocked = isBlocked;
+  }
+
+  public boolean isCompactionBlocked() {
+    return isCompactionBlocked;
+  }
+
   /** Returns the ready space that purges and small records leave in addition to their tier's. */
   public long getWithheldBytes() {
     return files.isDiskFull()
-            && !files.isCompactionBlocked()
+            && !isCompactionBlocked
             && files.getUncompactedBytes(log.getEndPosition()) > maxCompactedBytes
         ? files.getCompactionReserveBytes()
         : 0;

@@ -218,16 +218,6 @@ public final class Log {
             });
   }
 
-  /** Commits empty batches until the synced log extends beyond {@code position}. */
-  public CompletableFuture<Void> padBeyond(long position) {
-    if (syncedPosition > position) {
-      return CompletableFuture.completedFuture(null);
-    }
-    isSealRequested = true;
-    scheduleCommit();
-    return awaitSync(getEndPosition() + 1).thenCompose(_ -> padBeyond(position));
-  }
-
   /**
    * Reads a record from memory or the page cache.
    *

@@ -79,7 +79,6 @@ public final class LogSegmentFiles {
   private boolean isAllocating;
   private boolean deletesNextFreeSegment;
   private boolean isDiskFull;
-  private long blockedRecordBytes;
   private boolean isClosed;
   private long freeBytes;
 
@@ -167,11 +166,6 @@ public final class LogSegmentFiles {
   /** Returns the segments from the start of the log that end before {@code endPosition}. */
   public List<SegmentRange> listSegments(long endPosition) {
     return segments.listRanges(endPosition);
-  }
-
-  /** Returns the segment that holds the allocated {@code position}. */
-  public SegmentRange getSegment(long position) {
-    return getView().getSegment(position).toRange();
   }
 
   /** Returns the total size of the segments. */
@@ -406,7 +400,7 @@ public final class LogSegmentFiles {
     return config.minSegmentBytes();
   }
 
-  public long getLargestCapacityBytes() {
+  long getLargestCapacityBytes() {
     return segments.getLargestCapacityBytes();
   }
 
@@ -418,28 +412,6 @@ public final class LogSegmentFiles {
   /** Records that compaction has copied the live records before {@code position}. */
   public void setCompactedPosition(long position) {
     compactedPosition = position;
-  }
-
-  /** Sets the size of the record without space for its copy that ended the latest round, or 0. */
-  public void setBlockedRecordBytes(long sizeBytes) {
-    blockedRecordBytes = sizeBytes;
-  }
-
-  public boolean isCompactionBlocked() {
-    return blockedRecordBytes > 0;
-  }
-
-  /** Returns the end of the first record if it blocks compaction, or else the start of the log. */
-  public long getBlockedEndPosition() {
-    return getStartPosition() + blockedRecordBytes;
-  }
-
-  /** Returns whether compaction is blocked by a record that exceeds the space that purges leave. */
-  public boolean isBlockedByLargeRecord() {
-    return isDiskFull
-        && blockedRecordBytes
-            > (SpaceTier.PURGES.minReadySegmentCount - SpaceTier.COMPACTION.minReadySegmentCount)
-                * getLargestCapacityBytes();
   }
 
   /** Returns the space that the log takes from the position that compaction has reached. */
@@ -461,8 +433,7 @@ public final class LogSegmentFiles {
    * endPosition}.
    */
   public boolean hasReadySpace(SpaceTier tier, long endPosition) {
-    return allocatedPosition - endPosition
-        >= tier.getMinReadySegmentCount(isBlockedByLargeRecord()) * getLargestCapacityBytes();
+    return allocatedPosition - endPosition >= tier.minReadySegmentCount * getLargestCapacityBytes();
   }
 
   /** Returns whether {@link #hasReadySpace} is false, and no segment can be allocated. */

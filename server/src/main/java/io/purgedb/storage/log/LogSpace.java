@@ -37,15 +37,14 @@ public final class LogSpace {
         files.hasReadySpace(
             SpaceTier.PRIORITY_RECORDS, computeEndPosition(0, files.getMaxRecordBytes()));
     // Like a purge that leaves no leaf, a small one needs no space for the largest record.
-    // Nor does any purge or an order's record, if a full disk has prevented that allocation.
-    boolean isSmall = sizeBytes <= MAX_SMALL_RECORD_BYTES;
-    boolean isPurge = tier == SpaceTier.PURGES;
+    // Nor does an order's record, if a full disk has prevented the allocation of that space.
     boolean isExempt =
-        (!hadCopySpace && files.isDiskFull()) ? (isSmall || isPurge) : (isSmall && isPurge);
+        sizeBytes <= MAX_SMALL_RECORD_BYTES
+            && (tier == SpaceTier.PURGES || (!hadCopySpace && files.isDiskFull()));
     // Each tier includes a segment for a round of compaction, so its copies must not count twice.
     long reclaimableBytes = files.hasFreeSpace() ? 0 : files.getReclaimableBytes();
     long withheldBytes =
-        isPurge || (isSmall && files.isDiskFull())
+        tier == SpaceTier.PURGES || (sizeBytes <= MAX_SMALL_RECORD_BYTES && files.isDiskFull())
             ? log.getCompactionReserve().getWithheldBytes()
             : computeWriteReserveBytes(sizeBytes);
     return files.hasReadySpace(

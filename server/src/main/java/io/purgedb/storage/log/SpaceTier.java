@@ -26,11 +26,4 @@ public enum SpaceTier {
   SpaceTier(double minReadySegmentCount) {
     this.minReadySegmentCount = minReadySegmentCount;
   }
-
-  /** While a large record blocks compaction, no pass runs, so none needs its segment. */
-  double getMinReadySegmentCount(boolean isBlockedByLargeRecord) {
-    return isBlockedByLargeRecord && this != COMPACTION
-        ? minReadySegmentCount - 1
-        : minReadySegmentCount;
-  }
 }
