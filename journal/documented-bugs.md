@@ -21,7 +21,7 @@ A partly fixed row has the state of its remainder. An id recurs if its bug has s
 | [N1](bugs/N1-erased-id-returns-from-other-cluster.md) | Another cluster's backup returns an id purged before 0.5.0 | **fixed**: the restore lists it as a conflict | `RestoreTimelineTest.purgeAndCreationBeforeTheUpgradeOfTwoClustersAreAConflict` |
 | [N210](bugs/N210-repeated-purge-spares-unsaved-child.md) | An unsaved sibling survives the repetition of a purge of 0.3.0 | **no fix possible** | `RandomPurgeHistoryTest.unsavedChildOfAnEarlierReleasesPurgeNeedsAPurgeOfAllRevisions`† |
 | [J4](bugs/J4-earlier-orders-do-not-stand.md) | Orders from before 0.5.0 do not stand | **no fix possible** | |
-| [L14](bugs/L14-unsaved-edit-appears-and-vanishes.md) | An unsaved edit appears and vanishes after a failed purge | **open** for counts and reductions; otherwise fixed | `TwoPhasePurgeTest.expectedFailureCountOmitsALeafThatAnInterruptedSecondPhaseRemoves`†, `queryListsNoLeafThatAnInterruptedSecondPhaseMayRemove` |
+| [L14](bugs/L14-unsaved-edit-appears-and-vanishes.md) | An unsaved edit appears and vanishes after a failed purge | **open** for queries; fixed for reads | `TwoPhasePurgeTest.expectedFailureFeedListsNoLeafThatAnInterruptedSecondPhaseRemoves`†, `readReturnsNoLeafThatAnInterruptedSecondPhaseMayRemove` |
 | [K4](bugs/K4-undetected-damage.md) | An unnoticed bit flip and a lost disk lose a write | **no fix possible**, but the scrubber now continues after a restart | `OperatorMistakeTest.unnoticedBitFlipAndALaterDiskLossRefuseService`, `ScrubberTest.passContinuesAfterARestartAndThenBeginsAgain` |
 | [N123](bugs/N123-failed-mapped-read.md) | A transient read error on all copies discards a record | **fixed** | `TransientReadErrorTest.errorOnAllCopiesOfARecordDiscardsNothing` |
 | [J5](bugs/J5-backup-destroys-ambiguous-version.md) | A repository backup destroys a possibly purged version | **fixed** | `RepositoryBackupTest.ambiguousVersionStaysUntilTheOperatorDecides` |

@@ -9,6 +9,7 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.query.QueryRoutes;
+import io.purgedb.testing.KnownBugs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +141,23 @@ class SearchHitOrderTest {
         .filteredOn(hit -> hit.path("id").asInt() == 59)
         .extracting(hit -> getSortValue(hit, 0))
         .containsExactly(-1.0);
+  }
+
+  @Test
+  void expectedFailurePageStaysSortedIfAMovedHitWasPurged() {
+    List<JsonNode> hits =
+        searchLargeDocuments(
+            "n",
+            () -> {
+              cluster.purge(List.of("59"));
+              cluster.write("59", createBody("asthma", -1));
+            });
+
+    KnownBugs.expectFailure(
+        "Q18",
+        () ->
+            assertThat(hits)
+                .isSortedAccordingTo(Comparator.comparingDouble(hit -> getSortValue(hit, 0))));
   }
 
   /** No leaf uses the chunks of a removed attachment, so they may be erased at any time. */

@@ -12,7 +12,7 @@ final class OrderMutations {
               "OrderProtocolTest#matchThatIsSavedAfterTheScanIsACountedTarget",
               new Patch(
                   "coordinator/erasure/DatabaseScan",
-                  "scan.prepareRules(ruleIds)",
+                  "scan.prepareRules(selectRuleIds.apply(scan))",
                   "completedFuture(scan.getResult())")),
           new SourceMutation(
               "CONCURRENT_BATCHES",
