@@ -63,6 +63,9 @@ reads them from the committed cursor as a consumer would, and appends each id. T
 | An older disk of the copy lacks transferred records, and anti-entropy does not return them | A copy refuses a sequence that its log does not have. After a reboot it also refuses those of a transfer that it has not finished |
 | A transfer for each consumer multiplied the backlog, and expired the consumers on the new copy. An independent test, run by a model, found this in the first version | The consumers share one start record, each id is appended once, and those records do not count as pinned bytes (`consumersShareOneTransferOfTheirBacklog`) |
 | A consumer that never committed had only the stored origin, which precedes discarded records | The registration commits its first cursor |
+| With two copies replaced and the third down, a read got 503, because only 410 led to the stored cursor. An independent test found this too | 503 leads to it as well (`transferredBacklogIsReadWhileTheLastFormerCopyIsDown`) |
+
+**Limit.** Only a commit at feature level 6 stores a cursor, so a consumer that has not committed since the raise gets no transfer.
 
 **Rejected** (reasoned). Purging the ids again on a quorum needs no local records. But the read would never reach the head, and every copy would hold ids after the sequence that its audit covers.
 

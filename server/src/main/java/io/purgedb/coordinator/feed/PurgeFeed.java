@@ -105,7 +105,8 @@ public final class PurgeFeed {
   }
 
   /**
-   * Where the copies that issued {@code cursor} have moved, it continues from the committed one.
+   * Where the copies that issued {@code cursor} have moved or are down, it continues from the
+   * committed one.
    */
   private CompletableFuture<Batch> readBatch(
       DatabaseInfo database, FeedCursor cursor, int maxCount) {
@@ -113,7 +114,8 @@ public final class PurgeFeed {
     return read.start()
         .exceptionallyCompose(
             failure ->
-                DatabaseException.hasStatus(failure, 410)
+                (DatabaseException.hasStatus(failure, 410)
+                            || DatabaseException.hasStatus(failure, 503))
                         && !read.replacements.equals(cursor.shards())
                     ? readBatch(
                         database,

@@ -273,6 +273,23 @@ class PurgeFeedTest {
     assertThat(fixture.findNodesWithMarker("unread")).doesNotContain(3, 4, 5);
   }
 
+  @SeededTest
+  void transferredBacklogIsReadWhileTheLastFormerCopyIsDown(long seed) {
+    startClusterWithConsumedPurges(seed);
+    List<String> ids = purgeNewDocuments(0, "unread");
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      fixture.replaceLostNode(nodeId, nodeId + 3);
+      assertMovesFinish();
+    }
+    fixture.getNode(2).crashProcess();
+    fixture.runForSeconds(5);
+
+    PurgeFeed.Batch batch =
+        fixture.callFeed(3, feed -> feed.readBatch(fixture.getDatabase(), NAME, cursor, 10_000));
+
+    assertThat(batch.ids()).containsAll(ids);
+  }
+
   @Test
   void longBacklogOfANewConsumerSurvivesAMoveAndTwoLosses() {
     startClusterWithConsumedPurges(1);
