@@ -1,7 +1,6 @@
 package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
@@ -41,7 +40,7 @@ class ConsumerRegistrationTest {
   }
 
   @SeededTest
-  void feedWaitsForTheOnlyCopyThatHasNotMoved(long seed) {
+  void feedDeliversTheBacklogWhileTheOnlyCopyThatHasNotMovedIsDown(long seed) {
     ErasureFixture fixture = new ErasureFixture(seed, 1, 2);
     String first =
         fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), "search"));
@@ -64,7 +63,7 @@ class ConsumerRegistrationTest {
                 .ids();
 
     fixture.getNode(0).crashProcess();
-    assertThatThrownBy(readIds::get).matches(failure -> DatabaseException.hasStatus(failure, 503));
+    assertThat(readIds.get()).contains("p2");
     fixture.restartNode(0);
 
     assertThat(readIds.get()).contains("p2");
