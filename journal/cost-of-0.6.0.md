@@ -1,29 +1,30 @@
 # What the fixes of 0.6.0 cost
 
-Release 0.5.0 (`7e15368a`) and commit `dcd9690b` ran alternately, three times each, on an otherwise idle guest with 32 AMD EPYC vCPUs. The two sections used different guests.
-No fix was measured alone, so the difference has no known cause.
+Release 0.5.0 (`7e15368a`) and 0.6.0 ran alternately, three times each, on an otherwise idle guest with 32 AMD EPYC vCPUs. Each comparison used another guest. No fix was measured alone.
 
 ## The main workload
 
-Both ran under the generator of `dcd9690b`. Steal time was at most 0.6%. No request failed, and no answer was wrong.
+Both ran under the generator of `694678fe`, which has the final server code. Steal time was at most 1%. No request failed, and no answer was wrong.
 
 ```sh
 WORKLOAD=clinical DOCUMENTS=1000000 WORKERS=4 bin/measure-workload CHECKOUT OUTPUT_DIRECTORY closed:closed:30:15 'open:70:8:12:--connections 4096'
 ```
 
-| Loop | Measure | 0.5.0 | `dcd9690b` |
+| Loop | Measure | 0.5.0 | `694678fe` |
 |---|---|--:|--:|
-| Closed | Thousand requests/s | 92.6, 91.9, 84.6 | 86.0, 79.1, 87.8 |
-| | CPU per request, µs | 169, 169, 180 | 190, 208, 186 |
-| | Read p99, ms | 17, 17, 17 | 16, 17, 17 |
-| | Word search p99, ms | 1,131, 1,409, 1,319 | 1,679, 2,245, 1,491 |
-| Open, at 70% of its own rate | CPU per request, µs | 214, 234, 233 | 239, 235, 228 |
-| | Read p99, ms | 7.9, 8.5, 7.7 | 8.3, 7.6, 7.9 |
-| | Update p99, ms | 40, 19, 16 | 17, 17, 17 |
-| | Word search p99, ms | 62, 40, 35 | 39, 35, 37 |
-| | Bare echo p99, ms | 2.1, 2.0, 2.4 | 2.2, 1.9, 2.0 |
+| Closed | Thousand requests/s | 88.2, 95.1, 101.1 | 88.4, 96.2, 95.6 |
+| | CPU per request, µs | 177, 163, 152 | 180, 170, 170 |
+| | Read p99, ms | 18, 17, 17 | 17, 17, 16 |
+| | Word search p99, ms | 1,819, 1,360, 1,024 | 1,458, 1,204, 1,262 |
+| Open, at 70% of its own rate | CPU per request, µs | 222, 226, 218 | 221, 214, 210 |
+| | Read p99, ms | 8.4, 9.0, 8.9 | 7.4, 7.9, 8.1 |
+| | Update p99, ms | 18, 19, 21 | 16, 18, 17 |
+| | Word search p99, ms | 45, 45, 49 | 34, 39, 38 |
+| | Bare echo p99, ms | 2.2, 2.2, 2.2 | 2.1, 2.2, 2.2 |
 
-The median throughput is 6% lower, which lies within the range of 0.5.0. The CPU per request at saturation is 12% higher, and the ranges do not overlap.
+The median throughputs differ by less than 1%. The median CPU per request at saturation is 5% higher, within the range of 0.5.0.
+The earlier commit `dcd9690b` had 6% less throughput than 0.5.0 (86.0, 79.1 and 87.8 against 92.6, 91.9 and 84.6) at 12% more CPU (190, 208 and 186 µs against 169, 169 and 180).
+No later change aimed at speed, so three runs do not resolve a cost of that size.
 
 ## Failover
 
