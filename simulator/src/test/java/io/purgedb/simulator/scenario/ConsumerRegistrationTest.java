@@ -1,9 +1,12 @@
 package io.purgedb.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.FeatureLevelCommands;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.FeatureLevels;
 import io.purgedb.runtime.Futures;
 import java.util.Collections;
 import java.util.List;
@@ -64,6 +67,43 @@ class ConsumerRegistrationTest {
 
     fixture.getNode(0).crashProcess();
     assertThat(readIds.get()).contains("p2");
+    fixture.restartNode(0);
+
+    assertThat(readIds.get()).contains("p2");
+  }
+
+  @SeededTest
+  void feedWaitsForTheOnlyCopyThatHasNotMoved(long seed) {
+    ErasureFixture fixture = new ErasureFixture(seed, 1, 2);
+    // Below feature level 6 a commit stores no cursor, so a move transfers no backlog.
+    var metadata = fixture.cluster.metadata;
+    metadata
+        .submit(
+            FeatureLevelCommands.createLevelChange(
+                metadata.getCurrent(), FeatureLevels.FIRST_LEVEL))
+        .join();
+    String first =
+        fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), "search"));
+    fixture.purgeDocuments(0, List.of("p1"));
+    fixture.runForSeconds(5);
+    String cursor =
+        fixture
+            .callFeed(0, feed -> feed.readBatch(fixture.getDatabase(), "search", first, 10))
+            .cursor();
+    fixture.callFeed(0, feed -> feed.commitCheckpoint(fixture.getDatabase(), "search", cursor));
+    fixture.purgeDocuments(0, List.of("p2"));
+    fixture.moveCopies(1, 3);
+    // A move from a running node would wait for the consumer.
+    fixture.replaceLostNode(2, 4);
+    fixture.waitForEqualCopies();
+    Supplier<List<String>> readIds =
+        () ->
+            fixture
+                .callFeed(3, feed -> feed.readBatch(fixture.getDatabase(), "search", cursor, 10))
+                .ids();
+
+    fixture.getNode(0).crashProcess();
+    assertThatThrownBy(readIds::get).matches(failure -> DatabaseException.hasStatus(failure, 503));
     fixture.restartNode(0);
 
     assertThat(readIds.get()).contains("p2");
