@@ -75,3 +75,5 @@ These sentences of the [guarantees](../docs/guide/guarantees.md) promise less th
 |---|---|
 | After a purge by revision that ended in 5xx, the document answers 503 to reads too while a copy is unreachable | Less availability, also for a saved leaf, in exchange for the fix of L14 |
 | The promises hold "in one cluster" | They no longer extend to a standby, whose page has its own. A forced promotion never kept them (J2) |
+
+After P76's last fix, `ConsumerRegistrationTest.feedWaitsForTheOnlyCopyThatHasNotMoved` asserted that bug at feature level 6. A review found that its replacement no longer guarded W19, so it now runs at level 5 beside the new test.
