@@ -28,5 +28,11 @@ No later change aimed at speed, so three runs do not resolve a cost of that size
 
 ## Failover
 
-`bin/scenario failover` passed two of three unchanged runs on each commit. Both misses were the same second, the one with index 20, at a read p99 of 62 ms on 0.5.0 and 53 ms on `dcd9690b`.
-The limit is 50 ms. On another machine, 0.5.0 had [passed three of three](bugs/J12-manual-contradicts-the-system.md#measurements).
+Each comparison had three unchanged runs of `bin/scenario failover` on each commit. The limit is a read p99 of 50 ms in every second.
+
+| Commit of 0.6.0 | Its passed runs | Its miss | Passed runs of 0.5.0 | Their misses |
+|---|---|---|---|---|
+| `694678fe` | 2 | Six seconds, up to 399 ms | 1 | One second each, at 58 and 62 ms |
+| `dcd9690b` | 2 | One second, at 53 ms | 2 | One second, at 62 ms |
+
+In the run with 399 ms, the vCPUs waited 290 s for the host, against 4 to 64 s in the other five. On another machine, 0.5.0 had [passed three of three](bugs/J12-manual-contradicts-the-system.md#measurements).

@@ -10,19 +10,19 @@ These ran once each on the final server code, at the same time on one machine wi
 | The archive, outside the checkout: 30,000 documents at 1,500 requests a second, and `verify` | No failed request, no wrong answer, and identical copies |
 
 - A view answered 503 where the script expected another status. That job passed on the idle machine.
-- After ten faults that ended with a kill of all nodes, selector orders were still `saved` after 170 s, and owed `erase_bodies` of one node. The cause is unknown.
-  It may be [J23](bugs/J23-restarts-renew-the-minute-for-chunks.md), the load, or an order that never ends.
+- After ten faults that ended with a kill of all nodes, orders were still `saved` at the timeout of 170 s. For most of that time they owed `erase_index` of the node with one worker,
+  and then 113 of 114 became `erased` within 20 s. The load is the probable cause, but that job was not repeated on the idle machine.
 
 An earlier run twice found one purged id in a segment of the id index. Both files were lost, but it is probably an accidental match: a segment's last separator is a prefix of a live id,
 and is followed by a checksum whose first byte can complete another id. Both ids sorted near the end, as that separator does.
 
 ## Scenarios
 
-These did not run on the final code.
+Only `failover` ran on the final server code.
 
 | Scenario | Latest result |
 |---|---|
 | `faults`: plain, `--device-faults`, and `--rewrites --moves --overlaps` | One round of each, instead of ten, passed on `0618c72b` |
 | `heal` | One unchanged run passed on `0618c72b` |
-| `failover` | [Two of three](cost-of-0.6.0.md#failover) passed on `dcd9690b` |
+| `failover` | [Two of three](cost-of-0.6.0.md#failover) runs passed |
 | `regions` | Only at the small size of `bin/test` |
