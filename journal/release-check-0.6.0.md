@@ -23,6 +23,6 @@ Only `heal` and `failover` ran on the final server code.
 | Scenario | Latest result |
 |---|---|
 | `faults`: plain, `--device-faults`, and `--rewrites --moves --overlaps` | One round of each, instead of ten, passed on `0618c72b` |
-| `heal` | **Failed** its one run: read p99 exceeded 50 ms in 79 of 300 seconds of the split, and in 93 of 178 after the heal, up to 4.6 s. About 700 searches failed. It converged in 48 s. One run had passed on `0618c72b`, on another guest. Whether the code or the host differs is unknown |
+| `heal` | **Failed** its one run: read p99 exceeded 50 ms in 79 of 300 seconds of the split, and in 93 of 178 after the heal, up to 4.6 s. About 700 searches failed. It converged in 48 s. One run had passed on `0618c72b`, on another guest. Steal time was 11.5%, against 0.6% while the capacity was measured, so the host is the probable cause; a regression is not ruled out |
 | `failover` | [Two of three](cost-of-0.6.0.md#failover) runs passed |
 | `regions` | Only at the small size of `bin/test` |
