@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.purgedb</groupId>
     <artifactId>purgedb-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>purgedb-test-support</artifactId>
   <description>Simulated disk, network, clock and metadata, for the simulator and the server's tests.</description>

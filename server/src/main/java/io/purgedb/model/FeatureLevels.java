@@ -12,8 +12,11 @@ public record FeatureLevels(int min, int max) {
   /** The level of release 0.6.0. */
   public static final int LEVEL_6 = 6;
 
+  /** The level of release 0.7.0. */
+  public static final int LEVEL_7 = 7;
+
   /** The levels at which this build can run. A new cluster starts at the highest. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST_LEVEL, LEVEL_6);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST_LEVEL, LEVEL_7);
 
   public boolean containsLevel(int level) {
     return min <= level && level <= max;

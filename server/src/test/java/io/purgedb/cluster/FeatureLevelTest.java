@@ -11,7 +11,7 @@ final class FeatureLevelTest {
 
   @Test
   void startsNewClusterAtHighestLevel() {
-    assertThat(group.readLatest(0).getFeatureLevel()).isEqualTo(FeatureLevels.LEVEL_6);
+    assertThat(group.readLatest(0).getFeatureLevel()).isEqualTo(FeatureLevels.LEVEL_7);
     assertThat(getService(0).getLocalLevels().containsLevel(FeatureLevels.FIRST_LEVEL)).isFalse();
   }
 
@@ -29,7 +29,7 @@ final class FeatureLevelTest {
 
     group.scheduler.await(getService(1).raiseLevel());
 
-    assertThat(group.readLatest(2).hasFeatureLevel(FeatureLevels.LEVEL_6)).isTrue();
+    assertThat(group.readLatest(2).hasFeatureLevel(FeatureLevels.LEVEL_7)).isTrue();
   }
 
   @Test

@@ -19,11 +19,11 @@ import javax.tools.ToolProvider;
  * and every document record has a form that the unpatched server cannot read.
  */
 final class NextReleaseBuild {
-  static final int LEVEL = 7;
+  static final int LEVEL = 8;
 
   /** A node logs these when it first reads the new forms. */
   static final List<String> LOG_LINES =
-      List.of("Read a request of level 7", "Read a record of level 7");
+      List.of("Read a request of level 8", "Read a record of level 8");
 
   /**
    * Replaces {@code text}, which must occur once, with {@code template}, where it is {@code %s}.
@@ -36,20 +36,20 @@ final class NextReleaseBuild {
       List.of(
           new Patch(
               "model/FeatureLevels",
-              "new FeatureLevels(FIRST_LEVEL, LEVEL_6);",
+              "new FeatureLevels(FIRST_LEVEL, LEVEL_7);",
               """
-              new FeatureLevels(6, 7);
+              new FeatureLevels(7, 8);
               public static volatile boolean isRaised;
               private static final java.util.Set<String> KINDS = java.util.concurrent.ConcurrentHashMap.newKeySet();
               public static <T> T report(String kind, T value) {
-                if (KINDS.add(kind)) System.err.println("Read a " + kind + " of level 7");
+                if (KINDS.add(kind)) System.err.println("Read a " + kind + " of level 8");
                 return value;
               }
               """),
           new Patch(
               "cluster/FeatureLevelService",
               "rpc.register(PREPARE,",
-              "metadata.addListener(state -> " + IS_RAISED + " = state.hasFeatureLevel(7)); %s"),
+              "metadata.addListener(state -> " + IS_RAISED + " = state.hasFeatureLevel(8)); %s"),
           new Patch(
               "transport/MessageSender",
               "buffer.writeByte(kind)",
