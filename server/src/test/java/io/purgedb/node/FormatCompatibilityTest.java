@@ -3,6 +3,7 @@ package io.purgedb.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.index.IndexManager;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.storage.StoreConfig;
 import java.io.ByteArrayOutputStream;
@@ -30,7 +31,7 @@ final class FormatCompatibilityTest {
   private static final int SAMPLE_COPY_COUNT = 2 * CLUSTER_SIZE;
   private static final Pattern REBUILD_MESSAGE = Pattern.compile("Rebuilding index (\\S+)");
 
-  /** The indexes of each archive that have an earlier term version: its text and JSON index. */
+  /** The indexes of each archive that have an earlier term version or segment version. */
   private static final Map<String, List<String>> OUTDATED_INDEX_IDS =
       Map.of(
           "0.1.0.zip",
@@ -40,9 +41,15 @@ final class FormatCompatibilityTest {
           "0.3.0.zip",
           List.of("17000", "18000"),
           "0.4.0.zip",
-          List.of("21000"),
+          List.of("21000", "22000"),
           "0.5.0.zip",
+          List.of("23000"),
+          "0.6.0.zip",
           List.of("23000"));
+
+  /** The copies of each archive whose id index has a segment of an earlier version. */
+  private static final Map<String, Integer> OUTDATED_ID_INDEX_COUNTS =
+      Map.of("0.1.0.zip", 6, "0.2.0.zip", 7, "0.3.0.zip", 12, "0.4.0.zip", 8);
 
   private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
 
@@ -122,9 +129,18 @@ final class FormatCompatibilityTest {
             REBUILD_MESSAGE.matcher(log.toString(UTF_8)).results().map(message -> message.group(1)))
         .as("the index id of each rebuild")
         .containsExactlyInAnyOrderElementsOf(
-            OUTDATED_INDEX_IDS.getOrDefault(archive.getFileName().toString(), List.of()).stream()
-                .flatMap(id -> Collections.nCopies(SAMPLE_COPY_COUNT, id).stream())
-                .toList());
+            listExpectedRebuilds(archive.getFileName().toString()));
+  }
+
+  private static List<String> listExpectedRebuilds(String archiveName) {
+    return Stream.concat(
+            OUTDATED_INDEX_IDS.getOrDefault(archiveName, List.of()).stream()
+                .flatMap(id -> Collections.nCopies(SAMPLE_COPY_COUNT, id).stream()),
+            Collections.nCopies(
+                OUTDATED_ID_INDEX_COUNTS.getOrDefault(archiveName, 0),
+                Long.toString(IndexManager.ID_INDEX))
+                .stream())
+        .toList();
   }
 
   /** Omits the nodes' configuration and keys. */

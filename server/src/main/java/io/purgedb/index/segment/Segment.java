@@ -9,7 +9,6 @@ import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.ValueCursor;
 import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileHandle;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -41,14 +40,13 @@ import java.util.stream.IntStream;
  * <p>An index in term order has version 5, and no postings: the number of a document is that of its
  * term.
  *
- * <p>A text index has version 6, and the postings of {@link PostingWriter}. Its documents are in
+ * <p>A text index has version 7, and the postings of {@link PostingWriter}. Its documents are in
  * the order of their shards, their partition hashes and their arrival, so a partition is a range of
  * numbers. The {@link ValuePages} and the array of those hashes follow the keys. The metadata
  * continues with the offset of the hashes (8), each length code (1), each key prefix (2), and the
  * two arrays of the value pages.
  *
- * <p>Versions 2 to 4 are read only. They have whole keys (16). Versions 2 and 3 are in term order,
- * with the count 1 and the number as postings.
+ * <p>An index with a segment of any other version is rebuilt from its copies.
  */
 public final class Segment extends IndexPart {
   /**
@@ -81,18 +79,13 @@ public final class Segment extends IndexPart {
 
   static final int MAGIC = 0x58494450;
   private static final int TERM_ORDER_VERSION = 5;
-  private static final int TEXT_VERSION = 6;
-  private static final IntSet TERM_ORDER_VERSIONS = IntSet.of(2, 3, TERM_ORDER_VERSION);
-  private static final IntSet TEXT_VERSIONS = IntSet.of(4, TEXT_VERSION);
+  private static final int TEXT_VERSION = 7;
   static final int FOOTER_LENGTH = 20;
 
   final Path path;
   final FileHandle file;
   final long sizeBytes;
   final boolean hasPositions;
-
-  /** Whether the version is 4 or lower. */
-  final boolean isLegacy;
 
   final ValuePages valuePages;
   private final long partitionHashesOffset;
@@ -132,8 +125,7 @@ public final class Segment extends IndexPart {
     this.path = path;
     this.file = file;
     this.sizeBytes = sizeBytes;
-    hasPositions = TEXT_VERSIONS.contains(version);
-    isLegacy = version < TERM_ORDER_VERSION;
+    hasPositions = version == TEXT_VERSION;
     sections = List.copyOf(storedSections);
     sectionShards = sections.stream().mapToInt(Section::shard).toArray();
     sectionStarts =
@@ -165,8 +157,7 @@ public final class Segment extends IndexPart {
     }
     byte[] footer = RegionReader.readRegion(path, file::read, footerOffset, FOOTER_LENGTH);
     int version = Bytes.getInt(footer, 4);
-    IntSet versions = analyzer.isOrderedByTerm() ? TERM_ORDER_VERSIONS : TEXT_VERSIONS;
-    if (Bytes.getInt(footer, 0) != MAGIC || !versions.contains(version)) {
+    if (Bytes.getInt(footer, 0) != MAGIC || version != getVersion(analyzer)) {
       throw new CorruptIndexException(
           path, "the format version is " + version + ", expected " + getVersion(analyzer), null);
     }
@@ -203,11 +194,9 @@ public final class Segment extends IndexPart {
 
   @Override
   public int[] readKeyHashes() throws IOException {
-    int keyBytes = isLegacy ? 2 * Long.BYTES : Integer.BYTES;
-    byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * keyBytes);
+    byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * Integer.BYTES);
     int[] hashes = new int[documentCount];
-    Arrays.setAll(
-        hashes, number -> Bytes.getInt(bytes, number * keyBytes + (isLegacy ? Long.BYTES : 0)));
+    Arrays.setAll(hashes, number -> Bytes.getInt(bytes, number * Integer.BYTES));
     return hashes;
   }
 

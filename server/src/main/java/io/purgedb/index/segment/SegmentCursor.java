@@ -96,10 +96,6 @@ public final class SegmentCursor extends TermIterator {
     termIndex++;
     if (segment.hasPositions) {
       readListEntry();
-    } else if (segment.isLegacy) {
-      // The posting count is always 1, and the number equals termIndex.
-      position++;
-      readVarLong();
     }
     if (copiedPostings != null) {
       copiedPostings.openList(getListEntry(), null, true);
