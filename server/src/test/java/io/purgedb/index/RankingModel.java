@@ -122,4 +122,27 @@ public final class RankingModel {
           assertThat(score / nextBest.next()).isBetween(0.99999, 1.00001);
         });
   }
+
+  /** Counts insertions, deletions, replacements and swaps of adjacent characters. */
+  public static int countEdits(String first, String second) {
+    int[][] counts = new int[first.length() + 1][second.length() + 1];
+    for (int row = 0; row <= first.length(); row++) {
+      for (int column = 0; column <= second.length(); column++) {
+        int count = row + column;
+        if (row > 0 && column > 0) {
+          count = 1 + Math.min(counts[row - 1][column], counts[row][column - 1]);
+          boolean isEqual = first.charAt(row - 1) == second.charAt(column - 1);
+          count = Math.min(count, counts[row - 1][column - 1] + (isEqual ? 0 : 1));
+        }
+        if (row > 1
+            && column > 1
+            && first.charAt(row - 1) == second.charAt(column - 2)
+            && first.charAt(row - 2) == second.charAt(column - 1)) {
+          count = Math.min(count, counts[row - 2][column - 2] + 1);
+        }
+        counts[row][column] = count;
+      }
+    }
+    return counts[first.length()][second.length()];
+  }
 }

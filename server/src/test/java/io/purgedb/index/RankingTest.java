@@ -215,7 +215,10 @@ class RankingTest {
       int maxCount = random.nextInt(3);
       assertThat(fixture.countHits(word + "~" + maxCount))
           .as(word + "~" + maxCount)
-          .isEqualTo(words.stream().filter(other -> countEdits(word, other) <= maxCount).count());
+          .isEqualTo(
+              words.stream()
+                  .filter(other -> RankingModel.countEdits(word, other) <= maxCount)
+                  .count());
     }
   }
 
@@ -224,27 +227,5 @@ class RankingTest {
         .ints(random.nextInt(1, 7), 0, 4)
         .mapToObj(index -> "abéж".substring(index, index + 1))
         .collect(Collectors.joining());
-  }
-
-  private static int countEdits(String first, String second) {
-    int[][] counts = new int[first.length() + 1][second.length() + 1];
-    for (int row = 0; row <= first.length(); row++) {
-      for (int column = 0; column <= second.length(); column++) {
-        int count = row + column;
-        if (row > 0 && column > 0) {
-          count = 1 + Math.min(counts[row - 1][column], counts[row][column - 1]);
-          boolean isEqual = first.charAt(row - 1) == second.charAt(column - 1);
-          count = Math.min(count, counts[row - 1][column - 1] + (isEqual ? 0 : 1));
-        }
-        if (row > 1
-            && column > 1
-            && first.charAt(row - 1) == second.charAt(column - 2)
-            && first.charAt(row - 2) == second.charAt(column - 1)) {
-          count = Math.min(count, counts[row - 2][column - 2] + 1);
-        }
-        counts[row][column] = count;
-      }
-    }
-    return counts[first.length()][second.length()];
   }
 }

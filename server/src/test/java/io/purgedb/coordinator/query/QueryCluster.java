@@ -55,12 +55,18 @@ public final class QueryCluster {
   final InMemoryMetadataService metadata;
   public final Map<String, Revision> revisions = new HashMap<>();
   private final Map<Integer, Node> nodes = new HashMap<>();
+  private final Worker.Config config;
 
   public QueryCluster(int nodeCount, int shardCount) {
     this(nodeCount, shardCount, false);
   }
 
   public QueryCluster(int nodeCount, int shardCount, boolean isPartitioned) {
+    this(nodeCount, shardCount, isPartitioned, Worker.Config.DEFAULT);
+  }
+
+  public QueryCluster(int nodeCount, int shardCount, boolean isPartitioned, Worker.Config config) {
+    this.config = config;
     metadata = new InMemoryMetadataService(nodeCount);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       startNode(nodeId, createFileSystem());
@@ -98,6 +104,14 @@ public final class QueryCluster {
     nodes.put(nodeId, new Node(process, fileSystem, documents, queries, workers));
   }
 
+  /** Crashes the process of a node, and starts it again on the same files. */
+  public void restartNode(int nodeId) {
+    getNode(nodeId).process().crash();
+    getFileSystem(nodeId).crashProcess();
+    startNode(nodeId, getFileSystem(nodeId));
+    scheduler.runFor(Duration.ofSeconds(2));
+  }
+
   private Worker openWorker(
       SimulatedEventLoop loop, SimulatedFileSystem fileSystem, int nodeId, int workerIndex) {
     try {
@@ -110,7 +124,7 @@ public final class QueryCluster {
           null,
           workerIndex,
           WORKER_COUNT,
-          Worker.Config.DEFAULT);
+          config);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
