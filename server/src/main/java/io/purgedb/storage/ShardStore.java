@@ -118,6 +118,26 @@ public interface ShardStore {
   /** As the other overload, with {@code requiresErasure} decided by the caller. */
   void put(Document previous, Document next, byte @Nullable [] id, boolean requiresErasure);
 
+  /**
+   * Reads the records of {@code keys} on another thread, until they reach {@code maxBytes}. It
+   * omits each one that is unsynced, not self-contained, not intact, or no longer current when the
+   * future completes. Only {@link #load} tells damage from erasure.
+   */
+  CompletableFuture<RecordBatch.Prefix> readRecordBatch(List<DocumentKey> keys, int maxBytes);
+
+  Document decodeRecord(RecordBatch.Entry entry);
+
+  /** Returns false only if {@code key} has no ordinal and no cold entry. Memory only. */
+  boolean mayContainKey(DocumentKey key);
+
+  /**
+   * Stores each record of {@code batch} as {@link #put} would store its document, unless {@link
+   * #mayContainKey} holds for it.
+   *
+   * @return the keys that were stored, in the order of {@code batch}
+   */
+  List<DocumentKey> appendRecordBatch(RecordBatch batch);
+
   /** Completes when the current state of {@code key} is durable; usually it already is. */
   CompletableFuture<Void> awaitSync(DocumentKey key);
 

@@ -9,6 +9,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.ColdPage;
+import io.purgedb.storage.RecordBatch;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.ShardStore.ChangeVisitor;
@@ -199,6 +200,46 @@ final class SegmentShard implements ShardStore {
     }
     appendDocument(
         ordinal < 0 ? keys.findFreeOrdinal() : ordinal, previous, next, previousPosition);
+  }
+
+  @Override
+  public CompletableFuture<RecordBatch.Prefix> readRecordBatch(
+      List<DocumentKey> requestedKeys, int maxBytes) {
+    return isDropped
+        ? CompletableFuture.failedFuture(createDroppedFailure())
+        : RecordBatchReader.readBatch(log, this, requestedKeys, maxBytes);
+  }
+
+  @Override
+  public Document decodeRecord(RecordBatch.Entry entry) {
+    return DataRecords.decodePayload(entry);
+  }
+
+  @Override
+  public boolean mayContainKey(DocumentKey key) {
+    return keys.findOrdinal(key) >= 0 || registry.mightContain(key);
+  }
+
+  @Override
+  public List<DocumentKey> appendRecordBatch(RecordBatch batch) {
+    if (isDropped) {
+      throw createDroppedFailure();
+    }
+    List<DocumentKey> appendedKeys = new ArrayList<>(batch.entries().size());
+    for (RecordBatch.Entry entry : batch.entries()) {
+      if (!mayContainKey(entry.key())) {
+        int ordinal = keys.findFreeOrdinal();
+        state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
+        DataRecords.appendStoredDocument(log, state, ordinal, entry);
+        changes.add(state.updateSequence, ordinal);
+        appendedKeys.add(entry.key());
+      }
+    }
+    if (!appendedKeys.isEmpty()) {
+      store.state.activity.markActive(state);
+      lastChangeEndPosition = log.getEndPosition();
+    }
+    return appendedKeys;
   }
 
   @Override

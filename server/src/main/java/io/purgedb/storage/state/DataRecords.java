@@ -17,6 +17,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleRecords;
 import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.RecordBatch;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.Log;
@@ -98,10 +99,7 @@ public final class DataRecords {
     shard.pages.retainEntries(ordinal, pages.ids());
     long digest = document.computeDigest();
     int flags = computeFlags(document);
-    ByteBuf metadata = beginMetadata(log, shard);
-    writeVarLong(metadata, ordinal);
-    DocumentCodec.writeKey(metadata, document.key());
-    writeSequence(metadata, shard.updateSequence);
+    ByteBuf metadata = beginStateMetadata(log, shard, ordinal, document.key());
     long position;
     if (document.leaves().isEmpty()) {
       DocumentCodec.writeCovers(metadata, document.covers());
@@ -126,6 +124,35 @@ public final class DataRecords {
         flags,
         position,
         log.getSizeBytesFrom(position));
+  }
+
+  /** Appends the record of another log for a key without records, at the free {@code ordinal}. */
+  public static void appendStoredDocument(
+      Log log, ShardState shard, int ordinal, RecordBatch.Entry entry) {
+    // The ordinal may still have the archives and pages of a lost record.
+    shard.archives.retainEntries(ordinal, NO_RECORD_IDS);
+    shard.pages.retainEntries(ordinal, NO_RECORD_IDS);
+    ByteBuf metadata = beginStateMetadata(log, shard, ordinal, entry.key());
+    writeLongs(metadata.writeByte(entry.flags()).writeLong(entry.digest()), NO_RECORD_IDS);
+    ByteBuf payload = Unpooled.wrappedBuffer(entry.payload());
+    long position = log.append(RecordType.DOCUMENT, LogRecord.NO_POSITION, metadata, payload);
+    shard.keys.setEntry(
+        ordinal,
+        entry.key(),
+        entry.digest(),
+        shard.updateSequence,
+        entry.flags(),
+        position,
+        log.getSizeBytesFrom(position));
+  }
+
+  private static ByteBuf beginStateMetadata(
+      Log log, ShardState shard, int ordinal, DocumentKey key) {
+    ByteBuf metadata = beginMetadata(log, shard);
+    writeVarLong(metadata, ordinal);
+    DocumentCodec.writeKey(metadata, key);
+    writeSequence(metadata, shard.updateSequence);
+    return metadata;
   }
 
   /** Appends a compressed copy of the current, uncompressed DOCUMENT record of {@code ordinal}. */
@@ -162,6 +189,20 @@ public final class DataRecords {
           PayloadCompression.decompressPayload(record.getPayload(), flags), key);
     }
     return readRegistryEntry(skipToState(record), key);
+  }
+
+  public static Document decodePayload(RecordBatch.Entry entry) {
+    return DocumentCodec.readDocument(
+        PayloadCompression.decompressPayload(
+            Unpooled.wrappedBuffer(entry.payload()), entry.flags()),
+        entry.key());
+  }
+
+  /** Returns whether a DOCUMENT record names an archive or a page. */
+  public static boolean hasParts(LogRecord record) {
+    ByteBuf metadata = skipToState(record).skipBytes(Byte.BYTES + Long.BYTES);
+    boolean hasArchives = readLongs(metadata).length > 0;
+    return hasArchives || metadata.isReadable();
   }
 
   /** Returns the page ids of a DOCUMENT record that holds no leaf. */

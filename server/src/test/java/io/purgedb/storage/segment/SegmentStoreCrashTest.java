@@ -62,6 +62,18 @@ class SegmentStoreCrashTest {
   }
 
   @Test
+  void keepsAndErasesAppendedRecordsLikeOtherChanges() {
+    forEachSeed(
+        seed -> {
+          StoreFixture fixture = createFixture(seed, 1 << (seed % 8));
+          StoreWorkload workload = new StoreWorkload(fixture);
+          workload.appendsRecords = true;
+          runWithCrashes(fixture, workload);
+          assertThat(workload.appendedRecordCount).isPositive();
+        });
+  }
+
+  @Test
   void keepsEveryAcknowledgedChangeAcrossIoErrorsAndLaterPowerLosses() {
     forEachSeed(seed -> runWithIoErrors(createFixture(seed, 1 << (seed % 8))));
   }
@@ -96,7 +108,10 @@ class SegmentStoreCrashTest {
   }
 
   private void runWithCrashes(StoreFixture fixture) {
-    StoreWorkload workload = new StoreWorkload(fixture);
+    runWithCrashes(fixture, new StoreWorkload(fixture));
+  }
+
+  private void runWithCrashes(StoreFixture fixture, StoreWorkload workload) {
     for (int round = 0; round < 8; round++) {
       fixture.sync();
       long continuityId = fixture.store.getContinuityId();

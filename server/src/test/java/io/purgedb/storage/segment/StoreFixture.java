@@ -107,7 +107,11 @@ final class StoreFixture {
   }
 
   static Document applyEdit(Document document, Edit edit) {
-    return EditRules.evaluate(document, edit, REVS_LIMIT) instanceof Verdict.Admitted admitted
+    return applyEdit(document, edit, REVS_LIMIT);
+  }
+
+  static Document applyEdit(Document document, Edit edit, int revsLimit) {
+    return EditRules.evaluate(document, edit, revsLimit) instanceof Verdict.Admitted admitted
         ? admitted.mutation().applyTo(document)
         : document;
   }

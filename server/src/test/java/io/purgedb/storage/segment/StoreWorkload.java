@@ -5,12 +5,17 @@ import static io.purgedb.storage.segment.StoreFixture.toKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
+import io.purgedb.storage.RecordBatch;
 import io.purgedb.storage.ShardStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +34,12 @@ final class StoreWorkload {
 
   final RandomGenerator random;
   final Set<String> writtenStates = new HashSet<>();
+
+  /** Whether a new key enters the store as a {@link RecordBatch}. */
+  boolean appendsRecords;
+
+  int appendedRecordCount;
+
   private final StoreFixture fixture;
   private final int keyCount;
   private final List<StoreModel> versions = new ArrayList<>(List.of(new StoreModel()));
@@ -112,7 +123,12 @@ final class StoreWorkload {
       return;
     }
     StoreModel.Shard shard = beginVersion().shards.get(copy.getShard());
-    copy.put(previous, next, id.getBytes(UTF_8));
+    if (appendsRecords && next.covers().isEmpty() && !copy.mayContainKey(next.key())) {
+      assertThat(copy.appendRecordBatch(createBatch(next))).containsExactly(next.key());
+      appendedRecordCount++;
+    } else {
+      copy.put(previous, next, id.getBytes(UTF_8));
+    }
     writtenStates.add(StoreFixture.encode(next));
     List<String> texts = new ArrayList<>(entry == null ? List.of() : entry.texts());
     texts.add(text);
@@ -131,6 +147,17 @@ final class StoreWorkload {
     int version = versions.size() - 1;
     (random.nextBoolean() ? copy.awaitSync(next.key()) : copy.awaitSync())
         .thenRun(() -> acknowledgedVersion = Math.max(acknowledgedVersion, version));
+  }
+
+  private static RecordBatch createBatch(Document document) {
+    int flags =
+        ShardStore.HAS_LEAVES | (document.getWinner().isDeleted() ? ShardStore.IS_DELETED : 0);
+    ByteBuf payload = Unpooled.buffer();
+    DocumentCodec.writeDocument(payload, document);
+    return new RecordBatch(
+        List.of(
+            new RecordBatch.Entry(
+                document.key(), document.computeDigest(), flags, ByteBufUtil.getBytes(payload))));
   }
 
   private Edit createEdit(Document document, String id, String text) {
