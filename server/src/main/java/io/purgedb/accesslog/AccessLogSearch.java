@@ -3,6 +3,7 @@ package io.purgedb.accesslog;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -44,7 +45,10 @@ public final class AccessLogSearch {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
   private static final Method<Query, Page> SEARCH =
-      new Method<>(153, AdminJson.createCodec(Query.class), AdminJson.createCodec(Page.class))
+      new Method<>(
+              MethodId.SEARCH_ACCESS_LOG,
+              AdminJson.createCodec(Query.class),
+              AdminJson.createCodec(Page.class))
           .withRouting(WorkerRouting.toAnyWorker());
 
   private final Path directory;

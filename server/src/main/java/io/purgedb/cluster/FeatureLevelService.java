@@ -10,6 +10,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ public final class FeatureLevelService {
   /** Takes a level that the receiver must store as its minimum if it supports it, or 0. */
   private static final Method<Long, FeatureLevels> PREPARE =
       new Method<>(
-          152,
+          MethodId.PREPARE_FEATURE_LEVEL,
           Codec.LONG,
           new Codec<>(
               (buffer, levels) -> buffer.writeInt(levels.min()).writeInt(levels.max()),

@@ -8,6 +8,7 @@ import io.purgedb.transport.Codec;
 import io.purgedb.transport.HedgePolicy;
 import io.purgedb.transport.HedgedCall;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
@@ -32,7 +33,7 @@ public final class IndexArbiter {
 
   private static final Method<Request, Boolean> RESERVE =
       new Method<Request, Boolean>(
-              62,
+              MethodId.RESERVE_INDEX,
               new Codec<>(
                   (buffer, request) ->
                       MetadataCodec.writeCommand(
@@ -44,7 +45,8 @@ public final class IndexArbiter {
           .withRouting(WorkerRouting.toAnyWorker());
 
   private static final Method<Long, Boolean> RELEASE =
-      new Method<>(63, Codec.LONG, Codec.BOOLEAN).withRouting(WorkerRouting.toAnyWorker());
+      new Method<>(MethodId.RELEASE_INDEX, Codec.LONG, Codec.BOOLEAN)
+          .withRouting(WorkerRouting.toAnyWorker());
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 

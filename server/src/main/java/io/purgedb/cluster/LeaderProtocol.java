@@ -5,6 +5,7 @@ import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import java.util.Optional;
 
 /** The calls to the leader of the metadata group. */
@@ -23,7 +24,7 @@ final class LeaderProtocol {
 
   static final Method<KnownState, Optional<MetadataDelta>> READ =
       new Method<>(
-          68,
+          MethodId.READ_METADATA,
           new Codec<>(
               (buffer, known) -> {
                 Encoding.writeString(buffer, known.clusterId());
@@ -35,7 +36,7 @@ final class LeaderProtocol {
           Codecs.createOptional(MetadataDelta.CODEC));
   static final Method<ProposalRequest, Reply> PROPOSE =
       new Method<>(
-          69,
+          MethodId.PROPOSE_METADATA,
           new Codec<>(
               (buffer, request) -> {
                 MetadataProposal.write(buffer, request.proposal());

@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.Collection;
@@ -52,7 +53,7 @@ record LossAcceptance(
   /** Returns whether the receiver knew of a loss or of a diverged history. */
   private static final Method<Request, Boolean> ACCEPT_LOSS =
       new Method<>(
-          70,
+          MethodId.ACCEPT_METADATA_LOSS,
           new Codec<>(
               (buffer, request) ->
                   buffer.writeBoolean(request.isDryRun()).writeBoolean(request.isSelected()),

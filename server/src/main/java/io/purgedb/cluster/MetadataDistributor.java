@@ -7,6 +7,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.SingleFlight;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.Arrays;
@@ -69,7 +70,7 @@ final class MetadataDistributor {
 
   /** Returns the receiver's machine token, or empty if it needs the whole state. */
   private static final Method<MetadataDelta, Optional<Long>> PUSH =
-      new Method<>(66, MetadataDelta.CODEC, Codecs.createOptional(Codec.LONG));
+      new Method<>(MethodId.PUSH_METADATA, MetadataDelta.CODEC, Codecs.createOptional(Codec.LONG));
 
   /**
    * {@code known} is {@link MetadataCache#getKnownStateId}, with version 0 in an empty directory.
@@ -78,7 +79,7 @@ final class MetadataDistributor {
 
   private static final Method<PollRequest, PollResponse> POLL =
       new Method<>(
-          67,
+          MethodId.POLL_METADATA,
           new Codec<>(
               (buffer, request) -> {
                 StateId.CODEC.writer().accept(buffer, request.known());

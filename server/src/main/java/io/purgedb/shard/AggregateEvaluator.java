@@ -17,6 +17,7 @@ import io.purgedb.selector.Selector;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,7 +44,7 @@ public final class AggregateEvaluator
   /** A long aggregation is slow on every copy, so an early hedge would only repeat its work. */
   public static final ShardMethod<Parameters, byte[]> METHOD =
       ShardMethod.create(
-              100,
+              MethodId.AGGREGATE_DOCUMENTS,
               new Codec<Parameters>(
                   (buffer, parameters) -> {
                     FindEvaluator.Parameters.write(buffer, parameters.scan);

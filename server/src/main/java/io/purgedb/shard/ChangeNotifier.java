@@ -11,6 +11,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public final class ChangeNotifier {
   /** The response is whether a copy has changed. */
   private static final Method<List<Head>, Boolean> METHOD =
       new Method<>(
-              141,
+              MethodId.AWAIT_CHANGES,
               Codec.createForList(Head::write, Head::read),
               new Codec<Boolean>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
           .withRouting(ChangeNotifier::routeToOwners);

@@ -11,6 +11,7 @@ import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -127,7 +128,7 @@ public final class ChangesEvaluator
 
   public static final ShardMethod<Parameters, List<ShardChanges>> METHOD =
       ShardMethod.create(
-              33,
+              MethodId.READ_CHANGES,
               new Codec<>(
                   (buffer, parameters) -> {
                     Encoding.writeList(buffer, parameters.ranges(), ShardRange::write);

@@ -5,6 +5,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,7 @@ public final class ErasedSelectorEvaluator
 
   public static final ShardMethod<Boolean, List<ShardCount>> METHOD =
       ShardMethod.create(
-          145,
+          MethodId.COUNT_ERASED_SELECTORS,
           Codec.createForConstant(true),
           Codec.createForList(ShardCount::write, ShardCount::read));
 

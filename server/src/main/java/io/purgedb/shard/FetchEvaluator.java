@@ -7,6 +7,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class FetchEvaluator
 
   public static final ShardMethod<Parameters, List<Document>> METHOD =
       ShardMethod.create(
-          32,
+          MethodId.FETCH_DOCUMENTS,
           new Codec<>(
               (buffer, parameters) -> {
                 Encoding.writeList(buffer, parameters.keys(), DocumentCodec::writeKey);

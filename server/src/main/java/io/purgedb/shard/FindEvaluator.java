@@ -16,6 +16,7 @@ import io.purgedb.selector.Selector;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -135,7 +136,7 @@ public final class FindEvaluator
 
   public static final ShardMethod<Parameters, Page> METHOD =
       ShardMethod.create(
-              56,
+              MethodId.FIND_DOCUMENTS,
               new Codec<>(Parameters::write, Parameters::read),
               new Codec<>(Page::write, Page::read))
           .withResultSize(

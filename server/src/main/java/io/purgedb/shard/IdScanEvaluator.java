@@ -4,6 +4,7 @@ import io.purgedb.index.IndexManager;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.concurrent.CompletableFuture;
 
 /** Returns the first ids of a range from the id indexes, without loading a document. */
@@ -13,7 +14,7 @@ public final class IdScanEvaluator
 
   public static final ShardMethod<Parameters, MergedIdPage> METHOD =
       ShardMethod.create(
-          35,
+          MethodId.SCAN_IDS,
           new Codec<>(
               (buffer, parameters) -> {
                 IdRanges.write(buffer, parameters.range());

@@ -6,13 +6,14 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.concurrent.CompletableFuture;
 
 /** Sums the status of the index with a given id, also while it is being built. */
 public final class IndexInfoEvaluator implements ShardEvaluator<Long, IndexInfo> {
   public static final ShardMethod<Long, IndexInfo> METHOD =
       ShardMethod.create(
-          57,
+          MethodId.READ_INDEX_INFO,
           new Codec<>(Encoding::writeVarLong, Encoding::readVarLong),
           new Codec<>(
               (buffer, info) -> {

@@ -7,6 +7,7 @@ import io.purgedb.model.Partition;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,7 +35,7 @@ public final class PartitionSummaryEvaluator
 
   public static final ShardMethod<Partition, List<PartitionSummary>> METHOD =
       ShardMethod.create(
-          140,
+          MethodId.READ_PARTITION_SUMMARY,
           new Codec<>(
               (buffer, partition) -> Encoding.writeString(buffer, partition.name()),
               buffer -> new Partition(Encoding.readString(buffer))),

@@ -12,6 +12,7 @@ import io.purgedb.shard.ChangesEvaluator.ShardChanges;
 import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -70,7 +71,7 @@ public final class PeerPositions
 
   public static final ShardMethod<List<Range>, List<Listing>> METHOD =
       ShardMethod.create(
-          59,
+          MethodId.READ_PEER_POSITIONS,
           Codec.createForList(Range::write, Range::read),
           Codec.createForList(Listing::write, Listing::read));
 

@@ -5,6 +5,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ public final class PurgeCandidatesEvaluator
       Codec.createForList(DocumentCodec::writeKey, DocumentCodec::readKey);
 
   public static final ShardMethod<List<DocumentKey>, List<DocumentKey>> METHOD =
-      ShardMethod.create(142, KEYS_CODEC, KEYS_CODEC);
+      ShardMethod.create(MethodId.FIND_PURGE_CANDIDATES, KEYS_CODEC, KEYS_CODEC);
 
   @Override
   public CompletableFuture<List<DocumentKey>> evaluate(

@@ -12,6 +12,7 @@ import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 public final class PurgeLogEvaluator implements ShardEvaluator<Integer, List<PurgeInfo>> {
   public static final ShardMethod<Integer, List<PurgeInfo>> METHOD =
       ShardMethod.create(
-          47,
+          MethodId.READ_PURGE_LOG,
           new Codec<>(ByteBuf::writeInt, ByteBuf::readInt),
           Codec.createForList(PurgeLogEvaluator::writeInfo, PurgeLogEvaluator::readInfo));
 

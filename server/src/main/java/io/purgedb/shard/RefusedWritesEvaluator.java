@@ -8,6 +8,7 @@ import io.purgedb.replication.copy.CopyRules;
 import io.purgedb.rule.RefusedWrites.Count;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ public final class RefusedWritesEvaluator
 
   public static final ShardMethod<RuleId, List<CopyCount>> METHOD =
       ShardMethod.create(
-          144,
+          MethodId.READ_REFUSED_WRITES,
           new Codec<>(RuleId::writeId, RuleId::readId),
           Codec.createForList(CopyCount::write, CopyCount::read));
 

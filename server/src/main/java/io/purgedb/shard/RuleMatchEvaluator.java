@@ -17,6 +17,7 @@ import io.purgedb.rule.RuleAdmission;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ public final class RuleMatchEvaluator
 
   public static final ShardMethod<List<Probe>, List<Match>> METHOD =
       ShardMethod.create(
-          143,
+          MethodId.FIND_RULE_MATCHES,
           Codec.createForList(Probe::write, Probe::read),
           Codec.createForList(Match::write, Match::read));
 

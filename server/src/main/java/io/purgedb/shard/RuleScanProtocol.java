@@ -9,6 +9,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleTarget;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -70,12 +71,13 @@ public final class RuleScanProtocol {
       List<Hit> hits,
       Map<RuleId, DatabaseException> failures) {}
 
-  public static final ShardMethod<Request, Page> SCAN_AFTER_BARRIER = createMethod(176);
-  public static final ShardMethod<Request, Page> SCAN = createMethod(177);
+  public static final ShardMethod<Request, Page> SCAN_AFTER_BARRIER =
+      createMethod(MethodId.SCAN_RULE_AFTER_BARRIER);
+  public static final ShardMethod<Request, Page> SCAN = createMethod(MethodId.SCAN_RULE);
 
   private RuleScanProtocol() {}
 
-  private static ShardMethod<Request, Page> createMethod(int id) {
+  private static ShardMethod<Request, Page> createMethod(MethodId id) {
     return ShardMethod.create(
             id,
             new Codec<>(RuleScanProtocol::writeRequest, RuleScanProtocol::readRequest),

@@ -13,6 +13,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,7 +79,7 @@ public final class SearchProtocol {
   /** Another copy must first index what it has deferred, so a search is hedged late. */
   public static final ShardMethod<Parameters, List<Page>> METHOD =
       ShardMethod.create(
-              36,
+              MethodId.SEARCH_TEXT,
               new Codec<>(SearchProtocol::writeParameters, SearchProtocol::readParameters),
               Codec.createForList(SearchProtocol::writePage, SearchProtocol::readPage))
           .withResultSize(pages -> pages.stream().mapToLong(Page::estimateSizeBytes).sum())

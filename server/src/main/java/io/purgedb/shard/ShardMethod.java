@@ -6,6 +6,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.BitSet;
 import java.util.List;
@@ -73,7 +74,7 @@ public record ShardMethod<Q, R>(
   }
 
   public static <Q, R> ShardMethod<Q, R> create(
-      int id, Codec<Q> parameterCodec, Codec<R> resultCodec) {
+      MethodId id, Codec<Q> parameterCodec, Codec<R> resultCodec) {
     Codec<Request<Q>> requestCodec =
         new Codec<>(
             (buffer, request) -> {

@@ -17,6 +17,7 @@ import io.purgedb.rule.IncomingRevision;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,7 +129,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
       Codec.createForList(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument);
 
   public static final ShardMethod<Request, Page> METHOD =
-      ShardMethod.create(122, Request.CODEC, Page.CODEC)
+      ShardMethod.create(MethodId.SCAN_STATES, Request.CODEC, Page.CODEC)
           .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
   // These bound the event loop time of one page.

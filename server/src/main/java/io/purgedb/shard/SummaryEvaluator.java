@@ -5,6 +5,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ public final class SummaryEvaluator
 
   public static final ShardMethod<Parameters, List<ShardSummary>> METHOD =
       ShardMethod.create(
-          34,
+          MethodId.READ_SUMMARY,
           Codec.createForConstant(new Parameters()),
           Codec.createForList(ShardSummary::write, ShardSummary::read));
 

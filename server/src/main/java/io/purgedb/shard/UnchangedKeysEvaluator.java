@@ -5,6 +5,7 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,7 @@ public final class UnchangedKeysEvaluator
 
   public static final ShardMethod<List<KeyDigest>, List<DocumentKey>> METHOD =
       ShardMethod.create(
-          55,
+          MethodId.FIND_UNCHANGED_KEYS,
           Codec.createForList(KeyDigest::write, KeyDigest::read),
           Codec.createForList(DocumentCodec::writeKey, DocumentCodec::readKey));
 

@@ -14,6 +14,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.Partition;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage> {
   public static final ShardMethod<ViewRequest, ViewPage> METHOD =
       ShardMethod.create(
-          191,
+          MethodId.SCAN_VIEW,
           new Codec<>(ViewEvaluator::writeRequest, ViewEvaluator::readRequest),
           new Codec<>(ViewEvaluator::writePage, ViewEvaluator::readPage));
 

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Calls whose request or response needs longer than their timeout to cross the network. */
 class LargeTransferTest {
   private static final Codec<byte[]> BYTES = new Codec<>(Encoding::writeBytes, Encoding::readBytes);
-  private static final Method<byte[], byte[]> METHOD = new Method<>(1, BYTES, BYTES);
+  private static final Method<byte[], byte[]> METHOD =
+      new Method<>(MethodId.PROPOSE_EDITS, BYTES, BYTES);
   private static final byte[] LARGE_BODY = new byte[Network.LARGE_MESSAGE_BYTES];
   private static final byte[] SMALL_BODY = {};
   private static final Duration TIMEOUT = Duration.ofSeconds(2);

@@ -32,7 +32,8 @@ class QueuedCallTest {
               callee.pause();
               return buffer.readLong();
             });
-    Method<Long, Boolean> method = new Method<>(1, pausingCodec, Codec.BOOLEAN);
+    Method<Long, Boolean> method =
+        new Method<>(MethodId.PROPOSE_EDITS, pausingCodec, Codec.BOOLEAN);
     List<Long> servedRequests = new ArrayList<>();
     new Rpc(calleeLoop, network.createEndpoint(1, 0, calleeLoop))
         .register(method, request -> completedFuture(servedRequests.add(request)));

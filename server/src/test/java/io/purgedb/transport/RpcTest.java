@@ -22,7 +22,7 @@ class RpcTest {
     Codec<Long> narrowCodec =
         new Codec<>(
             (buffer, value) -> buffer.writeInt(Math.toIntExact(value)), ByteBuf::readUnsignedInt);
-    Method<Long, Long> echo = new Method<>(1, Codec.LONG, narrowCodec);
+    Method<Long, Long> echo = new Method<>(MethodId.PROPOSE_EDITS, Codec.LONG, narrowCodec);
     new Rpc(calleeLoop, network.createEndpoint(1, 0, calleeLoop))
         .register(echo, request -> completedFuture(request));
     Rpc caller = new Rpc(callerLoop, network.createEndpoint(0, 0, callerLoop));

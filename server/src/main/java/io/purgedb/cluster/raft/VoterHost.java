@@ -7,6 +7,7 @@ import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ public final class VoterHost {
   /** Returns the sender's newest known incarnation. */
   static final Method<Envelope, Long> DELIVER =
       new Method<>(
-          64,
+          MethodId.DELIVER_RAFT_MESSAGE,
           new Codec<>(
               (buffer, envelope) ->
                   RaftMessageCodec.writeMessage(
@@ -44,7 +45,7 @@ public final class VoterHost {
 
   static final Method<ImageRequest, ImageResponse> FETCH_IMAGE =
       new Method<>(
-          65,
+          MethodId.FETCH_RAFT_IMAGE,
           new Codec<>(
               (buffer, request) ->
                   buffer.writeLong(request.epoch()).writeLong(request.incarnation()),

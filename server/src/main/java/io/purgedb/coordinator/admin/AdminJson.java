@@ -3,6 +3,7 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,7 +39,7 @@ public final class AdminJson {
   }
 
   public static <Q, R> Method<Q, R> createMethod(
-      int id, Class<Q> requestType, Class<R> responseType) {
+      MethodId id, Class<Q> requestType, Class<R> responseType) {
     return new Method<>(id, createCodec(requestType), createCodec(responseType));
   }
 

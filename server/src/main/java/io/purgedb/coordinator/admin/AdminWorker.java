@@ -11,6 +11,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.RunningQueries;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ public final class AdminWorker {
    */
   static final Method<Boolean, byte[]> GET_REPORT =
       new Method<Boolean, byte[]>(
-              64,
+              MethodId.GET_WORKER_REPORT,
               AdminJson.createCodec(Boolean.class),
               new Codec<>(Encoding::writeBytes, Encoding::readBytes))
           .withRouting(
@@ -48,17 +49,18 @@ public final class AdminWorker {
                           Unpooled.wrappedBuffer(reports.toArray(byte[][]::new)))));
 
   static final Method<CheckpointFilter, ExpiryResult> EXPIRE_CHECKPOINTS =
-      AdminJson.createMethod(65, CheckpointFilter.class, ExpiryResult.class)
+      AdminJson.createMethod(
+              MethodId.EXPIRE_CHECKPOINTS, CheckpointFilter.class, ExpiryResult.class)
           .withRouting(
               WorkerRouting.toCounterparts(parts -> ExpiryResult.combine(parts, List.of())));
 
   /** Answers whether the callee reaches the given node. */
   static final Method<Integer, Boolean> PROBE_NODE =
-      AdminJson.createMethod(66, Integer.class, Boolean.class)
+      AdminJson.createMethod(MethodId.PROBE_NODE, Integer.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   static final Method<Integer, Release> DECLARE_LOST =
-      AdminJson.createMethod(67, Integer.class, Release.class)
+      AdminJson.createMethod(MethodId.DECLARE_LOST, Integer.class, Release.class)
           .withRouting(
               WorkerRouting.toCounterparts(
                   parts ->
@@ -68,19 +70,19 @@ public final class AdminWorker {
 
   /** Needs feature level 6. Answers whether the callee's voter stopped waiting for the node. */
   static final Method<Integer, Boolean> RELEASE_VOTER =
-      AdminJson.createMethod(119, Integer.class, Boolean.class)
+      AdminJson.createMethod(MethodId.RELEASE_VOTER, Integer.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   static final Method<LossAcceptance, Integer> ACCEPT_LOSS =
-      AdminJson.createMethod(79, LossAcceptance.class, Integer.class)
+      AdminJson.createMethod(MethodId.ACCEPT_SHARD_LOSS, LossAcceptance.class, Integer.class)
           .withRouting(
               WorkerRouting.toCounterparts(counts -> counts.stream().reduce(0, Integer::sum)));
   static final Method<Boolean, Boolean> PING =
-      AdminJson.createMethod(68, Boolean.class, Boolean.class)
+      AdminJson.createMethod(MethodId.PING_NODE, Boolean.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   static final Method<Boolean, QueryListing> LIST_SLOW_QUERIES =
-      AdminJson.createMethod(117, Boolean.class, QueryListing.class)
+      AdminJson.createMethod(MethodId.LIST_SLOW_QUERIES, Boolean.class, QueryListing.class)
           .withRouting(
               WorkerRouting.toCounterparts(
                   parts ->
@@ -89,7 +91,7 @@ public final class AdminWorker {
 
   /** Answers whether the query with the given id was running. */
   static final Method<Long, Boolean> CANCEL_QUERY =
-      AdminJson.createMethod(118, Long.class, Boolean.class)
+      AdminJson.createMethod(MethodId.CANCEL_QUERY, Long.class, Boolean.class)
           .withRouting(WorkerRouting.toCounterparts(parts -> parts.contains(true)));
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminWorker.class);

@@ -17,6 +17,7 @@ import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class CopyVerification {
   record Step(ShardId shard, long cursor, int runId) {}
 
   static final Method<Step, VerifyResult> VERIFY =
-      AdminJson.createMethod(69, Step.class, VerifyResult.class)
+      AdminJson.createMethod(MethodId.VERIFY_COPY, Step.class, VerifyResult.class)
           .withRouting(WorkerRouting.toOwner(Step::shard));
 
   private static final int MAX_STEP_KEY_COUNT = IndexAudit.MAX_ORDINAL_COUNT;

@@ -4,6 +4,7 @@ import io.purgedb.cluster.LostQuorums;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
@@ -25,7 +26,7 @@ final class DeclarationLock {
 
   /** Answers false if the declaration of another node holds the lock. */
   private static final Method<Request, Boolean> SET_LOCK =
-      AdminJson.createMethod(213, Request.class, Boolean.class)
+      AdminJson.createMethod(MethodId.SET_DECLARATION_LOCK, Request.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);

@@ -9,6 +9,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ final class PeerComparison {
 
   static final Method<KeyList, long[]> READ_FINGERPRINTS =
       new Method<KeyList, long[]>(
-              70,
+              MethodId.READ_FINGERPRINTS,
               new Codec<>(
                   (buffer, request) -> {
                     DocumentCodec.writeShard(buffer, request.shard());

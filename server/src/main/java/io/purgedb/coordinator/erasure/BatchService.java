@@ -19,6 +19,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ final class BatchService {
 
   /** A repeated request joins the work of an earlier one. */
   static final Method<Request, Response> POLL_ORDER =
-      AdminJson.createMethod(187, Request.class, Response.class)
+      AdminJson.createMethod(MethodId.POLL_ORDER, Request.class, Response.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   private static final String JOB_KIND = "erasure_batch";

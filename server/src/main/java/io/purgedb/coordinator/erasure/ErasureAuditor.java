@@ -12,6 +12,7 @@ import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -91,7 +92,7 @@ final class ErasureAuditor {
   private record SessionState(Map<ProgressKey, Progress> progress, long lastRequestNanos) {}
 
   static final Method<Request, Report> AUDIT =
-      AdminJson.createMethod(104, Request.class, Report.class)
+      AdminJson.createMethod(MethodId.AUDIT_ERASURE, Request.class, Report.class)
           .withRouting(ErasureAuditor::routeRequest);
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);

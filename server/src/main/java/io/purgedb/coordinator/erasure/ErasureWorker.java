@@ -9,6 +9,7 @@ import io.purgedb.coordinator.job.JobRunner;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class ErasureWorker {
   record AuditedOrders(Map<String, List<Obligation>> obligationsByOrder) {}
 
   private static final Method<OrderQuery, AuditedOrders> QUERY_OBLIGATIONS =
-      AdminJson.createMethod(105, OrderQuery.class, AuditedOrders.class)
+      AdminJson.createMethod(MethodId.QUERY_OBLIGATIONS, OrderQuery.class, AuditedOrders.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -10,6 +10,7 @@ import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 record MetadataAudit(WorkerParts worker, QueryService queries) {
   /** Returns {@link MetadataService#hasErasedFormerStates}, and ignores the request's value. */
   static final Method<Boolean, Boolean> METHOD =
-      AdminJson.createMethod(112, Boolean.class, Boolean.class)
+      AdminJson.createMethod(MethodId.AUDIT_METADATA, Boolean.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   /**

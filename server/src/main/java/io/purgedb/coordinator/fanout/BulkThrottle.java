@@ -9,6 +9,7 @@ import io.purgedb.model.EditResult;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.shard.ShardMethod;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +33,10 @@ public final class BulkThrottle implements EditStage {
 
   /** Returns whether the indexes of the copies have a backlog. */
   public static final ShardMethod<Parameters, Boolean> METHOD =
-      ShardMethod.create(58, Codec.createForConstant(new Parameters()), Codec.BOOLEAN)
+      ShardMethod.create(
+              MethodId.THROTTLE_BULK_WRITE,
+              Codec.createForConstant(new Parameters()),
+              Codec.BOOLEAN)
           .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
   public static final int CHECK_INTERVAL_BYTES = 4 << 20;

@@ -16,6 +16,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class CompactionService {
   /** Returns whether a requested compaction of the database is running. */
   private static final Method<Request, Boolean> METHOD =
       new Method<Request, Boolean>(
-              37,
+              MethodId.COMPACT_DATABASE,
               new Codec<>(
                   (buffer, request) -> {
                     Encoding.writeVarLong(buffer, request.databaseId());

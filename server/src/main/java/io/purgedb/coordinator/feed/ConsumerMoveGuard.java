@@ -16,6 +16,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,7 +58,7 @@ public final class ConsumerMoveGuard implements MoveDriver.ConsumerGuard {
   }
 
   private static final Method<Request, Response> READ_PROGRESS =
-      AdminJson.createMethod(109, Request.class, Response.class)
+      AdminJson.createMethod(MethodId.READ_CONSUMER_PROGRESS, Request.class, Response.class)
           .withRouting(
               WorkerRouting.toOwner(
                   request -> new ShardId(request.databaseId, request.shardIndex)));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,17 +72,17 @@ final class FeedProtocol {
   record Response(List<Page> pages) {}
 
   static final Method<Request, Response> READ =
-      AdminJson.createMethod(106, Request.class, Response.class)
+      AdminJson.createMethod(MethodId.READ_PURGE_FEED, Request.class, Response.class)
           .withRouting(FeedProtocol::routeRequest);
 
   /** Advances live checkpoints durably. */
   static final Method<Request, Response> COMMIT =
-      AdminJson.createMethod(107, Request.class, Response.class)
+      AdminJson.createMethod(MethodId.COMMIT_CONSUMER, Request.class, Response.class)
           .withRouting(FeedProtocol::routeRequest);
 
   /** Makes expired checkpoints live again, for a consumer that is live on the other copies. */
   static final Method<Request, Response> RENEW =
-      AdminJson.createMethod(108, Request.class, Response.class)
+      AdminJson.createMethod(MethodId.RENEW_CONSUMER, Request.class, Response.class)
           .withRouting(FeedProtocol::routeRequest);
 
   private FeedProtocol() {}

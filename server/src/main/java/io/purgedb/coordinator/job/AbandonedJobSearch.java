@@ -9,6 +9,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,12 +46,12 @@ final class AbandonedJobSearch {
 
   /** The request is the id of a database. */
   private static final Method<Long, Boolean> ANNOUNCE_DATABASE =
-      AdminJson.createMethod(185, Long.class, Boolean.class)
+      AdminJson.createMethod(MethodId.ANNOUNCE_DATABASE, Long.class, Boolean.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   /** Returns those of the listed jobs that the node runs or has reserved. */
   private static final Method<JobList, JobList> FIND_RUNNING_JOBS =
-      AdminJson.createMethod(186, JobList.class, JobList.class)
+      AdminJson.createMethod(MethodId.FIND_RUNNING_JOBS, JobList.class, JobList.class)
           .withRouting(WorkerRouting.toAnyWorker());
 
   /** The mean time between two searches in the whole cluster. */

@@ -11,6 +11,7 @@ import io.purgedb.replication.copy.ChunkProtocol;
 import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,23 +50,24 @@ final class ChunkStoreProtocol {
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
   /** Omits {@link Request#claimId}, as feature level 5 does. */
-  static final Method<Request, Response> STORE = createStoreMethod(96, /* hasClaim= */ false);
+  static final Method<Request, Response> STORE =
+      createStoreMethod(MethodId.STORE_CHUNK, /* hasClaim= */ false);
 
   /** Needs feature level 6. */
   static final Method<Request, Response> STORE_CLAIMED =
-      createStoreMethod(98, /* hasClaim= */ true);
+      createStoreMethod(MethodId.STORE_CLAIMED_CHUNK, /* hasClaim= */ true);
 
   /** Needs feature level 6. */
   static final Method<Release, Boolean> RELEASE =
       new Method<Release, Boolean>(
-              99,
+              MethodId.RELEASE_CHUNKS,
               new Codec<>(ChunkStoreProtocol::writeRelease, ChunkStoreProtocol::readRelease),
               new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
           .withRouting(WorkerRouting.toOwner(Release::shard));
 
   private ChunkStoreProtocol() {}
 
-  private static Method<Request, Response> createStoreMethod(int id, boolean hasClaim) {
+  private static Method<Request, Response> createStoreMethod(MethodId id, boolean hasClaim) {
     return new Method<Request, Response>(
             id,
             new Codec<>(

@@ -7,6 +7,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.concurrent.TimeUnit;
 
@@ -32,7 +33,7 @@ public final class ChunkProtocol {
 
   public static final Method<ChunkAddress, ReadResponse> READ =
       new Method<ChunkAddress, ReadResponse>(
-              97,
+              MethodId.READ_CHUNK,
               new Codec<>(ChunkProtocol::writeAddress, ChunkProtocol::readAddress),
               new Codec<>(
                   (buffer, response) -> {

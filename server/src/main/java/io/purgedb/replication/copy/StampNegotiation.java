@@ -11,6 +11,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
@@ -53,7 +54,7 @@ public final class StampNegotiation {
 
   private static final Method<Request, Response> SET_STAMP =
       new Method<Request, Response>(
-              116,
+              MethodId.SET_STAMP,
               new Codec<>(
                   (buffer, request) -> {
                     DocumentCodec.writeShard(buffer, request.shard());

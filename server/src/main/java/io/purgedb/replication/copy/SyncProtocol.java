@@ -16,6 +16,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -142,7 +143,7 @@ public final class SyncProtocol {
 
   public static final Method<PullRequest, PullResponse> PULL =
       new Method<PullRequest, PullResponse>(
-              4,
+              MethodId.PULL_CHANGES,
               new Codec<>(
                   (buffer, request) -> {
                     writeList(buffer, request.positions(), SyncProtocol::writePosition);
@@ -163,7 +164,7 @@ public final class SyncProtocol {
   /** Returns the documents of a prefix of the request, which is empty only if the rules differ. */
   public static final Method<FetchRequest, List<Document>> FETCH =
       new Method<FetchRequest, List<Document>>(
-              5,
+              MethodId.FETCH_SYNC_DOCUMENTS,
               new Codec<>(
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());
@@ -187,7 +188,7 @@ public final class SyncProtocol {
 
   /** Returns whether the source of a move proves that no disk of the target has voted. */
   public static final Method<IncarnationRequest, Boolean> CHECK_UNSTARTED_HANDOVER =
-      new Method<>(197, INCARNATION_REQUEST, Codec.BOOLEAN)
+      new Method<>(MethodId.CHECK_UNSTARTED_HANDOVER, INCARNATION_REQUEST, Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
 
   /**
@@ -195,13 +196,13 @@ public final class SyncProtocol {
    * request's {@code copyIndex}. Requires feature level 6.
    */
   public static final Method<IncarnationRequest, Boolean> PULL_FROM_PEER =
-      new Method<>(226, INCARNATION_REQUEST, Codec.BOOLEAN)
+      new Method<>(MethodId.PULL_FROM_PEER, INCARNATION_REQUEST, Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
 
   /** Returns the latest incarnation that the peer knows of the asking copy. */
   public static final Method<IncarnationRequest, IncarnationResponse> GET_INCARNATION =
       new Method<IncarnationRequest, IncarnationResponse>(
-              6,
+              MethodId.GET_INCARNATION,
               INCARNATION_REQUEST,
               new Codec<>(
                   (buffer, response) -> {

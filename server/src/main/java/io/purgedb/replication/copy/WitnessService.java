@@ -3,6 +3,7 @@ package io.purgedb.replication.copy;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ final class WitnessService {
   /** Returns the highest counter of the calling worker, once that is durable. */
   static final Method<Request, Long> RAISE_COUNTER =
       new Method<Request, Long>(
-              210,
+              MethodId.RAISE_WITNESS_COUNTER,
               new Codec<>(
                   (buffer, request) ->
                       buffer.writeByte(request.workerIndex()).writeLong(request.counter()),

@@ -17,6 +17,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 
 /** The message with which a coordinator hands an edit to one copy. */
@@ -64,7 +65,7 @@ public final class EditProtocol {
 
   public static final Method<Request, Response> EDIT =
       new Method<Request, Response>(
-              3,
+              MethodId.EDIT_DOCUMENT,
               new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
               new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse))
           .asSheddableIf(request -> isSheddable(request.edit()))

@@ -19,6 +19,7 @@ import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.runtime.Callback;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.PeerHealth;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
@@ -37,7 +38,7 @@ final class ForwardedRead implements PeerHealth.Watcher, Callback<Document> {
 
   static final Method<Request, Response> METHOD =
       new Method<Request, Response>(
-              15,
+              MethodId.FORWARD_READ,
               new Codec<>(ForwardedRead::writeRequest, ForwardedRead::readRequest),
               new Codec<>(
                   (buffer, response) ->

@@ -16,6 +16,7 @@ import io.purgedb.replication.copy.Vote;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import java.util.List;
 
 /**
@@ -55,7 +56,7 @@ final class ProposalProtocol {
 
   static final Method<List<Entry>, List<Outcome>> PROPOSE =
       new Method<List<Entry>, List<Outcome>>(
-              1,
+              MethodId.PROPOSE_EDITS,
               new Codec<>(
                   (buffer, entries) ->
                       Encoding.writeList(buffer, entries, ProposalProtocol::writeEntry),

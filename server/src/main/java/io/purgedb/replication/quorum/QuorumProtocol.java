@@ -17,6 +17,7 @@ import io.purgedb.replication.copy.ContentStamps;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -134,7 +135,7 @@ public final class QuorumProtocol {
    */
   static final Method<StateRequest, Boolean> CHECK_SAVED =
       new Method<StateRequest, Boolean>(
-              227,
+              MethodId.CHECK_SAVED,
               new Codec<>(
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());
@@ -148,7 +149,7 @@ public final class QuorumProtocol {
 
   static final Method<ReadRequest, ReadResponse> READ =
       new Method<ReadRequest, ReadResponse>(
-              0,
+              MethodId.READ_DOCUMENT,
               new Codec<>(
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());
@@ -187,7 +188,7 @@ public final class QuorumProtocol {
 
   static final Method<AppliedQuery, Boolean> QUERY_APPLIED =
       new Method<AppliedQuery, Boolean>(
-              29,
+              MethodId.QUERY_APPLIED,
               new Codec<>(
                   (buffer, query) -> {
                     writeShard(buffer, query.shard());
@@ -199,12 +200,15 @@ public final class QuorumProtocol {
 
   /** Makes a copy refuse the proposals for a key that still wait for its disk. */
   static final Method<DocumentKey, Boolean> WITHDRAW =
-      new Method<>(14, new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey), Codec.BOOLEAN)
+      new Method<>(
+              MethodId.WITHDRAW_PROPOSAL,
+              new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey),
+              Codec.BOOLEAN)
           .withRouting(WorkerRouting.toAllWorkers());
 
   static final Method<MergeRequest, StoreResponse> MERGE =
       new Method<MergeRequest, StoreResponse>(
-              2,
+              MethodId.MERGE_DOCUMENT,
               new Codec<>(
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());

@@ -28,6 +28,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,7 +87,7 @@ public final class RestoreProtocol {
   /** Merges rules and then states into a copy, which responds after its sync. */
   private static final Method<MergeRequest, MergeReply> MERGE_BATCH =
       new Method<MergeRequest, MergeReply>(
-              120,
+              MethodId.MERGE_RESTORE_BATCH,
               new Codec<>(
                   (buffer, request) -> {
                     DocumentCodec.writeShard(buffer, request.shard());
@@ -118,7 +119,7 @@ public final class RestoreProtocol {
   /** Needs feature level 6. */
   private static final Method<HandoverFacts.Request, FactsReply> READ_HANDOVER_FACTS =
       new Method<HandoverFacts.Request, FactsReply>(
-              211,
+              MethodId.READ_HANDOVER_FACTS,
               new Codec<>(HandoverFacts.Request::writeRequest, HandoverFacts.Request::readRequest),
               new Codec<>(
                   (buffer, reply) -> {
@@ -130,11 +131,11 @@ public final class RestoreProtocol {
 
   /** Takes an operation id. The sync keeps a restarted node from applying older metadata. */
   private static final Method<Long, Boolean> AWAIT_FROZEN =
-      createDatabaseMethod(121).withRouting(WorkerRouting.toAllWorkers());
+      createDatabaseMethod(MethodId.AWAIT_FROZEN).withRouting(WorkerRouting.toAllWorkers());
 
   /** Takes the id of a former staging database, and syncs for the same reason. */
   private static final Method<Long, Boolean> CONFIRM_PUBLISHED =
-      createDatabaseMethod(123).withRouting(WorkerRouting.toAllWorkers());
+      createDatabaseMethod(MethodId.CONFIRM_PUBLISHED).withRouting(WorkerRouting.toAllWorkers());
 
   private final QuorumContext context;
   private final LocalCopies copies;
@@ -283,7 +284,7 @@ public final class RestoreProtocol {
     return context.rpc().call(nodeId, CONFIRM_PUBLISHED, stagingId, TIMEOUT_NANOS);
   }
 
-  private static Method<Long, Boolean> createDatabaseMethod(int id) {
+  private static Method<Long, Boolean> createDatabaseMethod(MethodId id) {
     return new Method<>(id, Codec.LONG, Codec.BOOLEAN);
   }
 

@@ -16,6 +16,7 @@ import io.purgedb.rule.RuleCodec;
 import io.purgedb.rule.RuleTarget;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +50,7 @@ final class RuleProtocol {
 
   static final Method<ApplyRequest, Vote> APPLY =
       new Method<ApplyRequest, Vote>(
-              165,
+              MethodId.APPLY_RULE,
               new Codec<>(
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());
@@ -68,7 +69,7 @@ final class RuleProtocol {
 
   static final Method<IdRequest, ReadResponse> READ =
       new Method<IdRequest, ReadResponse>(
-              166,
+              MethodId.READ_RULE,
               ID_REQUEST,
               new Codec<>(
                   (buffer, response) -> {
@@ -87,7 +88,7 @@ final class RuleProtocol {
 
   /** Runs {@link ViolationSweep#dropViolations}. */
   static final Method<IdRequest, Boolean> ENFORCE =
-      new Method<>(167, ID_REQUEST, Codec.BOOLEAN)
+      new Method<>(MethodId.ENFORCE_RULE, ID_REQUEST, Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(IdRequest::shard));
 
   private RuleProtocol() {}

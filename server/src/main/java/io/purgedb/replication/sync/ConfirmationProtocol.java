@@ -7,6 +7,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.WorkerRouting;
 import java.util.BitSet;
 import java.util.List;
@@ -43,7 +44,7 @@ public final class ConfirmationProtocol {
   /** Returns, for each request, the indexes of the changes that the peer has merged and synced. */
   public static final Method<List<Request>, List<BitSet>> CONFIRM =
       new Method<List<Request>, List<BitSet>>(
-              23,
+              MethodId.CONFIRM_CHANGES,
               Codec.createForList(Request::write, Request::read),
               Codec.createForList(
                   (buffer, indexes) -> Encoding.writeLongs(buffer, indexes.toLongArray()),

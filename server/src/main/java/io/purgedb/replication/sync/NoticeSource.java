@@ -13,6 +13,7 @@ import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -62,7 +63,7 @@ public final class NoticeSource {
 
   static final Method<List<Request>, List<Notice>> POLL =
       new Method<List<Request>, List<Notice>>(
-              110,
+              MethodId.POLL_NOTICES,
               Codec.createForList(Request::write, Request::read),
               Codec.createForList(
                   (buffer, notice) ->

@@ -16,6 +16,7 @@ import io.purgedb.rule.Rule;
 import io.purgedb.rule.RuleCodec;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.List;
@@ -91,7 +92,7 @@ public final class PrepareReplica {
 
   public static final Method<Step, CopyState> RUN_STEP =
       new Method<Step, CopyState>(
-              175,
+              MethodId.RUN_PREPARE_STEP,
               new Codec<>(Step::write, Step::read),
               new Codec<>(CopyState::write, CopyState::read))
           .withRouting(WorkerRouting.toOwner(Step::shard));

@@ -19,6 +19,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
@@ -57,7 +58,9 @@ final class RuleTransfer {
 
   private static final Method<Request, Page> LIST_RULES =
       new Method<Request, Page>(
-              178, new Codec<>(Request::write, Request::read), new Codec<>(Page::write, Page::read))
+              MethodId.LIST_RULES,
+              new Codec<>(Request::write, Request::read),
+              new Codec<>(Page::write, Page::read))
           .withRouting(WorkerRouting.toOwner(Request::shard));
 
   private static final int MAX_RULE_COUNT = 256;

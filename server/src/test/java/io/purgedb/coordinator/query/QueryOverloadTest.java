@@ -19,6 +19,7 @@ import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedNetwork;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,7 +41,7 @@ class QueryOverloadTest {
   private static final int COPY_COUNT = 3;
   private static final Codec<Integer> INTEGER = new Codec<>(ByteBuf::writeInt, ByteBuf::readInt);
   private static final ShardMethod<Integer, Integer> METHOD =
-      ShardMethod.create(32, INTEGER, INTEGER);
+      ShardMethod.create(MethodId.FETCH_DOCUMENTS, INTEGER, INTEGER);
   private static final long SERVICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** In queries per second. Each query needs one node of every replica set. */

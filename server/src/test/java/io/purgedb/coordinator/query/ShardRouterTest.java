@@ -16,6 +16,7 @@ import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedNetwork;
 import io.purgedb.testing.SimulatedProcess;
 import io.purgedb.transport.Codec;
+import io.purgedb.transport.MethodId;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ class ShardRouterTest {
   private static final int SHARD_COUNT = 64;
   private static final Codec<Integer> INTEGER = new Codec<>(ByteBuf::writeInt, ByteBuf::readInt);
   private static final ShardMethod<Integer, Integer> METHOD =
-      ShardMethod.create(32, INTEGER, INTEGER);
+      ShardMethod.create(MethodId.FETCH_DOCUMENTS, INTEGER, INTEGER);
 
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
