@@ -130,6 +130,11 @@ public final class DiscardedHistory {
     return document.leaves().stream().allMatch(leaf -> leaf.revision().generation() < generation);
   }
 
+  /** As {@link #lacksLatestLeaf}, but false for a document that has purges and no leaf. */
+  public static boolean lacksUnpurgedLeaf(Document document) {
+    return document.leaves().isEmpty() ? !hasPurges(document.covers()) : lacksLatestLeaf(document);
+  }
+
   /** Returns whether {@code write} stores a highest discarded leaf, or a descendant of one. */
   public static boolean continuesHistory(Covers covers, Mutation.AddLeaf write) {
     int generation = findGeneration(covers);

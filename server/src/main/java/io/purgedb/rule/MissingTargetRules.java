@@ -7,31 +7,33 @@ import io.purgedb.model.Exemption;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RuleId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps further orders from destroying the held revision of a retained target that a restored
- * database lacks, and that no legal hold therefore covers. The retaining order purges that target
- * once its holds end.
+ * Keeps purges from destroying the held revision of a retained target that a restored database
+ * lacks, and that no legal hold therefore covers. The retaining order purges that target once its
+ * holds end. Of several such orders the first one does, so that no two wait for each other.
  */
 public record MissingTargetRules(RuleSet rules) {
-  /**
-   * Returns the refusal of an order's purge with {@code covers}, or null. The order then defers the
-   * target, and its next purge is permitted.
-   */
+  /** Returns the refusal of a purge with {@code covers}, or null. */
   RuleAdmission.@Nullable Forbidden findRefusal(Document document, Covers covers) {
-    RuleId awaitedId = covers.orderIds().isEmpty() ? null : rules.findAwaitedPurge(document);
-    if (awaitedId == null || !lacksHeldLeaf(document, awaitedId)) {
+    boolean hasOnlyMarkers = covers.getRootEpoch() == 0 && covers.exactCovers().isEmpty();
+    if (hasOnlyMarkers) {
       return null;
     }
-    return covers.orderIds().stream()
-        .filter(id -> !document.covers().orderIds().contains(id))
-        .filter(id -> !getDeferredTargets(id).containsIdHash(document.key().low()))
-        .findFirst()
-        .map(id -> new RuleAdmission.Forbidden(id, RuleAdmission.describeRetention(awaitedId)))
+    return rules.listAwaitedPurges(document).stream()
+        .filter(id -> isMissing(document, id))
+        .min(Comparator.naturalOrder())
+        .filter(id -> !covers.orderIds().contains(id))
+        .map(RuleAdmission::createRetentionRefusal)
         .orElse(null);
+  }
+
+  private boolean isMissing(Document document, RuleId orderId) {
+    return DiscardedHistory.lacksUnpurgedLeaf(document) || wasMissing(document, orderId);
   }
 
   /**

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which edits the {@code rules} of a copy permit, and the exemptions of new leaves. */
 public record RuleAdmission(RuleSet rules) {
+  private static final String RETENTION_PREFIX =
+      "The document is a retained target of the erasure order ";
+
   /** The reason why a copy does not accept an edit. */
   public sealed interface Refusal {}
 
@@ -49,14 +52,21 @@ public record RuleAdmission(RuleSet rules) {
     if (awaitedId != null) {
       // After a restore, the order retains such a target for as long as a legal hold lasts.
       return new MissingTargetRules(rules).lacksHeldLeaf(document, awaitedId)
-          ? new Forbidden(awaitedId, describeRetention(awaitedId))
+          ? createRetentionRefusal(awaitedId)
           : new Blocked();
     }
     return rules.hasSelector() ? findViolation(write) : null;
   }
 
-  static String describeRetention(RuleId orderId) {
-    return "The document is a retained target of the erasure order " + orderId + ".";
+  static Forbidden createRetentionRefusal(RuleId orderId) {
+    return new Forbidden(orderId, RETENTION_PREFIX + orderId + ".");
+  }
+
+  /** Returns the id of the retaining order that the {@code reason} of a refusal names, or null. */
+  public static @Nullable RuleId parseRetentionRefusal(String reason) {
+    return reason.startsWith(RETENTION_PREFIX)
+        ? RuleId.parseId(reason.substring(RETENTION_PREFIX.length()))
+        : null;
   }
 
   /** Returns whether a leaf of {@code document} is pending, or violates a BLOCKED rule. */

@@ -199,8 +199,13 @@ public final class RuleSet {
 
   /** Returns an order that has yet to purge {@code document}, even if it is released, or null. */
   public @Nullable RuleId findAwaitedPurge(Document document) {
+    List<RuleId> orderIds = listAwaitedPurges(document);
+    return orderIds.isEmpty() ? null : orderIds.getFirst();
+  }
+
+  List<RuleId> listAwaitedPurges(Document document) {
     if (deferredTargetsById.isEmpty()) {
-      return null;
+      return List.of();
     }
     return index.findDeferringIds(document.key().low()).stream()
         .filter(
@@ -208,8 +213,7 @@ public final class RuleSet {
                 getDeferredTargets(id).outlastsRelease()
                     && getDeferredTargets(id).containsIdHash(document.key().low())
                     && !document.covers().orderIds().contains(id))
-        .findFirst()
-        .orElse(null);
+        .toList();
   }
 
   /** Returns a hash of the ids of the ENFORCED and RELEASED selector rules, or 0 for none. */

@@ -1,7 +1,6 @@
 package io.purgedb.coordinator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DiscardedHistory;
 import io.purgedb.model.Document;
@@ -96,11 +95,6 @@ final class MissingTargets {
             : Collections.binarySearch(findings.unrelatedHoldHashes(), hashHold(hold)) < 0);
   }
 
-  static boolean hasMissingStates(OrderRecord order) {
-    HoldFindings findings = order.getRetention().findings();
-    return findings != null && !findings.missingStateHashes().isEmpty();
-  }
-
   /** A released name can be used again. */
   private long hashHold(LegalHold hold) {
     return hashText(hold.name() + " " + hold.createdAt());
@@ -131,19 +125,6 @@ final class MissingTargets {
         .thenApply(_ -> removeClassifiedKeys(keys));
   }
 
-  /** Omits the targets that a hold covers with their latest leaf, as it does in ordinary use. */
-  CompletableFuture<Set<DocumentKey>> selectPossiblyMissingKeys(List<DocumentKey> keys) {
-    Set<DocumentKey> selected = ConcurrentHashMap.newKeySet();
-    return visitStates(
-            keys,
-            state -> {
-              if (!currentHolds.coversDocument(state) || DiscardedHistory.lacksLatestLeaf(state)) {
-                selected.add(state.key());
-              }
-            })
-        .thenApply(_ -> selected);
-  }
-
   private CompletableFuture<Void> visitStates(List<DocumentKey> keys, Consumer<Document> visitor) {
     return Futures.runInSequence(
         keys.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT)).toList(),
@@ -161,18 +142,6 @@ final class MissingTargets {
 
   private List<DocumentKey> removeClassifiedKeys(List<DocumentKey> keys) {
     return keys.stream().filter(key -> !missingTargetsByKey.containsKey(key)).toList();
-  }
-
-  /** Adds those of {@code keys} that are missing targets of the order {@code other}. */
-  CompletableFuture<?> addTargetsOf(
-      OrderRecord other, boolean isOtherRestored, List<DocumentKey> keys) {
-    if (keys.isEmpty()) {
-      return completedFuture(null);
-    }
-    MissingTargets targets = new MissingTargets(resources, records, other, isOtherRestored);
-    return targets
-        .removeMissingKeys(keys)
-        .thenRun(() -> missingTargetsByKey.putAll(targets.missingTargetsByKey));
   }
 
   private void classifyState(Document state) {

@@ -35,7 +35,12 @@ record RetentionJob(
    * Waits until one of {@code names} no longer has the hold that it has in {@code holds}, or until
    * another hold is placed, which the receipt may have to name.
    */
-  record AwaitRelease(HoldSet holds, List<String> names) implements Effect {}
+  record AwaitRelease(HoldSet holds, List<String> names) implements Effect {
+    /** Returns whether another order retains a target although its holds are unknown or ended. */
+    boolean awaitsOtherOrder() {
+      return names.isEmpty() || names.stream().anyMatch(name -> holds.findHold(name) == null);
+    }
+  }
 
   record CloseRetention() implements Effect {}
 
@@ -78,7 +83,11 @@ record RetentionJob(
           purgeTargets(order).whenCompleteAsync((_, _) -> updateListener.run(), resources.loop());
       case AwaitRelease release -> {
         CompletableFuture<Event> event = new CompletableFuture<>();
-        pollHolds(release, false, event);
+        if (release.awaitsOtherOrder()) {
+          resources.loop().schedule(POLL_PERIOD_NANOS, () -> event.complete(new HoldsChanged()));
+        } else {
+          pollHolds(release, false, event);
+        }
         yield event;
       }
       case CloseRetention _ -> records.closeRetention(orderId).thenApply(_ -> new Closed());

@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.DatabaseProperty;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
@@ -17,14 +15,13 @@ import io.purgedb.rule.DeferredTargets;
 import io.purgedb.rule.HoldSet;
 import io.purgedb.rule.LegalHold;
 import io.purgedb.rule.Rule;
+import io.purgedb.rule.RuleAdmission;
 import io.purgedb.rule.RuleSelector;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -43,8 +40,16 @@ record TargetPurger(
     OrderRecords records,
     OrderRecord order,
     @Nullable String databaseInstance) {
-  /** A target that the holds {@code holdNames} cover. */
-  private record HeldTarget(DocumentKey key, List<String> holdNames) {}
+  /**
+   * A target that the holds {@code holdNames} cover.
+   *
+   * @param retainingId the other order that retains it as one of its {@link MissingTargets}
+   */
+  private record HeldTarget(DocumentKey key, List<String> holdNames, @Nullable RuleId retainingId) {
+    HeldTarget(DocumentKey key, List<String> holdNames) {
+      this(key, holdNames, null);
+    }
+  }
 
   private static final int MAX_CONCURRENT_SHARD_COUNT = 4;
 
@@ -161,78 +166,48 @@ record TargetPurger(
                 (deferred.isEmpty() || deferred.outlastsRelease()
                         ? CompletableFuture.<Void>completedFuture(null)
                         : saveDeferredTargets(shard, new DeferredTargets(deferred.keys(), true)))
-                    .thenCompose(_ -> addSharedTargets(shard, deferred.keys(), missing))
                     .thenCompose(_ -> missing.removeMissingKeys(deferred.keys()))
-                    .thenCompose(this::purgeKeys));
-  }
-
-  private boolean isRestoredOrder(OrderRecord other) {
-    return other.phase() instanceof OrderRecord.Saved saved
-        && records.isRestoredFrom(saved.databaseInstance());
+                    .thenCompose(this::purgeKeys)
+                    .thenCompose(this::resolveRetainingOrders));
   }
 
   /**
-   * Adds those of {@code keys} that other orders retain as missing targets. Only the first attempt
-   * needs that, because the record then has them.
+   * Gives each target that another order retains the holds of that order. Its purge is repeated
+   * after the read of those, because they may follow the other order's purge.
    */
-  private CompletableFuture<?> addSharedTargets(
-      ShardId shard, List<DocumentKey> keys, MissingTargets missing) {
-    DatabaseInfo database = records.getCurrentDatabase();
-    boolean isPromoted =
-        database.properties().containsKey(DatabaseProperty.PROMOTION_VERSION.getPropertyName());
-    if (order.retainsTargets()
-        || !(RestoreRules.isRestored(database) || isPromoted)
-        || database.getHolds().isEmpty()) {
-      return completedFuture(null);
+  private CompletableFuture<List<HeldTarget>> resolveRetainingOrders(List<HeldTarget> held) {
+    Map<RuleId, List<DocumentKey>> keysByOrderId = new TreeMap<>();
+    List<HeldTarget> resolved = new ArrayList<>();
+    for (HeldTarget target : held) {
+      if (target.retainingId == null) {
+        resolved.add(target);
+      } else {
+        keysByOrderId.computeIfAbsent(target.retainingId, _ -> new ArrayList<>()).add(target.key);
+      }
     }
-    return missing
-        .selectPossiblyMissingKeys(keys)
-        .thenCompose(
-            candidates ->
-                candidates.isEmpty()
-                    ? completedFuture(null)
-                    : findRestoredOrders()
-                        .thenCompose(orders -> addTargetsOf(orders, shard, candidates, missing)));
+    return Futures.runInSequence(
+            List.copyOf(keysByOrderId.entrySet()),
+            entry -> repeatPurges(entry.getKey(), entry.getValue()).thenAccept(resolved::addAll))
+        .thenApply(_ -> resolved);
   }
 
-  /** Reads every unfinished order. */
-  private CompletableFuture<Map<RuleId, OrderRecord>> findRestoredOrders() {
-    ReceiptFilter filter = new ReceiptFilter(null, Set.of(Receipt.State.SAVED, Receipt.State.HELD));
+  private CompletableFuture<List<HeldTarget>> repeatPurges(
+      RuleId retainingId, List<DocumentKey> keys) {
     return records
-        .findOrders(null, filter, Integer.MAX_VALUE, new ArrayList<>())
-        .thenApply(
-            orders -> {
-              Map<RuleId, OrderRecord> ordersById = new TreeMap<>();
-              orders.stream()
-                  .filter(other -> other.retainsTargets() && !other.getId().equals(order.getId()))
-                  .filter(other -> isRestoredOrder(other) || MissingTargets.hasMissingStates(other))
-                  .forEach(other -> ordersById.put(other.getRuleId(), other));
-              return ordersById;
-            });
-  }
-
-  private CompletableFuture<Void> addTargetsOf(
-      Map<RuleId, OrderRecord> ordersById,
-      ShardId shard,
-      Set<DocumentKey> keys,
-      MissingTargets missing) {
-    if (ordersById.isEmpty()) {
-      return completedFuture(null);
-    }
-    return resources
-        .rules()
-        .readRules(shard, List.copyOf(ordersById.keySet()))
+        .findRecord(retainingId.toString())
+        .thenApply(other -> other.map(each -> each.getRetention().holdNames()).orElse(List.of()))
         .thenCompose(
-            rules ->
-                Futures.runInSequence(
-                    rules,
-                    rule -> {
-                      OrderRecord other = Objects.requireNonNull(ordersById.get(rule.id()));
-                      return missing.addTargetsOf(
-                          other,
-                          isRestoredOrder(other),
-                          rule.deferredTargets().keys().stream().filter(keys::contains).toList());
-                    }));
+            names ->
+                purgeKeys(keys)
+                    .thenApply(
+                        held ->
+                            held.stream()
+                                .map(
+                                    target ->
+                                        retainingId.equals(target.retainingId)
+                                            ? new HeldTarget(target.key, names)
+                                            : target)
+                                .toList()));
   }
 
   private CompletableFuture<Void> markMissingTargets(MissingTargets missing) {
@@ -300,9 +275,8 @@ record TargetPurger(
   /** Only a hold, or an order that retains the target, refuses a purge with status 403. */
   private static HeldTarget parseRefusal(Target target, Throwable failure) {
     DatabaseException.requireStatus(failure, 403);
+    String reason = ((DatabaseException) DatabaseException.unwrap(failure)).getReason();
     return new HeldTarget(
-        target.key(),
-        LegalHold.parseRefusal(
-            ((DatabaseException) DatabaseException.unwrap(failure)).getReason()));
+        target.key(), LegalHold.parseRefusal(reason), RuleAdmission.parseRetentionRefusal(reason));
   }
 }

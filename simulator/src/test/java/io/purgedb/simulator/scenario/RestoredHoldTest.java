@@ -2,7 +2,7 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DatabaseProperty;
@@ -13,6 +13,7 @@ import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.RestoredOrders;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
@@ -370,16 +371,48 @@ final class RestoredHoldTest extends RestoreTestBase {
     KnownBugs.expectFailure("D382", () -> assertThat(revisions).containsExactly(held));
   }
 
-  @Test
-  void expectedFailurePurgeSparesAMissingTarget() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeOfAMissingTargetIsForbiddenUntilItsHoldEnds(boolean namesRevision) {
     RetainedTarget target = restoreWithoutHeldTarget(false);
+    byte[] id = "a".getBytes(UTF_8);
+    Edit purge =
+        namesRevision ? new Edit.Purge(id, List.of(target.revision())) : new Edit.PurgeAll(id);
 
-    Throwable failure = catchThrowable(() -> purgeId("a"));
+    assertThatThrownBy(() -> saveEdit(purge))
+        .matches(failure -> DatabaseException.hasStatus(failure, 403))
+        .hasMessageContaining(target.orderId());
+
     restores.restoreBackup(target.backup());
+    assertThat(readRevisions("a")).containsExactly(target.revision());
+    releaseHold("case");
+    assertThat(saveEdit(purge).remaining()).isEmpty();
+  }
 
-    assertThat(failure == null || DatabaseException.hasStatus(failure, 403)).isTrue();
-    List<Revision> revisions = readRevisions("a");
-    KnownBugs.expectFailure("D402", () -> assertThat(revisions).containsExactly(target.revision()));
+  @Test
+  void secondOrderSparesAMissingTargetAfterTheReleaseOfAHoldOnItsRestoredConflict() {
+    startCluster(1);
+    RestoreFixture.Backup empty = restores.takeBackup();
+    saveDocument("a", null, "{\"patient\":2}");
+    RestoreFixture.Backup earlier = restores.takeBackup();
+    restores.restoreBackup(empty);
+    Revision held = saveDocument("a", null, MATCH);
+    placeHold("case", true);
+    fixture.waitForState(saveIdOrder("a"), Receipt.State.HELD);
+    RestoreFixture.Backup later = restores.takeBackup();
+    restoreInNewDatabase(earlier, later);
+    placeHold("second", List.of(), "{\"patient\":2}");
+    String secondId = saveIdOrder("a");
+    fixture.waitForState(secondId, Receipt.State.HELD);
+
+    releaseHold("second");
+
+    assertThat(fixture.waitForState(secondId, Receipt.State.HELD).legalHolds()).contains("case");
+    restores.restoreBackup(later);
+    assertThat(readRevisions("a")).containsExactly(held);
+    releaseHold("case");
+    fixture.waitForState(secondId, Receipt.State.ERASED);
+    assertThat(readRevisions("a")).isEmpty();
   }
 
   @Test
