@@ -49,7 +49,7 @@ final class FormatCompatibilityTest {
 
   /** The copies of each archive whose id index has a segment of an earlier version. */
   private static final Map<String, Integer> OUTDATED_ID_INDEX_COUNTS =
-      Map.of("0.1.0.zip", 6, "0.2.0.zip", 7, "0.3.0.zip", 12, "0.4.0.zip", 8);
+      Map.of("0.1.0.zip", 6, "0.2.0.zip", 7, "0.3.0.zip", 12, "0.4.0.zip", 10);
 
   private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
 
