@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,6 +32,9 @@ public final class Authenticator {
 
   /** Longer than any address. */
   private static final int MAX_FORWARDED_LENGTH = 64;
+
+  /** Some proxies append the port of the client's connection. */
+  private static final Pattern ADDRESS_WITH_PORT = Pattern.compile("^([0-9.]+|\\[.*]):[0-9]+$");
 
   private static final int MAX_HASH_ATTEMPT_COUNT = 3;
   private static final int MAX_HEADER_LENGTH = 2048;
@@ -245,8 +249,9 @@ public final class Authenticator {
         forwardedFor.substring(
             Math.max(
                 forwardedFor.lastIndexOf(',') + 1, forwardedFor.length() - MAX_FORWARDED_LENGTH));
+    String forwardedHost = ADDRESS_WITH_PORT.matcher(lastHop.strip()).replaceFirst("$1");
     return completedFuture(header)
-        .thenCompose(_ -> verifyCredentials(client.address, lastHop, header))
+        .thenCompose(_ -> verifyCredentials(client.address, forwardedHost, header))
         .thenApply(
             account -> {
               client.login =

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +30,6 @@ public final class HashQueue {
 
   /** One IPv6 host controls a whole /64 network. */
   private static final int MAX_ADDRESS_PREFIX_BYTES = 8;
-
-  /** Some proxies append the port of the client's connection. */
-  private static final Pattern ADDRESS_WITH_PORT = Pattern.compile("^([0-9.]+|\\[.*]):[0-9]+$");
 
   private record Task<T>(Supplier<T> computation, CompletableFuture<T> result) {
     void run() {
@@ -134,8 +130,7 @@ public final class HashQueue {
     return HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, MAX_ADDRESS_PREFIX_BYTES));
   }
 
-  private static String formatForwardedKey(String forwardedFor) {
-    String host = ADDRESS_WITH_PORT.matcher(forwardedFor.strip()).replaceFirst("$1");
+  private static String formatForwardedKey(String host) {
     InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
     return address == null ? host : formatPrefix(address);
   }

@@ -186,6 +186,17 @@ final class AuthenticatorTest {
   }
 
   @Test
+  void connectionsOfOneClientOfAProxyShareAVerification() {
+    for (String host : List.of("192.0.2.1", "[2001:db8::1]")) {
+      startLogin(new Client(ADDRESS), host + ":50123", "admin:pä:ss");
+      runHashTasks();
+
+      assertThat(startLogin(new Client(ADDRESS), "192.0.2.9, " + host + ":50124", "admin:pä:ss"))
+          .isCompleted();
+    }
+  }
+
+  @Test
   void wrongPasswordsFromOneAddressDelayAnotherAddressByOneHash() {
     List<CompletableFuture<Caller>> refused = new ArrayList<>();
     for (int index = 0; index < 2 * HashQueue.MAX_TASK_COUNT; index++) {
