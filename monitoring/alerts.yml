@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no quorum of {{ $value }} shards."
 
+      - alert: PurgeDbClusterUnreachable
+        expr: max by (job) (up{job="purgedb"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers a scrape: all are down, or they lack the quorum that authenticates it."
+
       - alert: PurgeDbCopiesOutOfService
         expr: purgedb_copies{state=~"recovering|reseeding"} > 0
         for: 10m

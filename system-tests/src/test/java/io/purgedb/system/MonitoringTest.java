@@ -2,6 +2,7 @@ package io.purgedb.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.TestDocument;
@@ -54,6 +55,19 @@ class MonitoringTest extends ThreeNodeTestBase {
         // It has one series for each database with a standby.
         .filteredOn(name -> !name.equals("purgedb_standby_lag_seconds"))
         .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
+  }
+
+  @Test
+  void alertRulesPassTheirTests() throws Exception {
+    String command = System.getenv("PROMTOOL_COMMAND");
+    assumeTrue(command != null, "PROMTOOL_COMMAND is not set");
+    Path testFile = Path.of(System.getProperty("purgedb.home"), "monitoring/alerts-test.yml");
+
+    Process process =
+        new ProcessBuilder(command, "test", "rules", testFile.toString()).redirectErrorStream(true).start();
+
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
   }
 
   private HttpResponse<String> sendGet(String path, String user) throws Exception {
