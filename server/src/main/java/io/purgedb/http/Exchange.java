@@ -221,6 +221,14 @@ final class Exchange {
     connection.processInbound();
   }
 
+  /** Asks a response that waits for events to end. */
+  void announceStop() {
+    Runnable listener = request == null ? null : request.stopListener;
+    if (listener != null) {
+      listener.run();
+    }
+  }
+
   /** Reports that the connection is closed. A running handler keeps its resources. */
   void abort() {
     isAborted = true;
@@ -509,7 +517,8 @@ final class Exchange {
       return;
     }
     Objects.requireNonNull(request).discardBody();
-    respond(response);
+    // Otherwise nginx holds the rows and heartbeats back until its buffer is full.
+    respond(response.addHeader("X-Accel-Buffering", "no"));
   }
 
   void respondWithFailure(Throwable failure) {

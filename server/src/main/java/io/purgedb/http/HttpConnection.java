@@ -39,8 +39,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   /** A periodic check counts idle time, so that no request reads the clock or sets a timer. */
   private static final int IDLE_CHECKS_PER_TIMEOUT = 8;
 
-  /** The user event with which a stopping server closes the connections that have no request. */
-  static final Object CLOSE_IF_IDLE = new Object();
+  /** The user events of a stopping server. */
+  enum StopEvent {
+    /** Closes a connection without a request, and ends a feed. */
+    DRAIN,
+    /** Resets a connection with a request, so that a partial response cannot look complete. */
+    DEADLINE
+  }
 
   private static final long LINGER_SECONDS = 5;
   private static final int MIN_PROGRESSIVE_WRITE_BYTES = 64 << 10;
@@ -243,10 +248,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (CLOSE_IF_IDLE.equals(event)
-        && inbound.isEmpty()
-        && (exchange == null || exchange.isComplete())) {
-      channel.close();
+    if (!(event instanceof StopEvent stop)) {
+      return;
+    }
+    if (exchange == null || exchange.isComplete()) {
+      if (inbound.isEmpty()) {
+        channel.close();
+      }
+    } else if (stop == StopEvent.DRAIN) {
+      exchange.announceStop();
+    } else {
+      resetConnection();
     }
   }
 

@@ -189,9 +189,10 @@ public final class HttpServer implements AutoCloseable {
       connections
           .listChannels()
           .forEach(
-              socket -> socket.pipeline().fireUserEventTriggered(HttpConnection.CLOSE_IF_IDLE));
+              socket -> socket.pipeline().fireUserEventTriggered(HttpConnection.StopEvent.DRAIN));
     } while (connections.getCount() > 0 && System.nanoTime() - deadlineNanos < 0);
     for (Channel connection : connections.listChannels()) {
+      connection.pipeline().fireUserEventTriggered(HttpConnection.StopEvent.DEADLINE);
       connection.close().awaitUninterruptibly();
     }
     loops.forEach(HttpLoops::closeOwnLoops);

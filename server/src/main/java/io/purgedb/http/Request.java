@@ -61,6 +61,8 @@ public final class Request {
   volatile boolean isAborted;
   volatile boolean isBoundToRights;
 
+  volatile @Nullable Runnable stopListener;
+
   private @Nullable Set<ByteBuffer> accessedIds;
 
   Request(HttpRequest head, ScheduledExecutorService loop) {
@@ -68,6 +70,11 @@ public final class Request {
     this.segments = Uris.splitPath(head.uri());
     this.parameters = new Parameters(Uris.splitQuery(head.uri()));
     this.loop = loop;
+  }
+
+  /** While the server stops, {@code listener} runs repeatedly on the connection's loop. */
+  public void setStopListener(Runnable listener) {
+    stopListener = listener;
   }
 
   /** Returns the request target as it was sent. */

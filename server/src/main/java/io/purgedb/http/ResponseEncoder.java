@@ -70,8 +70,8 @@ final class ResponseEncoder {
     keepsAlive = mayKeepAlive && !(isHttp10 && response.source != null);
   }
 
-  boolean isSizedStream() {
-    return response.streamSizeBytes >= 0;
+  boolean isChunked() {
+    return !isHttp10 && response.streamSizeBytes < 0;
   }
 
   boolean keepsAlive() {
@@ -143,7 +143,7 @@ final class ResponseEncoder {
   /** Returns one chunk of a stream; an empty {@code chunk} is the terminator. */
   ByteBuf encodeChunk(byte[] chunk) {
     ByteBuf buffer = allocator.ioBuffer(chunk.length + MAX_CHUNK_FRAMING_BYTES);
-    if (isHttp10 || response.streamSizeBytes >= 0) {
+    if (!isChunked()) {
       return buffer.writeBytes(chunk);
     }
     buffer.writeBytes(toBytes(Integer.toHexString(chunk.length))).writeBytes(LINE_END);

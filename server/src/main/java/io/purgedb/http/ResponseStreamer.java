@@ -61,8 +61,9 @@ final class ResponseStreamer {
     if (failure != null) {
       DatabaseException error = Failures.toError(failure);
       close();
-      if (isHeadSent && encoder.isSizedStream()) {
-        // After an orderly close, PouchDB's HTTP client waits for the missing bytes for ever.
+      if (isHeadSent && !encoder.isChunked()) {
+        // After an orderly close, PouchDB's HTTP client waits for the missing bytes for ever, and
+        // a proxy that speaks HTTP/1.0 takes the partial body for the whole.
         connection.resetConnection();
       } else if (isHeadSent) {
         exchange.writeLast(Unpooled.EMPTY_BUFFER, false);

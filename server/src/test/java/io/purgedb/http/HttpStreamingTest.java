@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
 import java.io.EOFException;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,18 @@ final class HttpStreamingTest extends HttpServerTestBase {
 
     assertThat(client.readHead().headers()).doesNotContainKey("Transfer-Encoding");
     assertThat(client.readToEnd()).isEqualTo("text");
+  }
+
+  @Test
+  void reportsStreamFailureToHttp10ClientByReset() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    client.writeText("GET /stream HTTP/1.0\r\n\r\n");
+    pendingChunks.take().complete("text".getBytes(UTF_8));
+    client.readHead();
+
+    pendingChunks.take().completeExceptionally(DatabaseException.createUnavailable("no quorum"));
+
+    assertThatThrownBy(client::readToEnd).isInstanceOf(SocketException.class);
   }
 
   @Test

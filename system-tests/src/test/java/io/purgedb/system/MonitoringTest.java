@@ -64,7 +64,9 @@ class MonitoringTest extends ThreeNodeTestBase {
     Path testFile = Path.of(System.getProperty("purgedb.home"), "monitoring/alerts-test.yml");
 
     Process process =
-        new ProcessBuilder(command, "test", "rules", testFile.toString()).redirectErrorStream(true).start();
+        new ProcessBuilder(command, "test", "rules", testFile.toString())
+            .redirectErrorStream(true)
+            .start();
 
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

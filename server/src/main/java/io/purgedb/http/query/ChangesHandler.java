@@ -111,9 +111,15 @@ final class ChangesHandler implements Handler {
                 feedType.equals("normal") && policy.heartbeatMillis() == 0
                     ? renderer.createResponse(new NormalFeedRenderer(feed, format))
                     : renderer.createStream(
-                        format.getContentType(),
-                        new TimedFeedStream(
-                            request.getLoop(), request.getResources(), feed, format, policy)));
+                        format.getContentType(), createTimedStream(request, feed, format, policy)));
+  }
+
+  private static TimedFeedStream createTimedStream(
+      Request request, ChangeFeed feed, ChangesFormat format, TimedFeedStream.Policy policy) {
+    TimedFeedStream stream =
+        new TimedFeedStream(request.getLoop(), request.getResources(), feed, format, policy);
+    request.setStopListener(stream::stopWaiting);
+    return stream;
   }
 
   private static long estimateStateBytes(

@@ -44,11 +44,13 @@ final class TimedFeedStream implements BodySource {
   /** The batch or wait in progress, and the timer that ends that wait. */
   private @Nullable CompletableFuture<?> operation;
 
+  private @Nullable Future<?> changeWait;
   private @Nullable Future<?> timeoutTimer;
   private @Nullable Throwable failure;
   private long lastRowNanos = System.nanoTime();
   private boolean hasSentBytes;
   private boolean isComplete;
+  private boolean isStopping;
 
   TimedFeedStream(
       ScheduledExecutorService loop,
@@ -96,6 +98,12 @@ final class TimedFeedStream implements BodySource {
     cancelFuture(operation);
   }
 
+  /** Ends the feed as its timeout would. */
+  void stopWaiting() {
+    isStopping = true;
+    cancelFuture(changeWait);
+  }
+
   private void advanceFeed() {
     if (pendingRead == null) {
       return;
@@ -133,7 +141,7 @@ final class TimedFeedStream implements BodySource {
     long remainingNanos =
         TimeUnit.MILLISECONDS.toNanos(policy.timeoutMillis()) - (System.nanoTime() - lastRowNanos);
     writeRows(List.of());
-    if (hasAwaitedRows() || remainingNanos <= 0) {
+    if (hasAwaitedRows() || remainingNanos <= 0 || isStopping) {
       if (!feed.startSkippedPass()) {
         format.writeTrailer(writer, feed);
         writer.endLine();
@@ -142,6 +150,7 @@ final class TimedFeedStream implements BodySource {
     } else {
       resources.releaseBatch();
       CompletableFuture<ChangeFeed.Wakeup> wait = feed.awaitChanges();
+      changeWait = wait;
       if (policy.timeoutMillis() < Long.MAX_VALUE) {
         timeoutTimer =
             loop.schedule(() -> wait.cancel(false), remainingNanos, TimeUnit.NANOSECONDS);
@@ -170,6 +179,7 @@ final class TimedFeedStream implements BodySource {
         .whenCompleteAsync(
             (_, cause) -> {
               operation = null;
+              changeWait = null;
               failure = future.isCancelled() ? null : cause;
               cancelFuture(timeoutTimer);
               advanceFeed();
