@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * index. A request adds the method id, the work class, the timeout in milliseconds, the caller's
  * worker count and its body, a response its body, and a failure its status, error and reason. Two
  * notices without a body, a probe and its echo control the {@link CallTimeout} of a call with a
- * large message. From feature level 6 on, a caller may send a cancellation without a body, and
- * receive a backlog notice, whose body is a method id.
+ * large message. A caller may send a cancellation without a body, and receive a backlog notice,
+ * whose body is a method id.
  */
 final class MessageSender {
   static final int REQUEST = 0;

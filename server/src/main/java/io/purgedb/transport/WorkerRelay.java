@@ -54,7 +54,8 @@ final class WorkerRelay {
     Consumer<R> relayInterim = interim -> loop.execute(() -> sendInterim.accept(interim));
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(
-            _ -> worker.invokeHandler(method, sourceNodeId, request, relayInterim), worker.loop)
+            _ -> worker.server.invokeHandler(method, sourceNodeId, request, relayInterim),
+            worker.loop)
         .whenCompleteAsync((_, _) -> {}, loop);
   }
 }

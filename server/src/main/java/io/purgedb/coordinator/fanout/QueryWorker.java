@@ -5,7 +5,6 @@ import io.purgedb.cluster.IndexArbiter;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.index.IndexManager;
-import io.purgedb.model.FeatureLevels;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
@@ -43,7 +42,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -82,12 +80,8 @@ public final class QueryWorker {
             rpc,
             nodeId -> isInLocalZone(metadata, nodeId),
             database -> refreshDatabase(metadata, database));
-    BooleanSupplier hasLevel6 = () -> metadata.getCurrent().hasFeatureLevel(FeatureLevels.LEVEL_6);
-    rpc.enableCallControl(
-        hasLevel6,
-        () ->
-            metadata.getCurrent().nodes().size() > MAX_NODE_COUNT_WITHOUT_NOTICES
-                && hasLevel6.getAsBoolean());
+    rpc.enableBacklogNotices(
+        () -> metadata.getCurrent().nodes().size() > MAX_NODE_COUNT_WITHOUT_NOTICES);
     this.compactions = new CompactionService(loop, rpc, store, barrier, indexes);
     this.scripts = indexes.getScripts();
     this.indexArbiter = new IndexArbiter(loop, rpc, metadata);

@@ -270,7 +270,7 @@ class QueryOverloadTest {
       this.id = id;
       loop = scheduler.createProcess("node" + id).createLoop();
       rpc = new Rpc(loop, network.createEndpoint(id, 0, loop));
-      rpc.enableCallControl(() -> true, () -> true);
+      rpc.enableBacklogNotices(() -> true);
       rpc.register(METHOD.method(), this::receiveCall);
       router =
           new ShardRouter(

@@ -93,7 +93,7 @@ public enum RemovedRule {
       new Patch("replication/sync/CopyRecovery", "|| hasLostPeer", "")),
   LOST_NODE_FENCE(
       "MoveTest#lostNodeThatStillRunsIsNoPartOfAQuorum",
-      new Patch("transport/Rpc", "fencedNodeIds = nodeIds;", "")),
+      new Patch("transport/PeerTable", "fencedNodeIds = nodeIds;", "")),
   STEM_VERSION(
       "LaggingCopyTest#stemmedAncestorDoesNotReturnWhenTheTipIsPurgedAfterTheHeal",
       new Patch("model/DocumentMerger", "leaf.version() > other.stemVersion()", "true")),
