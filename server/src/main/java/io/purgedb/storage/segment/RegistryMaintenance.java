@@ -222,7 +222,7 @@ final class RegistryMaintenance {
           getPath(input.id()));
       shard.state.coldKeyCount = Math.max(0, shard.state.coldKeyCount - lostCount);
       ColdKeyRecount.requestRecount(shard);
-      store.reportLoss(shard);
+      store.damage.reportLoss(shard);
     }
   }
 

@@ -170,7 +170,7 @@ final class SegmentPurgeLog extends ErasablePurgeLog {
   /** Forgets the damaged {@code record} with {@code sequence}. */
   void reportLostRecord(long sequence, LogRecord record) {
     state.purges.removeEntry(sequence);
-    store.reportLoss(shard, record);
+    store.damage.reportLoss(shard, record);
   }
 
   /** Removes the retained records in a damaged range of the log; returns whether there were any. */

@@ -405,7 +405,7 @@ final class SegmentShard implements ShardStore {
     boolean hasLoss = purgeLog.forgetRange(fromPosition, toPosition);
     if (state.pages.getSizeBytes() > 0) {
       // Compaction may have moved a page of a lost document record to any later position.
-      store.reportDamage(log.getEndPosition());
+      store.damage.reportDamage(log.getEndPosition());
     }
     for (int ordinal = 0; ordinal < keys.getOrdinalCount(); ordinal++) {
       long position = keys.getPosition(ordinal);
@@ -425,7 +425,7 @@ final class SegmentShard implements ShardStore {
   /** Forgets the key of {@code ordinal}, which needs the damaged {@code record}. */
   void reportLostKey(int ordinal, LogRecord record) {
     forgetKey(ordinal);
-    store.reportLoss(this, record);
+    store.damage.reportLoss(this, record);
   }
 
   DatabaseException createDroppedFailure() {
@@ -476,7 +476,7 @@ final class SegmentShard implements ShardStore {
     long position = !keys.isFree(ordinal) ? state.getChainHead(ordinal) : LogRecord.NO_POSITION;
     if (position != LogRecord.NO_POSITION) {
       appendDocument(ordinal, null, Document.createAbsent(keys.getKey(ordinal)), position);
-      store.reportDamage(position + 1);
+      store.damage.reportDamage(position + 1);
     }
   }
 

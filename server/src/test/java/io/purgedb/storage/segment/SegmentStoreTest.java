@@ -35,13 +35,13 @@ class SegmentStoreTest {
     fixture.write("a", "secret");
     fixture.runMaintenance();
     SegmentStore store = (SegmentStore) fixture.store;
-    assertThat(store.getPurgeLogs()).isEmpty();
+    assertThat(store.maintenance.getPurgeLogs()).isEmpty();
     assertThat(store.state.activity.computeTotals().liveBytes())
         .isEqualTo(fixture.getShard().getStatistics().liveBytes());
 
     fixture.purge("a");
-    assertThat(store.getPurgeLogs()).hasSize(1);
-    fixture.scheduler.runUntil(() -> store.getPurgeLogs().isEmpty());
+    assertThat(store.maintenance.getPurgeLogs()).hasSize(1);
+    fixture.scheduler.runUntil(() -> store.maintenance.getPurgeLogs().isEmpty());
 
     assertThat(fixture.fileSystem.containsText("secret")).isFalse();
   }
