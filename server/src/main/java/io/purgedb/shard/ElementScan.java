@@ -61,6 +61,7 @@ final class ElementScan {
         SearchRequest.createInKeyOrder(parameters.indexId(), query, afterKey, limit)
             .withPartition(parameters.partition());
     return indexes
+        .getQueries()
         .search(copies, request, evaluation.getTicket())
         .thenApply(
             results -> {

@@ -38,15 +38,16 @@ final class EntryScan {
     }
   }
 
-  /** See {@link IndexManager#scanEntries}. */
+  /** See {@link io.purgedb.index.IndexQueries#scanEntries}. */
   CompletableFuture<IdPage> scanEntries(IdRange range, int limit) {
-    CompletableFuture<IdPage> page = indexes.scanEntries(copy, indexId, prefixRange(range), limit);
+    CompletableFuture<IdPage> page =
+        indexes.getQueries().scanEntries(copy, indexId, prefixRange(range), limit);
     return prefix.length == 0 ? page : page.thenApply(this::removePrefixes);
   }
 
-  /** See {@link IndexManager#scanOrdinals}. */
+  /** See {@link io.purgedb.index.IndexQueries#scanOrdinals}. */
   CompletableFuture<int[]> scanOrdinals(IdRange range) {
-    return indexes.scanOrdinals(copy, indexId, prefixRange(range));
+    return indexes.getQueries().scanOrdinals(copy, indexId, prefixRange(range));
   }
 
   private IdRange prefixRange(IdRange range) {

@@ -45,6 +45,7 @@ public final class IdScanEvaluator
         .<MergedIdPage>mapCopies(
             copy ->
                 indexes
+                    .getQueries()
                     .scanIds(copy, parameters.range(), parameters.idCountPerShard())
                     .thenApply(MergedIdPage::create))
         .thenApply(pages -> MergedIdPage.merge(pages, parameters.range()));

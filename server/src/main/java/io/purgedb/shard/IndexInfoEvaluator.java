@@ -44,6 +44,7 @@ public final class IndexInfoEvaluator implements ShardEvaluator<Long, IndexInfo>
         .<IndexInfo>mapCopies(
             copy ->
                 indexes
+                    .getQueries()
                     .awaitCurrent(copy, indexId)
                     .handle((_, failure) -> getInfo(copy, indexId, failure != null)))
         .thenApply(infos -> infos.stream().reduce(IndexInfo.EMPTY, IndexInfo::addInfo));

@@ -32,9 +32,10 @@ record PartitionOrdinals(int[] live, int[] deleted, int[] changed, int[] unteste
     IdRange range =
         IdRange.ALL.restrictToScope(
             new IdRange.Scope(partition.getLowerBound(), partition.getUpperBound()), false);
-    CompletableFuture<int[]> live = indexes.scanOrdinals(copy, IndexManager.ID_INDEX, range);
+    CompletableFuture<int[]> live =
+        indexes.getQueries().scanOrdinals(copy, IndexManager.ID_INDEX, range);
     CompletableFuture<int[]> deleted =
-        indexes.scanOrdinals(copy, IndexDefinition.TOMBSTONES.id(), range);
+        indexes.getQueries().scanOrdinals(copy, IndexDefinition.TOMBSTONES.id(), range);
     return CompletableFuture.allOf(live, deleted)
         .thenCompose(
             _ -> {

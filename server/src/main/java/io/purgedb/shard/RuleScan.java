@@ -110,6 +110,7 @@ public final class RuleScan implements ShardEvaluator<Request, Page> {
         .thenCompose(
             rules ->
                 indexes
+                    .getQueries()
                     .findCandidates(copy, rules.terms)
                     .thenApply(
                         candidates ->

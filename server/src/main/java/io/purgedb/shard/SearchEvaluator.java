@@ -56,6 +56,7 @@ public final class SearchEvaluator implements ShardEvaluator<Parameters, List<Pa
         return copies.isEmpty()
             ? search.loadPages(List.of())
             : indexes
+                .getQueries()
                 .search(copies, search.request, evaluation.getTicket())
                 .thenCompose(search::loadPages);
       }

@@ -50,6 +50,7 @@ public final class ViewEvaluator implements ShardEvaluator<ViewRequest, ViewPage
         .<Void>mapCopies(
             copy ->
                 indexes
+                    .getQueries()
                     .scanView(
                         copy,
                         request,

@@ -57,6 +57,7 @@ class BuildErasureTest {
         fixture ->
             fixture
                 .manager
+                .getQueries()
                 .scanOrdinals(fixture.copy, INDEX_ID, IdRange.ALL)
                 .thenApply(ordinals -> (long) ordinals.length));
   }

@@ -139,12 +139,12 @@ public final class IndexBenchmark {
             null,
             FacetCounts.Request.NONE,
             12);
-    return manager.search(copies, request).thenRun(() -> {});
+    return manager.getQueries().search(copies, request).thenRun(() -> {});
   }
 
   private CompletableFuture<Void> scanRandomRange() {
     IdRange range = IdRange.ALL.resumeAfter(toId(random.nextInt(documentCount)));
-    return runOnCopies(copy -> manager.scanIds(copy, range, 10));
+    return runOnCopies(copy -> manager.getQueries().scanIds(copy, range, 10));
   }
 
   private CompletableFuture<Void> attachIndexes() {
@@ -156,8 +156,10 @@ public final class IndexBenchmark {
   }
 
   private CompletableFuture<Void> awaitIndexes() {
-    return runOnCopies(copy -> manager.awaitCurrent(copy, IndexFixture.TEXT_INDEX))
-        .thenCompose(_ -> runOnCopies(copy -> manager.awaitCurrent(copy, IndexManager.ID_INDEX)))
+    return runOnCopies(copy -> manager.getQueries().awaitCurrent(copy, IndexFixture.TEXT_INDEX))
+        .thenCompose(
+            _ ->
+                runOnCopies(copy -> manager.getQueries().awaitCurrent(copy, IndexManager.ID_INDEX)))
         .exceptionallyCompose(_ -> loop.delay(50_000_000).thenCompose(_ -> awaitIndexes()));
   }
 
@@ -170,7 +172,8 @@ public final class IndexBenchmark {
             editDocument(numbers.apply(task * WRITES_PER_TASK + index), false);
           }
           return isAttached
-              ? runOnCopies(copy -> manager.awaitCurrent(copy, IndexFixture.TEXT_INDEX))
+              ? runOnCopies(
+                  copy -> manager.getQueries().awaitCurrent(copy, IndexFixture.TEXT_INDEX))
               : store.awaitSync();
         });
   }
@@ -179,7 +182,7 @@ public final class IndexBenchmark {
     for (int count = 0; count < 1000; count++) {
       editDocument(random.nextInt(documentCount), true);
     }
-    return manager.compact(copies.getFirst().getShard().databaseId());
+    return manager.getErasure().compact(copies.getFirst().getShard().databaseId());
   }
 
   private void editDocument(int number, boolean isPurge) {

@@ -206,6 +206,7 @@ final class IndexFixture {
   /** Fails with status 503 if the copy declines. */
   CompletableFuture<SearchResult> startSearch(Query query, DocumentKey afterKey, int limit) {
     return manager
+        .getQueries()
         .search(List.of(copy), SearchRequest.createInKeyOrder(TEXT_INDEX, query, afterKey, limit))
         .thenApply(
             results -> {
@@ -230,12 +231,14 @@ final class IndexFixture {
             false,
             false,
             0);
-    return manager.scanView(
-        copy, request, QueryTicket.DEFAULT, _ -> CompletableFuture.completedFuture(false));
+    return manager
+        .getQueries()
+        .scanView(
+            copy, request, QueryTicket.DEFAULT, _ -> CompletableFuture.completedFuture(false));
   }
 
   CompletableFuture<Void> compactIndexes() {
-    return manager.compact(SHARD.databaseId());
+    return manager.getErasure().compact(SHARD.databaseId());
   }
 
   long countHits(String query) {
@@ -243,7 +246,7 @@ final class IndexFixture {
   }
 
   List<String> listIds(IdRange range) {
-    return await(manager.scanIds(copy, range, 1000)).rows().stream()
+    return await(manager.getQueries().scanIds(copy, range, 1000)).rows().stream()
         .map(row -> new String(row.id(), UTF_8))
         .toList();
   }

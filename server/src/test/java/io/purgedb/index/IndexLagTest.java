@@ -46,8 +46,9 @@ class IndexLagTest {
     int documentCount = 200;
     for (int index = 0; index < documentCount; index++) {
       fixture.write("id" + index, "word ".repeat(550));
-      fixture.await(fixture.manager.awaitCurrent(fixture.copy, 8));
-      fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
+      fixture.await(fixture.manager.getQueries().awaitCurrent(fixture.copy, 8));
+      fixture.await(
+          fixture.manager.getQueries().awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     }
     fixture.write("last", "word");
 

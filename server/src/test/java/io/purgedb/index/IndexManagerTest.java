@@ -175,7 +175,7 @@ class IndexManagerTest {
     assertThat(fixture.countHits("filler")).isEqualTo(MAX_AWAITED_BUILD_COUNT);
     writeFillers(100);
     fixture.setDefinitions(List.of(DEFINITION, IndexFixture.createDefinition(8, "text")));
-    assertUnavailable(fixture.manager.awaitCurrent(fixture.copy, 8));
+    assertUnavailable(fixture.manager.getQueries().awaitCurrent(fixture.copy, 8));
     fixture.waitUntilIdle();
     assertThat(fixture.getStatus(8).state()).isEqualTo(State.READY);
     assertThat(fixture.getStatus(8).documentCount()).isEqualTo(100);

@@ -184,7 +184,7 @@ final class IndexModel {
       }
     }
     int limit = random.nextBoolean() ? ids.size() : random.nextInt(6);
-    IdPage page = fixture.await(fixture.manager.scanIds(fixture.copy, range, limit));
+    IdPage page = fixture.await(fixture.manager.getQueries().scanIds(fixture.copy, range, limit));
     assertThat(page.totalRowCount()).isEqualTo(sorted.size());
     assertThat(page.offset()).isEqualTo(offset);
     assertThat(page.rangeRowCount()).isEqualTo(expected.size());

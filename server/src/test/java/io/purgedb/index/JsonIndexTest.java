@@ -168,7 +168,7 @@ class JsonIndexTest {
 
   private List<DocumentKey> scanKeys() {
     return fixture
-        .await(fixture.manager.scanEntries(fixture.copy, INDEX_ID, IdRange.ALL, 1000))
+        .await(fixture.manager.getQueries().scanEntries(fixture.copy, INDEX_ID, IdRange.ALL, 1000))
         .rows()
         .stream()
         .map(IdPage.Row::key)

@@ -33,7 +33,7 @@ class LargeDocumentTest {
                     .getCondition());
 
     fixture.write("a", IndexFixture.createContent(body));
-    fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
+    fixture.await(fixture.manager.getQueries().awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
 
     assertThat(fixture.getStatus(IndexFixture.TEXT_INDEX).heapSizeBytes())
         .isLessThan(9L * body.length());
@@ -54,7 +54,7 @@ class LargeDocumentTest {
             .mapToObj(index -> "w" + index % 6000)
             .collect(Collectors.joining(" "));
     fixture.write("a", text);
-    fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
+    fixture.await(fixture.manager.getQueries().awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     assertThat(fixture.getStatus(IndexFixture.TEXT_INDEX).heapSizeBytes())
         .isLessThan(9L * text.length());
     for (int round = 0; round < 3; round++) {

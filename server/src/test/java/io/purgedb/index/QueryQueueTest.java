@@ -56,6 +56,7 @@ class QueryQueueTest {
         SearchRequest.createInKeyOrder(IndexFixture.TEXT_INDEX, Query.parse("fever"), null, 10);
     return fixture
         .manager
+        .getQueries()
         .search(List.of(fixture.copy), request, ticket)
         .thenRun(() -> answeredIndexes.add(index));
   }

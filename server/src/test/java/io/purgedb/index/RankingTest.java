@@ -119,7 +119,9 @@ class RankingTest {
             null,
             FacetCounts.Request.NONE,
             countLimit);
-    return fixture.await(fixture.manager.search(List.of(fixture.copy), request)).getFirst();
+    return fixture
+        .await(fixture.manager.getQueries().search(List.of(fixture.copy), request))
+        .getFirst();
   }
 
   @Test
@@ -127,7 +129,7 @@ class RankingTest {
     for (int number = 0; number < 1000; number++) {
       fixture.write("id" + number, number % 2 == 0 ? "J45.909" : "909 J45");
     }
-    fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
+    fixture.await(fixture.manager.getQueries().awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     fixture.waitUntilIdle();
     fixture.storeDisk.setCacheMissRate(1);
     long readCount = fixture.storeDisk.getBlockingReadCount();
@@ -140,7 +142,7 @@ class RankingTest {
     for (int number = 0; number < 1000; number++) {
       fixture.write("id" + number, "chest pain common" + number);
     }
-    fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
+    fixture.await(fixture.manager.getQueries().awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     fixture.waitUntilIdle();
   }
 

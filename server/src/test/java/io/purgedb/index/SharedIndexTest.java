@@ -230,7 +230,9 @@ class SharedIndexTest {
   private List<Long> countHitsByCopy(String query) {
     SearchRequest request = SearchRequest.createInKeyOrder(TEXT_INDEX, Query.parse(query), null, 0);
     List<CompletableFuture<List<SearchResult>>> searches =
-        listCopies().stream().map(copy -> fixture.manager.search(List.of(copy), request)).toList();
+        listCopies().stream()
+            .map(copy -> fixture.manager.getQueries().search(List.of(copy), request))
+            .toList();
     return searches.stream()
         .map(fixture::await)
         .map(results -> results.isEmpty() ? null : results.getFirst().totalHitCount())
@@ -246,7 +248,8 @@ class SharedIndexTest {
     SearchRequest request =
         SearchRequest.createInKeyOrder(TEXT_INDEX, Query.parse(search.text()), afterKey, limit);
     List<ShardStore> coveredCopies = new ArrayList<>();
-    for (SearchResult result : fixture.await(fixture.manager.search(copies, request))) {
+    for (SearchResult result :
+        fixture.await(fixture.manager.getQueries().search(copies, request))) {
       List<Document> documents = new ArrayList<>();
       for (ShardStore copy : copies) {
         if (result.coversShard(copy.getShard().index())) {

@@ -61,7 +61,7 @@ class ViewIndexTest {
       }
     }
     IndexAudit audit =
-        fixture.await(fixture.manager.startAudit(fixture.copy, INDEX_ID, 0, 1000, 0));
+        fixture.await(fixture.manager.getQueries().startAudit(fixture.copy, INDEX_ID, 0, 1000, 0));
     for (String id : bodiesById.keySet()) {
       fixture.await(
           audit.checkDocuments(
@@ -116,7 +116,7 @@ class ViewIndexTest {
       writeDocument(id, 1, 10_001);
     }
     IndexAudit audit =
-        fixture.await(fixture.manager.startAudit(fixture.copy, INDEX_ID, 0, 1000, 0));
+        fixture.await(fixture.manager.getQueries().startAudit(fixture.copy, INDEX_ID, 0, 1000, 0));
 
     for (String id : List.of("skipped", "first", "second", "mapped")) {
       fixture.await(

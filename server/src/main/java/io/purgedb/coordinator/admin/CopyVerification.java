@@ -153,6 +153,7 @@ final class CopyVerification {
             reads.add(
                 parts
                     .indexes()
+                    .getQueries()
                     .startAudit(copy, indexId, firstOrdinal, endOrdinal, runId)
                     .exceptionallyCompose(
                         failure ->

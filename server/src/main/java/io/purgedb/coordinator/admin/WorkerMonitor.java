@@ -117,7 +117,7 @@ final class WorkerMonitor {
         disk.logBytes(),
         parts.store().hasSpaceForWrites(),
         parts.replication().countShardsWithoutQuorum(),
-        TimeUnit.NANOSECONDS.toSeconds(parts.indexes().getErasureOverdueNanos()),
+        TimeUnit.NANOSECONDS.toSeconds(parts.indexes().getErasure().getErasureOverdueNanos()),
         parts.store().getScrubReadErrorCount(),
         convergence.getConvergence(parts.replication().getCatchUpRate()),
         copies,

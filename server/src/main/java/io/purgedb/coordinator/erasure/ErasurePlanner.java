@@ -79,14 +79,16 @@ record ErasurePlanner(WorkerParts parts) {
     CompletableFuture<Void> catchUp =
         indexes.findStatus(copy, IndexManager.FIELD_INDEX) == null
             ? completedFuture(null)
-            : indexes.awaitCurrent(copy, IndexManager.FIELD_INDEX);
+            : indexes.getQueries().awaitCurrent(copy, IndexManager.FIELD_INDEX);
     return catchUp
         .thenCompose(
             _ ->
-                indexes.findCandidates(
-                    copy,
-                    matches.restrictToPaths(
-                        path -> path == Term.PARTITION_PATH || history.isComplete(path))))
+                indexes
+                    .getQueries()
+                    .findCandidates(
+                        copy,
+                        matches.restrictToPaths(
+                            path -> path == Term.PARTITION_PATH || history.isComplete(path))))
         .thenCompose(
             ordinals ->
                 ordinals == null || !(ordinals.isEmpty() || parts.store().hasSpaceForWrites())

@@ -39,7 +39,7 @@ final class IndexRewrite {
     ordinalsByShard = new HashMap<>();
     includesAllDocuments = false;
     return ordinals == null
-        ? indexes.compact(databaseId)
-        : indexes.eraseFormerStates(databaseId, ordinals);
+        ? indexes.getErasure().compact(databaseId)
+        : indexes.getErasure().eraseFormerStates(databaseId, ordinals);
   }
 }

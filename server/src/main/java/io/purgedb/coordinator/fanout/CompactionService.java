@@ -185,6 +185,7 @@ final class CompactionService {
 
   private CompletableFuture<Boolean> compactIndexes(long databaseId) {
     return indexes
+        .getErasure()
         .compact(databaseId)
         .thenApply(_ -> true)
         .exceptionally(failure -> logFailure("the indexes of database " + databaseId, failure));

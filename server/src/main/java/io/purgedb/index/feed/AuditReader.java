@@ -34,7 +34,7 @@ public final class AuditReader {
     this.index = index;
   }
 
-  /** See {@code IndexManager#startAudit}. */
+  /** See {@code IndexQueries#startAudit}. */
   public CompletableFuture<IndexAudit> startAudit(
       FedCopy fed, int firstOrdinal, int endOrdinal, int runId) {
     if (runId != lastRunId) {

@@ -302,6 +302,7 @@ class VerificationTest {
           int ordinal = copy.findOrdinal(document.key());
           return worker
               .getIndexManager()
+              .getQueries()
               .startAudit(copy, indexId, ordinal, ordinal + 1, 0)
               .thenCompose(
                   audit ->

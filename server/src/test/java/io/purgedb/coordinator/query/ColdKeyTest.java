@@ -238,7 +238,11 @@ class ColdKeyTest {
 
   private List<String> listIds(int nodeId) {
     return cluster
-        .await(getWorker(nodeId).getIndexManager().scanIds(getCopy(nodeId), IdRange.ALL, 8192))
+        .await(
+            getWorker(nodeId)
+                .getIndexManager()
+                .getQueries()
+                .scanIds(getCopy(nodeId), IdRange.ALL, 8192))
         .rows()
         .stream()
         .peek(row -> assertThat(row.key()).isEqualTo(cluster.getDatabase().computeKey(row.id())))

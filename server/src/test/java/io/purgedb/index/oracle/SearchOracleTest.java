@@ -136,7 +136,8 @@ class SearchOracleTest {
       case 2 -> {
         for (int nodeId = 0; nodeId < layout.nodeCount; nodeId++) {
           for (Worker worker : cluster.getWorkers(nodeId)) {
-            cluster.await(worker.getIndexManager().compact(cluster.getDatabase().id()));
+            cluster.await(
+                worker.getIndexManager().getErasure().compact(cluster.getDatabase().id()));
           }
         }
       }

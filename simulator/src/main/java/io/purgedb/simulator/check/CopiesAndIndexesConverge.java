@@ -124,7 +124,7 @@ final class CopiesAndIndexesConverge implements Checker {
   private Set<DocumentKey> listIds(SimulatedCopy copy) {
     IndexManager indexes = copy.worker().getIndexManager();
     Set<DocumentKey> keys = new TreeSet<>();
-    await(copy, () -> indexes.scanIds(copy.store(), IdRange.ALL, 8192)).rows().stream()
+    await(copy, () -> indexes.getQueries().scanIds(copy.store(), IdRange.ALL, 8192)).rows().stream()
         .filter(row -> row.id()[0] != '_')
         .forEach(row -> keys.add(row.key()));
     return keys;
@@ -134,7 +134,8 @@ final class CopiesAndIndexesConverge implements Checker {
     IndexManager indexes = copy.worker().getIndexManager();
     long indexId = cluster.getDatabase().indexes().getFirst().id();
     SearchRequest request = SearchRequest.createInKeyOrder(indexId, Query.parse(text), null, 8192);
-    List<SearchResult> results = await(copy, () -> indexes.search(List.of(copy.store()), request));
+    List<SearchResult> results =
+        await(copy, () -> indexes.getQueries().search(List.of(copy.store()), request));
     if (results.isEmpty()) {
       throw DatabaseException.createUnavailable("its text index declined the search");
     }
