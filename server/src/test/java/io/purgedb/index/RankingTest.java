@@ -140,7 +140,7 @@ class RankingTest {
 
   private void indexNumberedWords() {
     for (int number = 0; number < 1000; number++) {
-      fixture.write("id" + number, "chest pain common" + number);
+      fixture.write("id" + number, "acute chest pain common" + number);
     }
     fixture.await(fixture.manager.getQueries().awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     fixture.waitUntilIdle();
@@ -152,7 +152,7 @@ class RankingTest {
     fixture.indexDisk.setCacheMissRate(0);
 
     assertThat(fixture.startSearch("common7")).isCompleted();
-    CompletableFuture<SearchResult> phrase = fixture.startSearch("chest-pain");
+    CompletableFuture<SearchResult> phrase = fixture.startSearch("acute-chest-pain");
     assertThat(phrase).isNotDone();
     assertThat(fixture.await(phrase).totalHitCount()).isEqualTo(1000);
   }

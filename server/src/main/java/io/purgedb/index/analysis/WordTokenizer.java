@@ -179,6 +179,14 @@ public final class WordTokenizer {
     return start;
   }
 
+  /** Returns whether the word at {@code offset} is a letter of a script without spaces. */
+  public static boolean isUnspacedLetter(byte[] term, int offset) {
+    return (term[offset] & 0xFF) >= 0xE0
+        && (getCharacterClass(JsonStrings.getCodePoint(JsonStrings.decodeCharacter(term, offset)))
+                & IS_WHOLE_WORD)
+            != 0;
+  }
+
   /** Returns the flags of the class of a character of three bytes, and 0 for any other. */
   private static int getThreeByteFlags(byte[] json, int offset) {
     int bytes = Bytes.getInt(json, offset);

@@ -6,6 +6,8 @@ import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.TermRecords;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
@@ -73,7 +75,7 @@ final class TokenInverter extends TermIterator {
     }
   }
 
-  private static int[] listInNewOrder(int[] newNumbers) {
+  static int[] listInNewOrder(int[] newNumbers) {
     int[] numbers = new int[newNumbers.length];
     Arrays.fill(numbers, -1);
     for (int number = 0; number < newNumbers.length; number++) {
@@ -111,6 +113,22 @@ final class TokenInverter extends TermIterator {
     for (int index = 0; index < length; index++) {
       occurrences[termEnds[termIds[offset + index]]++] = slice << SLICE_BITS | index;
     }
+  }
+
+  /** Returns the number of occurrences for each field hash. */
+  Long2IntMap countTokensByField(TermTable table) {
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
+    int start = 0;
+    for (int record : sortedRecords) {
+      int id = records.getValue(record);
+      counts.addTo(table.getFieldHash(id), termEnds[id] - start);
+      start = termEnds[id];
+    }
+    return counts;
+  }
+
+  int getTermId() {
+    return records.getValue(sortedRecords[recordIndex - 1]);
   }
 
   @Override

@@ -187,7 +187,7 @@ public final class WordBuffer extends PostingBuffer {
 
   @Override
   public TermIterator iterateTerms(int[] newNumbers) {
-    return new TokenInverter(table, tokens, tokenStarts, newNumbers);
+    return new PairInverter(table, tokens, tokenStarts, newNumbers);
   }
 
   @Override

@@ -24,6 +24,13 @@ public abstract class PostingSink {
 
   public int count;
 
+  private long consumedCount;
+
+  /** Returns a counter that each added posting increments. */
+  public final long getTotalCount() {
+    return consumedCount + count;
+  }
+
   /** Adds the posting whose {@code frequency} positions have been appended. */
   public final void addPosting(int number, int frequency) throws IOException {
     numbers[count] = number;
@@ -34,6 +41,7 @@ public abstract class PostingSink {
   /** Follows the addition of whole postings, and leaves room for at least one more. */
   public final void finishPostings() throws IOException {
     if (count == PAGE_LENGTH || positions.getSizeBytes() >= MAX_PAGE_POSITION_BYTES) {
+      consumedCount += count;
       consumePage();
     }
   }

@@ -16,6 +16,15 @@ public abstract class TermIterator {
   /** The new number of the term's next posting, or {@link PostingCursor#END}. */
   public int nextNumber;
 
+  /** The stored code of the current word, or else a limit for its code; see {@link PairTerms}. */
+  public int pairCode;
+
+  /**
+   * Gives the current word, which has a {@link #pairCode}, a code of at most that level. The
+   * iterator ends with the pair terms for those codes.
+   */
+  public void assignPairCode(int newCode) {}
+
   /** Moves to the next term, or returns false at the end. */
   public abstract boolean advanceTerm() throws IOException;
 

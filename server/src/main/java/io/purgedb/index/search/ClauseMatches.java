@@ -3,97 +3,40 @@ package io.purgedb.index.search;
 import io.purgedb.index.analysis.PartReader;
 import io.purgedb.index.analysis.TermQuery;
 import io.purgedb.index.postings.DocumentSet;
-import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.TermPostings;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents of one part that have the words of a term or a phrase in one field. It gives their
- * frequencies, and verifies the positions of a phrase, for ascending document numbers.
+ * The documents of one part that may have a term or a phrase. It gives their frequencies, and
+ * verifies the positions of a phrase, for ascending document numbers.
  */
 final class ClauseMatches {
-  /** Testing a document against a list costs as much as reading this many postings of it. */
-  private static final int POSTINGS_PER_PROBE = 512;
-
   /** Bounds the memory of a phrase that ends with a prefix. */
   private static final int MAX_PENDING_OCCURRENCE_COUNT = 1 << 19;
 
-  /** The cursors of the words in one field. */
-  private static final class FieldCursor implements Comparable<FieldCursor> {
-    /** Rarest first. */
-    final PostingCursor[] words;
+  static final ClauseMatches NONE =
+      new ClauseMatches(0, DocumentSet.EMPTY, DocumentSet.EMPTY, List.of());
 
-    /** For each word, its position in the phrase relative to the rarest word. */
-    final int[] distances;
+  /** The number of documents with all words in one field, from which the weight follows. */
+  final int documentFrequency;
 
-    /** The current document of the rarest word. */
-    int number = -1;
-
-    FieldCursor(List<TermPostings> postings) throws IOException {
-      int[] order = sortByRarity(postings);
-      words = new PostingCursor[order.length];
-      distances = new int[order.length];
-      for (int index = 0; index < order.length; index++) {
-        words[index] = postings.get(order[index]).openCursor();
-        distances[index] = order[index] - order[0];
-      }
-    }
-
-    /**
-     * Returns the lowest frequency of the rarest {@code maxWordCount} words in document {@code
-     * target}.
-     */
-    int readFrequency(int target, int maxWordCount) throws IOException {
-      int frequency = Integer.MAX_VALUE;
-      for (int index = 0; index < Math.min(maxWordCount, words.length); index++) {
-        PostingCursor word = words[index];
-        if (word.advanceTo(target) != target) {
-          return 0;
-        }
-        frequency = Math.min(frequency, word.getFrequency());
-      }
-      return frequency;
-    }
-
-    boolean hasPhrase(int target, IntArrayList positions) throws IOException {
-      for (int index = 0; index < words.length; index++) {
-        if (words[index].advanceTo(target) != target) {
-          return false;
-        }
-        if (index == 0) {
-          words[index].readPositions(positions);
-        } else {
-          words[index].retainPositions(positions, distances[index]);
-        }
-        if (positions.isEmpty()) {
-          return false;
-        }
-      }
-      return true;
-    }
-
-    @Override
-    public int compareTo(FieldCursor other) {
-      return Integer.compare(number, other.number);
-    }
-  }
-
-  static final ClauseMatches NONE = new ClauseMatches(DocumentSet.EMPTY, List.of());
-
-  /** These all match, unless the clause {@link #needsPositions}. */
+  /** A superset of the matches. They all match, unless the clause {@link #needsPositions}. */
   final DocumentSet documents;
 
-  /** For each field, the postings of the words. Is empty if each document counts once. */
-  private final List<List<TermPostings>> fields;
+  /** A subset of the matches. */
+  final DocumentSet certainDocuments;
+
+  /** Is empty if each document counts once. */
+  private final List<FieldLists> fields;
+
+  private final boolean needsPositions;
 
   /** The fields whose rarest word is in the last requested document, or the only field. */
   private final List<FieldCursor> currentFields = new ArrayList<>();
@@ -101,9 +44,20 @@ final class ClauseMatches {
   private @Nullable PriorityQueue<FieldCursor> laterFields;
   private final IntArrayList positions = new IntArrayList();
 
-  private ClauseMatches(DocumentSet documents, List<List<TermPostings>> fields) {
+  private ClauseMatches(
+      int documentFrequency,
+      DocumentSet documents,
+      DocumentSet certainDocuments,
+      List<FieldLists> fields) {
+    this.documentFrequency = documentFrequency;
     this.documents = documents;
+    this.certainDocuments = certainDocuments;
     this.fields = fields;
+    boolean isExact = true;
+    for (FieldLists field : fields) {
+      isExact &= field.isExact();
+    }
+    needsPositions = !isExact;
   }
 
   /** Looks up the consecutive {@code words} among the documents of {@code searchScope}. */
@@ -127,6 +81,11 @@ final class ClauseMatches {
     List<List<TermPostings>> fields = new ArrayList<>();
     if (lastWord.isExact()) {
       visitFields(lastWord, reader, leadingPostings, (_, postings) -> fields.add(postings));
+      if (words.size() > 1) {
+        PhrasePlan plan = PhrasePlan.createPlan(fields, searchScope);
+        return new ClauseMatches(
+            plan.documentFrequency(), plan.possible(), plan.certain(), plan.fields());
+      }
     } else if (words.size() == 1) {
       reader.visitTerms(lastWord, (_, postings) -> postings.addDocumentsTo(union));
     } else {
@@ -134,23 +93,23 @@ final class ClauseMatches {
       reader.visitTerms(lastWord, phrase);
       phrase.addPendingMatches();
     }
+    List<FieldLists> wordFields = new ArrayList<>(fields.size());
+    fields.forEach(postings -> wordFields.add(FieldLists.createForWords(postings)));
     DocumentSet documents =
         searchScope.restrictSet(
             fields.size() == 1
-                ? intersectLists(fields.getFirst(), scope)
+                ? FieldLists.intersectLists(fields.getFirst(), scope)
                 : uniteFields(fields, scope, union));
-    return documents.isEmpty() ? NONE : new ClauseMatches(documents, fields);
+    return documents.isEmpty()
+        ? NONE
+        : new ClauseMatches(documents.getSize(), documents, documents, wordFields);
   }
 
   private static DocumentSet uniteFields(
       List<List<TermPostings>> fields, DocumentSet scope, DocumentSet.Builder union)
       throws IOException {
     for (List<TermPostings> postings : fields) {
-      if (postings.size() == 1) {
-        postings.getFirst().addDocumentsTo(union);
-      } else {
-        union.addSet(intersectLists(postings, scope));
-      }
+      postings.getFirst().addDocumentsTo(union);
     }
     return union.buildIntersection(scope);
   }
@@ -172,7 +131,7 @@ final class ClauseMatches {
       this.matches = matches;
       DocumentSet.Builder union = scope.createBuilder();
       for (List<TermPostings> postings : leadingPostings.values()) {
-        union.addSet(intersectLists(postings, scope));
+        union.addSet(PhrasePlan.findCandidates(postings, scope));
       }
       this.candidates = union.build();
     }
@@ -194,7 +153,7 @@ final class ClauseMatches {
       for (Long2ObjectMap.Entry<PrefixOccurrences> field : pendingByField.long2ObjectEntrySet()) {
         List<TermPostings> postings = new ArrayList<>(leadingPostings.get(field.getLongKey()));
         postings.add(field.getValue());
-        FieldCursor cursor = new FieldCursor(postings);
+        FieldCursor cursor = new FieldCursor(FieldLists.createForWords(postings));
         IntArrayList positions = new IntArrayList();
         DocumentSet.Builder documents = candidates.createBuilder();
         field.getValue().addDocumentsTo(documents);
@@ -232,43 +191,18 @@ final class ClauseMatches {
         });
   }
 
-  private static int[] sortByRarity(List<TermPostings> postings) {
-    int[] order = new int[postings.size()];
-    Arrays.setAll(order, index -> index);
-    IntArrays.quickSort(
-        order,
-        (first, second) ->
-            postings.get(first).estimateCount() - postings.get(second).estimateCount());
-    return order;
-  }
-
-  private static DocumentSet intersectLists(List<TermPostings> postings, DocumentSet scope)
-      throws IOException {
-    DocumentSet common = scope;
-    for (int index : sortByRarity(postings)) {
-      TermPostings list = postings.get(index);
-      if (common.isEmpty()) {
-        break;
-      } else if (common.getSize() < list.estimateCount() / POSTINGS_PER_PROBE) {
-        PostingCursor cursor = list.openCursor();
-        common = common.selectMembers(number -> cursor.advanceTo(number) == number);
-      } else {
-        DocumentSet.Builder documents = scope.createBuilder();
-        list.addDocumentsTo(documents);
-        common = documents.buildIntersection(common);
-      }
-    }
-    return common;
-  }
-
+  /** Returns whether a document with a frequency above 0 may lack the phrase. */
   boolean needsPositions() {
-    return !fields.isEmpty() && fields.getFirst().size() > 1;
+    return needsPositions;
   }
 
-  /** Returns the list of the rarest word in each field, or none if each document counts once. */
+  /**
+   * Returns for each field a list whose frequencies bound those of the clause there, or none if
+   * each document counts once.
+   */
   List<TermPostings> listRarestPostings() {
     List<TermPostings> rarest = new ArrayList<>(fields.size());
-    fields.forEach(postings -> rarest.add(postings.get(sortByRarity(postings)[0])));
+    fields.forEach(field -> rarest.add(field.getRarestList()));
     return rarest;
   }
 
@@ -303,7 +237,8 @@ final class ClauseMatches {
   }
 
   boolean matchesDocument(int number) throws IOException {
-    return documents.contains(number) && (!needsPositions() || hasPhrase(number));
+    return documents.contains(number)
+        && (!needsPositions || certainDocuments.contains(number) || hasPhrase(number));
   }
 
   private boolean hasPhrase(int number) throws IOException {
@@ -318,8 +253,8 @@ final class ClauseMatches {
 
   private void selectFields(int number) throws IOException {
     if (laterFields == null && currentFields.isEmpty()) {
-      for (List<TermPostings> postings : fields) {
-        currentFields.add(new FieldCursor(postings));
+      for (FieldLists field : fields) {
+        currentFields.add(new FieldCursor(field));
       }
       laterFields = fields.size() > 1 ? new PriorityQueue<>(fields.size()) : null;
     }
@@ -334,7 +269,7 @@ final class ClauseMatches {
     }
     for (int index = currentFields.size() - 1; index >= 0; index--) {
       FieldCursor field = currentFields.get(index);
-      field.number = field.words[0].advanceTo(number);
+      field.advanceTo(number);
       if (field.number > number) {
         currentFields.set(index, currentFields.getLast());
         currentFields.removeLast();

@@ -115,10 +115,7 @@ final class PartMatches {
       case TermQuery _, Query.Phrase _ -> {
         int index = scoredClauses.indexOf(query);
         ClauseMatches matches = index >= 0 ? scoredMatches[index] : findMatches(query);
-        yield new Bounds(
-            matches.documents,
-            matches.needsPositions() ? DocumentSet.EMPTY : matches.documents,
-            matches::matchesDocument);
+        yield new Bounds(matches.documents, matches.certainDocuments, matches::matchesDocument);
       }
       case ValueRange range ->
           new Bounds(

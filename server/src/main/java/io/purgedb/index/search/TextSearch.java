@@ -235,7 +235,7 @@ public final class TextSearch {
       documentCount += part.partitionCount;
       totalLength += part.partitionLength;
       for (int clause = 0; clause < documentFrequencies.length; clause++) {
-        documentFrequencies[clause] += part.scoredMatches[clause].documents.getSize();
+        documentFrequencies[clause] += part.scoredMatches[clause].documentFrequency;
       }
     }
     ScoreWeights.Statistics statistics =

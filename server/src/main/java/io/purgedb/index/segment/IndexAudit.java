@@ -7,6 +7,7 @@ import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.LengthCodes;
+import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
@@ -14,6 +15,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.runtime.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the postings of one index, for a range of one copy's ordinals, with the terms of the
- * stored documents. It keeps one fingerprint per ordinal: the sum of the hashes of its key and of
- * its terms with their positions, or 0 if the index lacks it. Use it on the event loop.
+ * stored documents. It keeps one fingerprint per ordinal: the sum of the hashes of its key, of its
+ * terms with their positions and of its pair terms, or 0 if the index lacks it. Use it on the event
+ * loop.
  */
 public final class IndexAudit {
-  /** The most ordinals that one read of an index covers, at 8 bytes each. */
+  /** The most ordinals that one read of an index covers, at 10 bytes each. */
   public static final int MAX_ORDINAL_COUNT = 1 << 21;
 
   private static final long HASH_SEED = 0x2545F4914F6CDD1DL;
@@ -40,6 +43,13 @@ public final class IndexAudit {
 
   private final int firstOrdinal;
   private final long[] fingerprints;
+
+  /** As {@link #fingerprints}: the index in {@link #pairAudits} of the ordinal's part. */
+  private final char[] partIndexes;
+
+  /** The first one has no words. */
+  private final List<PairAudit> pairAudits = new ArrayList<>(List.of(new PairAudit()));
+
   private long updateSequence;
   private long differenceCount;
   private long changedCount;
@@ -52,13 +62,14 @@ public final class IndexAudit {
 
     this.firstOrdinal = firstOrdinal;
     this.fingerprints = new long[endOrdinal - firstOrdinal];
+    this.partIndexes = new char[fingerprints.length];
   }
 
   /** Compares {@code documents}, which were loaded for the ordinals from {@code ordinal} on. */
   public CompletableFuture<Void> checkDocuments(int ordinal, List<Document> documents) {
     return analyzer
         .mapDocuments(documents)
-        .thenCompose(mapped -> loop.offload(() -> computeFingerprints(mapped)))
+        .thenCompose(mapped -> loop.offload(() -> computeFingerprints(ordinal, mapped)))
         .thenCompose(
             expected -> {
               for (int index = 0; index < expected.length; index++) {
@@ -134,25 +145,45 @@ public final class IndexAudit {
       return;
     }
     int[] keyHashes = part.readKeyHashes();
-    long[] sums = sumTermHashes(audits.getFirst().analyzer, part, numbers);
+    PairAudit pairs = new PairAudit();
+    long[] sums = sumTermHashes(audits.getFirst().analyzer, part, numbers, pairs);
+    audits.forEach(audit -> audit.pairAudits.add(pairs));
     for (int number = 0; number < numbers.length; number++) {
       IndexAudit owner = owners[number];
       if (owner != null) {
-        owner.fingerprints[part.getOrdinal(number) - owner.firstOrdinal] +=
-            keyHashes[number] + sums[number];
+        int index = part.getOrdinal(number) - owner.firstOrdinal;
+        owner.fingerprints[index] += keyHashes[number] + sums[number];
+        owner.partIndexes[index] = (char) (owner.pairAudits.size() - 1);
       }
     }
   }
 
   /** Returns a sum for each document that keeps its number in {@code numbers}. */
-  private static long[] sumTermHashes(Analyzer analyzer, IndexPart part, int[] numbers)
-      throws IOException {
+  private static long[] sumTermHashes(
+      Analyzer analyzer, IndexPart part, int[] numbers, PairAudit pairs) throws IOException {
     long[] sums = new long[numbers.length];
     TermIterator terms = part.iterateTerms(numbers);
     PostingSink sink =
         new PostingSink() {
           @Override
           public void consumePage() {
+            if (!analyzer.isOrderedByTerm() && PairTerms.isPairTerm(terms.term, terms.termOffset)) {
+              addPairPostings();
+            } else {
+              addOccurrences();
+            }
+            count = 0;
+            positions.clear();
+          }
+
+          private void addPairPostings() {
+            long hash = pairs.computeTermHash(terms.term, terms.termOffset);
+            for (int index = 0; index < count; index++) {
+              sums[this.numbers[index]] += PairAudit.computePostingHash(hash, frequencies[index]);
+            }
+          }
+
+          private void addOccurrences() {
             long hash = computeTermHash(analyzer, terms.term, terms.termOffset, terms.termLength);
             byte[] bytes = positions.finishByte().bytes;
             long bitOffset = 0;
@@ -166,11 +197,16 @@ public final class IndexAudit {
                 bitOffset += width;
               }
             }
-            count = 0;
-            positions.clear();
           }
         };
     while (terms.advanceTerm()) {
+      // A buffer stores no pair terms.
+      if (terms.pairCode != PairTerms.NO_CODE && part instanceof Segment) {
+        terms.assignPairCode(terms.pairCode);
+        pairs.addWord(
+            computeTermHash(analyzer, terms.term, terms.termOffset, terms.termLength),
+            terms.pairCode);
+      }
       if (terms.nextNumber != PostingCursor.END) {
         terms.copyPostings(PostingCursor.END, sink);
         sink.consumePage();
@@ -198,7 +234,7 @@ public final class IndexAudit {
     return coversOrdinal(ordinal) ? fingerprints[ordinal - firstOrdinal] : 0;
   }
 
-  private long[] computeFingerprints(List<Document> documents) {
+  private long[] computeFingerprints(int ordinal, List<Document> documents) {
     long[] result = new long[documents.size()];
     TermList terms = new TermList();
     for (int index = 0; index < result.length; index++) {
@@ -208,22 +244,26 @@ public final class IndexAudit {
         int numberCount = analyzer.isOrderedByTerm() ? terms.count : 1;
         result[index] =
             (long) numberCount * IndexPart.computeKeyHash(document.key())
-                + sumOccurrenceHashes(terms);
+                + sumOccurrenceHashes(terms, getPairAudit(ordinal + index));
       }
     }
     return result;
   }
 
-  private long sumOccurrenceHashes(TermList terms) {
-    terms.expandWords();
+  private PairAudit getPairAudit(int ordinal) {
+    return pairAudits.get(coversOrdinal(ordinal) ? partIndexes[ordinal - firstOrdinal] : 0);
+  }
 
+  private long sumOccurrenceHashes(TermList terms, PairAudit pairs) {
+    terms.expandWords();
+    long[] hashes = new long[terms.count];
     long sum = 0;
     for (int index = 0; index < terms.count; index++) {
-      long hash =
+      hashes[index] =
           computeTermHash(
               analyzer, terms.content.bytes, terms.getOffset(index), terms.getLength(index));
-      sum += computeOccurrenceHash(hash, analyzer.isOrderedByTerm() ? 0 : index);
+      sum += computeOccurrenceHash(hashes[index], analyzer.isOrderedByTerm() ? 0 : index);
     }
-    return sum;
+    return sum + pairs.sumExpectedHashes(terms, hashes);
   }
 }

@@ -415,7 +415,8 @@ final class PostingReader implements PostingCursor {
 
   /** Copies consecutive postings, whose positions are one range of bits. */
   private void copyRun(int[] newNumbers, int endNumber, PostingSink sink) throws IOException {
-    long startOffset = seekPositions();
+    boolean hasPositions = list.positionBytes() > 0;
+    long startOffset = hasPositions ? seekPositions() : 0;
     long endOffset = startOffset;
     int[] targetNumbers = sink.numbers;
     int[] targetFrequencies = sink.frequencies;
@@ -432,7 +433,7 @@ final class PostingReader implements PostingCursor {
     positionIndex = position;
     positionBitOffset = endOffset;
     sink.count = target;
-    sink.positions.copyBits(positionPart, startOffset, endOffset);
+    sink.positions.copyBits(positionPart, startOffset, hasPositions ? endOffset : startOffset);
     sink.finishPostings();
   }
 }

@@ -133,8 +133,10 @@ final class PostingWriter extends PostingSink {
   private void writePage(int documentOffset) throws IOException {
     documents.finishByte().appendChecksum(documentOffset);
     ByteBuilder positionPart = positions.finishByte();
-    output.writeRegion(positionPart);
-    positionBytes += positionPart.size + Integer.BYTES;
+    if (positionPart.size > 0) {
+      output.writeRegion(positionPart);
+      positionBytes += positionPart.size + Integer.BYTES;
+    }
     positions.clear();
     table.appendInt(lastNumber);
     table.appendInt(documents.getSizeBytes());

@@ -35,7 +35,8 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * A block entry is, in LEB128 numbers: the length of the prefix shared with the previous term, the
- * length of the rest, the rest, and the postings.
+ * length of the rest, the rest, and the postings. In a text index the second number is doubled,
+ * plus 1 if a pair code follows the rest; see {@link io.purgedb.index.postings.PairTerms}.
  *
  * <p>An index in term order has version 5, and no postings: the number of a document is that of its
  * term.

@@ -205,7 +205,7 @@ final class SegmentBuilder {
       if (firstNumber != PostingCursor.END && isOrderedByTerm) {
         orderedSources[writer.addDocumentTerm(next)] = sources[firstNumber];
       } else if (firstNumber != PostingCursor.END) {
-        writer.addTerm(next, merger);
+        writer.addTerm(next, merger, outputCount);
       }
     }
     if (isOrderedByTerm && writer.getTermCount() != outputCount) {

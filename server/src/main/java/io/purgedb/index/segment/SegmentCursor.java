@@ -1,8 +1,10 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,9 @@ public final class SegmentCursor extends TermIterator {
   private static final byte[] NO_BLOCK = {};
 
   private static final int[] NO_NUMBERS = {};
+
+  /** A renumbered pair term is at this offset of {@link #term}, after the stored one. */
+  private static final int NEW_PAIR_OFFSET = 2 * Long.BYTES;
 
   private final Segment segment;
   private final RegionReader reader;
@@ -30,6 +35,9 @@ public final class SegmentCursor extends TermIterator {
   private final int[] newNumbers;
 
   private final @Nullable PostingReader copiedPostings;
+
+  /** By the stored number of a word, the argument of {@link #assignPairCode}, if any. */
+  private final IntArrayList newPairCodes = new IntArrayList();
 
   public SegmentCursor(Segment segment, RegionReader reader) {
     this.segment = segment;
@@ -79,6 +87,43 @@ public final class SegmentCursor extends TermIterator {
 
   @Override
   public boolean advanceTerm() throws IOException {
+    do {
+      if (!readEntry()) {
+        return false;
+      }
+    } while (copiedPostings != null && PairTerms.isPairTerm(term, 0) && !tryRenumberPair());
+    if (copiedPostings != null) {
+      copiedPostings.openList(getListEntry(), null, true);
+      nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
+    } else if (newNumbers.length > 0) {
+      nextNumber = newNumbers[termIndex];
+    }
+    return true;
+  }
+
+  @Override
+  public void assignPairCode(int newCode) {
+    newPairCodes.size(PairTerms.getNumber(pairCode));
+    newPairCodes.add(newCode);
+  }
+
+  private int getNewPairCode(int storedNumber) {
+    return storedNumber < newPairCodes.size()
+        ? newPairCodes.getInt(storedNumber)
+        : PairTerms.NO_CODE;
+  }
+
+  /** Returns false if the words of the current pair term are not paired under their new codes. */
+  private boolean tryRenumberPair() {
+    int firstCode = getNewPairCode(PairTerms.getFirstNumber(term, 0));
+    int secondCode = getNewPairCode(PairTerms.getSecondNumber(term, 0));
+    termOffset = NEW_PAIR_OFFSET;
+    PairTerms.writeTerm(
+        term, termOffset, PairTerms.getNumber(firstCode), PairTerms.getNumber(secondCode));
+    return PairTerms.arePaired(firstCode, secondCode);
+  }
+
+  private boolean readEntry() throws IOException {
     if (position == blockLength) {
       if (blockIndex + 1 == segment.blocks.getCount()) {
         return false;
@@ -86,7 +131,8 @@ public final class SegmentCursor extends TermIterator {
       loadBlock(blockIndex + 1);
     }
     int sharedLength = (int) readVarLong();
-    int restLength = (int) readVarLong();
+    int lengthAndFlag = (int) readVarLong();
+    int restLength = segment.hasPositions ? lengthAndFlag >>> 1 : lengthAndFlag;
     termLength = sharedLength + restLength;
     if (termLength + Bytes.PADDING > term.length) {
       term = Arrays.copyOf(term, 2 * termLength + Bytes.PADDING);
@@ -95,13 +141,8 @@ public final class SegmentCursor extends TermIterator {
     position += restLength;
     termIndex++;
     if (segment.hasPositions) {
+      pairCode = (lengthAndFlag & 1) == 0 ? PairTerms.NO_CODE : (int) readVarLong();
       readListEntry();
-    }
-    if (copiedPostings != null) {
-      copiedPostings.openList(getListEntry(), null, true);
-      nextNumber = copiedPostings.copyPostings(newNumbers, 0, null);
-    } else if (newNumbers.length > 0) {
-      nextNumber = newNumbers[termIndex];
     }
     return true;
   }

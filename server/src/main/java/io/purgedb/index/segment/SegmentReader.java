@@ -4,9 +4,11 @@ import io.purgedb.index.analysis.PartReader;
 import io.purgedb.index.analysis.TermMatcher;
 import io.purgedb.index.analysis.TermQuery;
 import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.ValueCursor;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One search's access to a segment. It starts with the reader of the event loop, and can continue
@@ -61,14 +63,31 @@ public final class SegmentReader implements PartReader, RegionReader {
         new SegmentCursor(segment, query.isExact() ? this : new Sequential(this));
     TermMatcher matcher = query.createMatcher();
     boolean hasTerm = cursor.seekTerm(query.bytes, query.length);
-    while (hasTerm && query.hasLeadingBytes(cursor.term, 0, cursor.termLength)) {
+    while (hasTerm
+        && !PairTerms.isPairTerm(cursor.term, 0)
+        && query.hasLeadingBytes(cursor.term, 0, cursor.termLength)) {
       if (matcher.matchesTerm(cursor.term, 0, cursor.termLength)) {
         visitor.visitTerm(
-            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength),
-            new StoredPostings(segment, this, cursor.getListEntry()));
+            TermQuery.getFieldHash(cursor.term, 0, cursor.termLength), createPostings(cursor));
       }
       hasTerm = skipPrefix(cursor, matcher.getRejectedPrefixLength());
     }
+  }
+
+  private StoredPostings createPostings(SegmentCursor cursor) {
+    return new StoredPostings(segment, this, cursor.getListEntry(), cursor.pairCode);
+  }
+
+  /** Returns the list of the words with two pair codes, or null if no document has that pair. */
+  @Nullable StoredPostings findPair(int firstCode, int secondCode) throws IOException {
+    int length = PairTerms.TERM_LENGTH;
+    byte[] term = new byte[length + Bytes.PADDING];
+    PairTerms.writeTerm(term, 0, PairTerms.getNumber(firstCode), PairTerms.getNumber(secondCode));
+    SegmentCursor cursor = new SegmentCursor(segment, this);
+    return cursor.seekTerm(term, length)
+            && Bytes.compare(cursor.term, 0, cursor.termLength, term, 0, length) == 0
+        ? createPostings(cursor)
+        : null;
   }
 
   /** Moves beyond the terms that share {@code length} bytes with the current one, if not 0. */

@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.BloomFilter;
@@ -36,6 +37,7 @@ final class SegmentWriter {
   private final IntArrayList separatorOffsets = new IntArrayList();
   private int termCount;
   private int stemCount;
+  private int pairedWordCount;
 
   SegmentWriter(RegionWriter output, int blockSizeBytes, int suffixLength, long[] bloomWords) {
     this.output = output;
@@ -45,17 +47,32 @@ final class SegmentWriter {
     this.bloomWords = bloomWords;
   }
 
-  /** Adds the current term of {@code merger}, with its postings, to a text index. */
-  void addTerm(TermIterator term, TermMerger merger) throws IOException {
-    appendTerm(term.term, term.termOffset, term.termLength);
+  /**
+   * Adds the current term of {@code merger}, with its postings, to a text index of {@code
+   * documentCount} documents.
+   */
+  void addTerm(TermIterator term, TermMerger merger, int documentCount) throws IOException {
+    int flagOffset = appendTerm(term.term, term.termOffset, term.termLength, 1);
+    int pairLimit = merger.getPairLimit();
+    long startCount = postings.getTotalCount();
     merger.copyPostings(postings);
+    int postingCount = (int) (postings.getTotalCount() - startCount);
+    int pairCode =
+        PairTerms.getLevel(pairLimit) == 0
+            ? PairTerms.NO_CODE
+            : PairTerms.createCode(pairedWordCount + 1, pairLimit, postingCount, documentCount);
+    if (pairCode != PairTerms.NO_CODE) {
+      pairedWordCount++;
+      merger.assignPairCode(pairCode);
+      block.bytes[flagOffset] |= 1;
+      block.appendVarLong(pairCode);
+    }
     postings.finishList(block);
   }
 
   /** Adds the term of the next document to an index in term order, and returns its number. */
   int addDocumentTerm(TermIterator term) throws IOException {
-    appendTerm(term.term, term.termOffset, term.termLength);
-
+    appendTerm(term.term, term.termOffset, term.termLength, 0);
     return termCount - 1;
   }
 
@@ -63,15 +80,17 @@ final class SegmentWriter {
     return termCount;
   }
 
-  private void appendTerm(byte[] term, int offset, int length) throws IOException {
-
+  /** Returns the offset in the block of {@code flagCount} clear bits. */
+  private int appendTerm(byte[] term, int offset, int length, int flagCount) throws IOException {
     int sharedLength =
         Bytes.countCommonPrefix(
             previousTerm.bytes, 0, term, offset, Math.min(previousTerm.size, length));
     if (block.size >= blockSizeBytes && sharedLength < getMaxSeparatorLength()) {
       finishBlock();
     }
-    if (bloomWords.length > 0 && sharedLength < length - suffixLength) {
+    if (bloomWords.length > 0
+        && sharedLength < length - suffixLength
+        && !PairTerms.isPairTerm(term, offset)) {
       stemHashes[stemCount++ % HASH_GROUP_SIZE] =
           Bytes.computeHash(term, offset, length - suffixLength, 0);
       if (stemCount % HASH_GROUP_SIZE == 0) {
@@ -89,10 +108,11 @@ final class SegmentWriter {
     termCount++;
     int restLength = length - sharedLength;
     byte[] bytes = block.reserve(restLength + 32);
-    int position = Encoding.writeVarLong(bytes, block.size, sharedLength);
-    position = Encoding.writeVarLong(bytes, position, restLength);
+    int flagOffset = Encoding.writeVarLong(bytes, block.size, sharedLength);
+    int position = Encoding.writeVarLong(bytes, flagOffset, (long) restLength << flagCount);
     Bytes.copyPadded(term, offset + sharedLength, bytes, position, restLength);
     block.size = position + restLength;
+    return flagOffset;
   }
 
   private long getMaxSeparatorLength() {

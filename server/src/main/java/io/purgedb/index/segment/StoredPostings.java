@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.TermPostings;
 import java.io.IOException;
@@ -31,14 +32,26 @@ final class StoredPostings implements TermPostings {
   private final Segment segment;
   private final SegmentReader reader;
   private final Entry entry;
+  private final int pairCode;
 
   /** The verified document parts and table, once a pass has read all of them. */
   private byte @Nullable [] content;
 
-  StoredPostings(Segment segment, SegmentReader reader, Entry entry) {
+  StoredPostings(Segment segment, SegmentReader reader, Entry entry, int pairCode) {
     this.segment = segment;
     this.reader = reader;
     this.entry = entry;
+    this.pairCode = pairCode;
+  }
+
+  @Override
+  public boolean isPairedWith(TermPostings next) {
+    return next instanceof StoredPostings stored && PairTerms.arePaired(pairCode, stored.pairCode);
+  }
+
+  @Override
+  public @Nullable TermPostings findPair(TermPostings next) throws IOException {
+    return reader.findPair(pairCode, ((StoredPostings) next).pairCode);
   }
 
   @Override

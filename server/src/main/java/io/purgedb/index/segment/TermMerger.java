@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.PairTerms;
 import io.purgedb.index.postings.PostingCursor;
 import io.purgedb.index.postings.PostingSink;
 import io.purgedb.index.postings.TermIterator;
@@ -58,6 +59,27 @@ final class TermMerger {
       number = Math.min(number, iterators[Integer.numberOfTrailingZeros(mask)].nextNumber);
     }
     return number;
+  }
+
+  /** Returns the limit for the pair code of the current word. Precedes {@link #copyPostings}. */
+  int getPairLimit() {
+    int limit = PairTerms.MAX_LEVEL;
+    for (int mask = currentMask; mask != 0; mask &= mask - 1) {
+      TermIterator iterator = iterators[Integer.numberOfTrailingZeros(mask)];
+      if (iterator.nextNumber != PostingCursor.END) {
+        limit = PairTerms.combineLimits(limit, iterator.pairCode);
+      }
+    }
+    return limit;
+  }
+
+  void assignPairCode(int newCode) {
+    for (int mask = currentMask; mask != 0; mask &= mask - 1) {
+      TermIterator iterator = iterators[Integer.numberOfTrailingZeros(mask)];
+      if (iterator.pairCode != PairTerms.NO_CODE) {
+        iterator.assignPairCode(newCode);
+      }
+    }
   }
 
   /** Passes the postings of the current term to {@code sink}, in runs from one part each. */
