@@ -5,6 +5,8 @@ import io.purgedb.bench.couchdb.CouchDbDriver;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.driver.Driver;
+import io.purgedb.bench.hosts.HostCommand;
+import io.purgedb.bench.hosts.TableCommand;
 import io.purgedb.bench.mongodb.MongoDbDriver;
 import io.purgedb.bench.report.Report;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Spec;
     exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
     footer =
         "%n'purgedb bench merge FILE...' merges the reports of several generators."
+            + "%n'purgedb bench host' samples a machine, and 'purgedb bench table' summarizes a run."
             + "%nExit status: 0 success, 1 wrong answer, 2 invalid option, 3 incomplete run.")
 public final class BenchCommand implements Callable<Integer> {
   static final int EXIT_WRONG_ANSWER = 1;
@@ -48,13 +51,18 @@ public final class BenchCommand implements Callable<Integer> {
 
   public static void main(String[] arguments) {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    // As a picocli subcommand, it would inherit the requirement of a URL.
-    boolean isMerge = arguments.length > 0 && arguments[0].equals("merge");
+    // As picocli subcommands, they would inherit the requirement of a URL.
+    Object tool =
+        switch (arguments.length == 0 ? "" : arguments[0]) {
+          case "merge" -> new MergeCommand();
+          case "host" -> new HostCommand();
+          case "table" -> new TableCommand();
+          default -> null;
+        };
     System.exit(
-        isMerge
-            ? new CommandLine(new MergeCommand())
-                .execute(Arrays.copyOfRange(arguments, 1, arguments.length))
-            : createCommandLine().execute(arguments));
+        tool == null
+            ? createCommandLine().execute(arguments)
+            : new CommandLine(tool).execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
   }
 
   static CommandLine createCommandLine() {

@@ -53,15 +53,18 @@ class MergeCommandTest {
   }
 
   private String writeReport(String name, Second... seconds) {
+    return writeReport(directory.resolve(name), seconds);
+  }
+
+  static String writeReport(Path file, Second... seconds) {
     RunResult run =
         new RunResult(
             seconds.length, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of(), List.of(seconds), null);
-    Path file = directory.resolve(name);
     new Report(null, run, 0, 0, List.of(), null).writeJson(file);
     return file.toString();
   }
 
-  private static Second createSecond(long endMillis, int readCount, long latencyMillis) {
+  static Second createSecond(long endMillis, int readCount, long latencyMillis) {
     Histogram micros = new Histogram(2);
     micros.recordValueWithCount(latencyMillis * 1_000, readCount);
     ByteBuffer buffer = ByteBuffer.allocate(1_024);

@@ -26,7 +26,7 @@ public record Report(
 
   public record LoadResult(long documents, double seconds) {}
 
-  private static final JsonMapper MAPPER =
+  public static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(SerializationFeature.INDENT_OUTPUT)

@@ -1,8 +1,6 @@
 package io.purgedb.bench.report;
 
 import io.purgedb.bench.engine.Measurements;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -64,13 +62,10 @@ public record RunResult(
    */
   public record Sample(long requests, long failures, byte[] histogram) {
     static Sample fromSeries(Measurements.Series series) {
-      Histogram micros = series.getLatencyMicros();
-      ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
-      int length = micros.encodeIntoCompressedByteBuffer(buffer);
       return new Sample(
           series.getSuccessCount(),
           series.getFailureCount(),
-          Arrays.copyOf(buffer.array(), length));
+          Histograms.encodeHistogram(series.getLatencyMicros()));
     }
   }
 
