@@ -279,6 +279,16 @@ class StatusPageTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void refusesASelectorWithARepeatedMember() {
+    fillOrderForm(database.getName(), "leaves_only", "{\"n\":{\"$gte\":100},\"n\":{\"$lte\":105}}");
+
+    browser.findElement(By.id("preview-order")).click();
+
+    waitForText("#order-result", "repeats a member");
+    assertThat(browser.findElement(By.id("submit-order")).isDisplayed()).isFalse();
+  }
+
+  @Test
   void reportsTrueCountsAndErrorsAndKeepsTypedInput() {
     database.purgeAllRevisions(node, database.createDocuments(node, "visit", 3).subList(0, 2));
     browser.findElement(By.name("search")).sendKeys("x\n");

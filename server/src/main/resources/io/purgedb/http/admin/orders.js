@@ -11,7 +11,7 @@ const form = /** @type {HTMLFormElement} */ (document.getElementById('new-order'
 const submitButton = /** @type {HTMLButtonElement} */ (document.getElementById('submit-order'));
 
 /**
- * @typedef {{database: string, path: string, body: Record<string, unknown>}} Order
+ * @typedef {{database: string, path: string, body: Record<string, unknown>, selectorText?: string}} Order
  * @typedef {{target_count: number, matched_count: number, retained_count: number | null, sample_ids: string[],
  *   unknown_ids: string[], preview_token: string | null}} Preview
  */
@@ -59,16 +59,23 @@ function parseForm() {
   const {database, partition, kind, targets, reference} =
     /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(form)));
   const partitionPath = partition ? `/_partition/${encodeURIComponent(partition)}` : '';
-  const scope = kind === 'ids'
-    ? {ids: targets.split(/\r?\n/).filter((line) => line.trim() !== '')}
-    : {selector: parseWithExactNumbers(targets), leaves_only: kind === 'leaves_only', max_matches: MAX_MATCH_COUNT};
-  return {database, path: `/${encodeURIComponent(database)}${partitionPath}/_erasures`, body: {...scope, reference}};
+  const path = `/${encodeURIComponent(database)}${partitionPath}/_erasures`;
+  if (kind === 'ids') {
+    return {database, path, body: {ids: targets.split(/\r?\n/).filter((line) => line.trim() !== ''), reference}};
+  }
+  // Text that is not exactly one JSON value could add members to the order.
+  JSON.parse(targets);
+  const body = {leaves_only: kind === 'leaves_only', max_matches: MAX_MATCH_COUNT, reference};
+  return {database, path, body, selectorText: targets};
 }
 
-/** A rounded number could select another patient. @type {(json: string) => unknown} */
-function parseWithExactNumbers(json) {
-  // @ts-ignore TypeScript's library lacks JSON.rawJSON and the reviver's context.
-  return JSON.parse(json, (_, value, context) => typeof value === 'number' ? JSON.rawJSON(context.source) : value);
+/**
+ * Sends the selector as it was typed. Parsing would round numbers and drop repeated members, and so select other documents.
+ * @type {(order: Order) => Promise<any>}
+ */
+function postOrder({path, body, selectorText}) {
+  const json = JSON.stringify(body);
+  return fetchJson(path, selectorText === undefined ? json : `{"selector":${selectorText},${json.slice(1)}`);
 }
 
 /** @type {() => Promise<void>} */
@@ -76,7 +83,7 @@ async function previewOrder() {
   discardPreview('Counting the matches…');
   const order = previewedOrder = parseForm();
   /** @type {Preview} */
-  const result = await fetchJson(order.path, {...order.body, dry_run: true});
+  const result = await postOrder({...order, body: {...order.body, dry_run: true}});
   if (order !== previewedOrder) {
     return;
   }
@@ -111,11 +118,11 @@ function formatIds(ids, totalCount) {
 }
 
 /** @type {(order: Order) => Promise<void>} */
-async function submitOrder({path, body}) {
+async function submitOrder(order) {
   discardPreview('Submitting the order…');
   const submittedInputCount = inputEventCount;
   try {
-    const {id} = await fetchJson(path, body);
+    const {id} = await postOrder(order);
     if (inputEventCount === submittedInputCount) {
       form.reset();
     }

@@ -74,7 +74,7 @@ export function initializeReceipts(refresh) {
 /** @type {(path: string, question: string) => Promise<void>} */
 async function releaseOrder(path, question) {
   if (confirm(question)) {
-    await fetchJson(`${path}/release`, {});
+    await fetchJson(`${path}/release`, '{}');
   }
 }
 

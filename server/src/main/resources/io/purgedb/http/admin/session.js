@@ -70,9 +70,9 @@ export async function fetchResponse(path, options = {}) {
   return response;
 }
 
-/** Sends a POST request if there is a `body`. @type {(path: string, body?: object) => Promise<any>} */
+/** Sends a POST request if there is a `body`, which is JSON text. @type {(path: string, body?: string) => Promise<any>} */
 export async function fetchJson(path, body) {
-  const options = body && {method: 'POST', headers: {'Content-Type': 'application/json'}, body: JSON.stringify(body)};
+  const options = body && {method: 'POST', headers: {'Content-Type': 'application/json'}, body};
   return readJson(await fetchResponse(path, options));
 }
 
