@@ -131,9 +131,22 @@ final class StandbyCommand {
             "Change only this cluster: a primary serves on alone, and any other database is erased.")
     boolean isForced;
 
+    @Option(
+        names = "--confirm-erasure",
+        description = "With --force: erase a standby or former primary, despite its legal holds.")
+    boolean isErasureConfirmed;
+
     @Override
     String runAction(ApiClient client, String name) throws IOException, InterruptedException {
-      sendCommand(client, isForced ? "force_remove" : "remove", name, "", Map.of());
+      if (isErasureConfirmed && !isForced) {
+        throw new ConfigException("--confirm-erasure needs --force");
+      }
+      sendCommand(
+          client,
+          isForced ? "force_remove" : "remove",
+          name,
+          isErasureConfirmed ? "&confirm_erasure=true" : "",
+          Map.of());
       return "the link is removed.";
     }
   }

@@ -42,7 +42,10 @@ public final class AuditLog {
           new Operation("add_standby", HttpMethod.PUT, "/_standbys/add", List.of("db")),
           new Operation("remove_standby", HttpMethod.PUT, "/_standbys/remove", List.of("db")),
           new Operation(
-              "force_remove_standby", HttpMethod.PUT, "/_standbys/force_remove", List.of("db")),
+              "force_remove_standby",
+              HttpMethod.PUT,
+              "/_standbys/force_remove",
+              List.of("db", "confirm_erasure")),
           new Operation("promote_standby", HttpMethod.PUT, "/_standbys/promote", List.of("db")),
           new Operation(
               "force_promote_standby",

@@ -165,19 +165,31 @@ public final class StandbyService {
         database.id(), LinkRules.DETACHED_PEER_PROPERTY, "true");
   }
 
-  /** Ends the link without the peer. It erases a database that does not serve. */
-  public CompletableFuture<?> detachDatabase(String name) {
+  /**
+   * Ends the link without the peer. That erases a database that does not serve, which fails with
+   * status 409 unless {@code isErasureConfirmed}.
+   */
+  public CompletableFuture<?> detachDatabase(String name, boolean isErasureConfirmed) {
     return readDatabase(name)
-        .thenCompose(database -> detachDatabase(database).thenApply(_ -> true));
+        .thenCompose(database -> detachDatabase(database, isErasureConfirmed).thenApply(_ -> true));
   }
 
-  private CompletableFuture<?> detachDatabase(DatabaseInfo database) {
+  private CompletableFuture<?> detachDatabase(DatabaseInfo database, boolean isErasureConfirmed) {
     if (!(database.getState() instanceof Linked link)) {
       return completedFuture(null);
     }
-    return link.isServing()
-        ? endLink(jobs.openSession(database), true)
-        : RestoreRules.dropDatabase(metadata, database);
+    if (link.isServing()) {
+      return endLink(jobs.openSession(database), true);
+    }
+    if (!isErasureConfirmed) {
+      throw DatabaseException.createConflict(
+          ("This cluster is not the primary of `%s`, so the removal erases the database here,"
+                  + " including the documents under a legal hold. If the other cluster is lost,"
+                  + " this is the last copy: use `purgedb standby promote --force` instead."
+                  + " To erase it, add --confirm-erasure.")
+              .formatted(database.getPublicName()));
+    }
+    return RestoreRules.dropDatabase(metadata, database);
   }
 
   /** On the standby: exchanges the roles without loss, and completes once this cluster serves. */

@@ -57,7 +57,12 @@ public record StandbyRoutes(StandbyService standbys) {
                         bytes -> Response.create(200, BackupRoutes.BINARY_CONTENT_TYPE, bytes))));
     addCommand(routes, "add", (name, _) -> standbys.addStandby(name));
     addCommand(routes, "remove", (name, _) -> standbys.removeStandby(name));
-    addCommand(routes, "force_remove", (name, _) -> standbys.detachDatabase(name));
+    addCommand(
+        routes,
+        "force_remove",
+        (name, request) ->
+            standbys.detachDatabase(
+                name, request.getParameters().getBoolean("confirm_erasure", false)));
     addCommand(routes, "promote", (name, _) -> standbys.promoteStandby(name));
     addCommand(
         routes,

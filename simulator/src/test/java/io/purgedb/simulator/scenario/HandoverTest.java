@@ -298,7 +298,7 @@ final class HandoverTest {
     west.placeSelectorHold("other", "p3");
 
     fixture.lossRate = 1;
-    west.runCommand(standbys -> standbys.detachDatabase(NAME));
+    west.runCommand(standbys -> standbys.detachDatabase(NAME, true));
 
     assertThat(west.waitForState(orderId, Receipt.State.FAILED).error())
         .contains("Submit the order again");

@@ -107,10 +107,28 @@ final class StandbyLinkTest {
   }
 
   @Test
+  void forcedRemovalErasesNoStandbyWithoutAConfirmation() {
+    east.saveBody("a", "first");
+    fixture.addStandby();
+
+    String outcome =
+        west.runRequest(
+            services ->
+                services
+                    .standbys()
+                    .detachDatabase(NAME, false)
+                    .handle((_, failure) -> "" + failure));
+
+    assertThat(outcome).contains("--confirm-erasure");
+    west.forcePromotion();
+    assertThat(west.readBodies("a")).containsExactly("first");
+  }
+
+  @Test
   void additionCreatesAStandbyThatThePeerHasRemoved() {
     east.saveBody("a", "first");
     fixture.addStandby();
-    west.runCommand(standbys -> standbys.detachDatabase(NAME));
+    west.runCommand(standbys -> standbys.detachDatabase(NAME, true));
 
     fixture.addStandby();
 
@@ -383,7 +401,7 @@ final class StandbyLinkTest {
     if (isReplaced) {
       fixture.replaceStandbyCluster();
     } else {
-      west.runCommand(standbys -> standbys.detachDatabase(NAME));
+      west.runCommand(standbys -> standbys.detachDatabase(NAME, true));
     }
     east.runCommand(
         standbys -> addsAgain ? standbys.addStandby(NAME) : standbys.removeStandby(NAME));
@@ -481,7 +499,7 @@ final class StandbyLinkTest {
     west.forcePromotion();
     String linkId = ((DatabaseState.Linked) west.getDatabase().getState()).linkId();
 
-    west.runCommand(standbys -> standbys.detachDatabase(NAME));
+    west.runCommand(standbys -> standbys.detachDatabase(NAME, true));
 
     assertThat(west.getDatabase().properties()).containsEntry("_former_link", "1 " + linkId);
   }

@@ -281,7 +281,7 @@ final class StandbyTest {
     startClusters(seed, "a");
     fixture.lossRate = 1;
     String orderId = east.submitOrder(new ErasureService.IdScope(List.of("a")));
-    east.runCommand(standbys -> standbys.detachDatabase(NAME));
+    east.runCommand(standbys -> standbys.detachDatabase(NAME, false));
 
     assertThat(east.waitForState(orderId, Receipt.State.ERASED).unerasedDisks())
         .extracting(UnerasedDisk::cause)
