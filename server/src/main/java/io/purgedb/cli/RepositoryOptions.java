@@ -2,6 +2,7 @@ package io.purgedb.cli;
 
 import io.purgedb.node.ConfigException;
 import io.purgedb.repository.ObjectStore;
+import io.purgedb.runtime.linux.NativeLibraries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ final class RepositoryOptions {
   }
 
   ObjectStore openStore() throws IOException {
+    NativeLibraries.loadLibraries();
     if (location.startsWith("s3:")) {
       return ObjectStore.open(location);
     }

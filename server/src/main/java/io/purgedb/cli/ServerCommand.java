@@ -6,6 +6,7 @@ import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfigFile;
 import io.purgedb.node.WarmUpMonitor;
 import io.purgedb.runtime.linux.CoreDumps;
+import io.purgedb.runtime.linux.NativeLibraries;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -32,6 +33,7 @@ final class ServerCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     CoreDumps.disableDumps();
     NodeConfig config = NodeConfigFile.read(configFile);
+    NativeLibraries.loadLibraries();
     HeapSizer.start(config.cluster().workerCount());
     WarmUpMonitor warmUp = new WarmUpMonitor();
     Node node =
