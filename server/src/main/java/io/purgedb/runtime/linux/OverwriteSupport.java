@@ -1,7 +1,5 @@
 package io.purgedb.runtime.linux;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,10 +54,10 @@ final class OverwriteSupport {
 
   /** Returns why overwriting a file in {@code directory} does not erase it, or null. */
   static @Nullable String findLimitation(Path directory) throws IOException {
-    return findLimitation(
-        Files.getFileStore(directory).type(),
-        readMountOptions(directory),
-        Libc.getInodeFlags(directory));
+    Mount mount = Mount.findMount(directory);
+    List<String> options = new ArrayList<>(readExt4Options(formatDeviceNumber(directory)));
+    options.addAll(mount.options());
+    return findLimitation(mount.type(), options, Libc.getInodeFlags(directory));
   }
 
   static @Nullable String findLimitation(String type, List<String> mountOptions, int inodeFlags) {
@@ -78,18 +76,6 @@ final class OverwriteSupport {
   private static String formatDeviceNumber(Path path) throws IOException {
     long device = (Long) Files.getAttribute(path, "unix:dev");
     return ((device >>> 8) & 0xFFF) + ":" + ((device & 0xFF) | ((device >>> 12) & 0xFFFFFF00L));
-  }
-
-  private static List<String> readMountOptions(Path directory) throws IOException {
-    String deviceNumber = formatDeviceNumber(directory);
-    List<String> options = new ArrayList<>(readExt4Options(deviceNumber));
-    for (String line : Files.readAllLines(Path.of("/proc/self/mountinfo"), ISO_8859_1)) {
-      List<String> fields = List.of(line.split(" ", -1));
-      if (fields.get(2).equals(deviceNumber)) {
-        options.addAll(List.of(fields.getLast().split(",", -1)));
-      }
-    }
-    return options;
   }
 
   /**
