@@ -5,6 +5,7 @@ Each entry records one design decision or measurement: the problem, the options 
 
 ## Purges and erasure orders
 
+- [A purge waits for the witness file](witnessed-purges.md)
 - [A recorded bound for stemmed ancestors](ancestry-bound.md)
 - [The cost of erasure rules](cost-of-erasure-rules.md)
 - [Chunks wait until the rules have tested their write](deferred-chunks.md)

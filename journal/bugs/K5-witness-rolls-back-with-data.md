@@ -17,7 +17,7 @@ The counters of 0.5.0 are taken over once.
 | Falling back to the former location if the directory cannot be created | It would silently lose the protection. The node stops with an error that names the setting |
 
 **Cost.** An installation with the unit of 0.5.0 needs the new unit, which creates the directory.
-Snapshots of every whole machine, and changes of the last second that have no `erased` receipt, [stay undetectable](../rollback-witnesses.md#what-stays-impossible).
+Snapshots of every whole machine, and the writes of the last second ([but no purge](../witnessed-purges.md)), [stay undetectable](../rollback-witnesses.md#what-stays-impossible).
 
 **Tests.** `RollbackTest.shardRefusesServiceAfterARollbackToBeforeAnErasure` with three nodes and default settings, and `WitnessFileTest`.
 `RollbackWitnessTest.expectedFailurePurgeOutlastsSnapshotsOfEveryMachine` shows what stays.

@@ -17,6 +17,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.runtime.linux.Mount;
 import io.purgedb.runtime.linux.SharedMemoryMarker;
 import io.purgedb.runtime.memory.MemoryBudget;
 import io.purgedb.transport.Rpc;
@@ -128,7 +129,7 @@ public final class Node implements AutoCloseable {
     WitnessDirectory witnessDirectory =
         new WitnessDirectory(
             fileSystem,
-            createWitnessDirectory(fileSystem, baseDirectory),
+            createWitnessDirectory(fileSystem, baseDirectory, directory.getPath()),
             directory.getMetadataDirectory());
     writePidFile(baseDirectory.resolve(config.pidFile()));
 
@@ -186,7 +187,8 @@ public final class Node implements AutoCloseable {
         workerCount);
   }
 
-  private Path createWitnessDirectory(FileSystem fileSystem, Path baseDirectory) {
+  private Path createWitnessDirectory(FileSystem fileSystem, Path baseDirectory, Path dataDirectory)
+      throws IOException {
     Path path = config.resolveWitnessDirectory(baseDirectory);
     try {
       fileSystem.createDirectories(path);
@@ -195,6 +197,14 @@ public final class Node implements AutoCloseable {
       throw new ConfigException(
           "witness_directory %s is not writable (%s). Create it for this user, or set another one"
               .formatted(path, failure));
+    }
+    Mount mount = Mount.findMount(path);
+    if (mount.isEphemeral() && !Mount.findMount(dataDirectory).isEphemeral()) {
+      throw new ConfigException(
+          ("witness_directory %s is on %s, so it would not outlast data_directory. Mount a"
+                  + " persistent volume there that is never restored from a snapshot, or set"
+                  + " another directory")
+              .formatted(path, mount.type()));
     }
     return path;
   }

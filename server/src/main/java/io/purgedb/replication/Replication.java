@@ -155,7 +155,9 @@ public final class Replication implements ChangeCursors {
     antiEntropy = new AntiEntropy(context, copies, target, syncDelay, periodNanos);
     redundancy = new RedundancyMonitor(loop.getTaskScheduler(), antiEntropy, copies);
     loop.scheduleRepeatedly(periodNanos, redundancy::takeSample);
-    witnesses = new RollbackWitnesses(loop, rpc, store, metadataService, copies, periodNanos);
+    witnesses =
+        new RollbackWitnesses(
+            loop, rpc, store, metadataService, copies, writer.unwitnessedPurges, periodNanos);
     recovery =
         new CopyRecovery(context, copies, witnesses, antiEntropy, this::recreateCopy, periodNanos);
     moveDriver = new MoveDriver(context, store, metadataService, copies, target);

@@ -143,11 +143,17 @@ final class FormatCompatibilityTest {
         .toList();
   }
 
-  /** Omits the nodes' configuration and keys. */
+  /** Includes the witness directories, and omits the nodes' configuration and keys. */
   static void copyDataDirectories(Path source, Path target) throws IOException {
     for (int nodeId = 0; nodeId < CLUSTER_SIZE; nodeId++) {
-      try (Stream<Path> paths = Files.walk(source.resolve("node" + nodeId, "data"))) {
-        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+      try (Stream<Path> paths =
+          Files.find(
+              source.resolve("node" + nodeId),
+              Integer.MAX_VALUE,
+              (path, attributes) ->
+                  attributes.isRegularFile()
+                      && source.relativize(path).getName(1).toString().startsWith("data"))) {
+        for (Path file : paths.toList()) {
           Path copy = target.resolve(source.relativize(file).toString());
           Files.createDirectories(copy.getParent());
           Files.copy(file, copy);

@@ -35,10 +35,10 @@ class RollbackTest {
       rebootNodes(
           holders,
           layout -> {
-            layout.node().getFiles().saveBackup();
             if (nodeCount > holders.size()) {
-              moveWitnessIntoData(layout);
+              layout.moveWitnessIntoData();
             }
+            layout.node().getFiles().saveBackup();
           });
       cluster.restoreNodes();
       eraseDocument(first, database, "patient0");
@@ -76,8 +76,8 @@ class RollbackTest {
       rebootNodes(
           nodes,
           layout -> {
+            layout.moveWitnessIntoData();
             layout.node().getFiles().saveBackup();
-            moveWitnessIntoData(layout);
           });
       TestDatabase latest = TestDatabase.createDatabase(cluster);
       latest.createDocuments(forkNode, "kept", 10);
@@ -133,11 +133,6 @@ class RollbackTest {
         "the state erased",
         () -> node.sendRequest("GET", database.getPath("_erasures/" + orderId), null),
         reply -> reply.body().path("state").asString("").equals("erased"));
-  }
-
-  /** Lets the witness files roll back too, as in a snapshot of the whole machine. */
-  private static void moveWitnessIntoData(NodeLayout layout) {
-    layout.writeConfiguration(layout.readConfiguration().put("witness_directory", "data/witness"));
   }
 
   private static void mountBackup(NodeLayout layout) {

@@ -46,6 +46,8 @@ public final class CopyWriter {
    */
   private static final long NANOS_PER_HISTORY_ERASURE = TimeUnit.MILLISECONDS.toNanos(1);
 
+  public final UnwitnessedPurges unwitnessedPurges;
+
   private final Store store;
   private final RetryBudget historyErasures;
 
@@ -61,7 +63,7 @@ public final class CopyWriter {
   public CopyWriter(Store store, QuorumContext context, StampNegotiation stampNegotiation) {
     this.stampNegotiation = stampNegotiation;
     this.store = store;
-
+    unwitnessedPurges = new UnwitnessedPurges(context.loop());
     localNodeId = context.rpc().getLocalNodeId();
     clock = context.loop()::getNanos;
     historyErasures = new RetryBudget(clock.getAsLong(), NANOS_PER_HISTORY_ERASURE);
@@ -346,7 +348,7 @@ public final class CopyWriter {
       byte[] id,
       boolean requiresErasure,
       Runnable onSync) {
-    recordFormerState(copy, previous);
+    recordChange(copy, previous, next);
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(next, requiresErasure, clock);
     FieldHistory history = copy.rules.getFieldHistory();
@@ -399,6 +401,7 @@ public final class CopyWriter {
     return CompletableFuture.completedFuture(copy)
         .thenAccept(CopyWriter::checkActive)
         .thenRun(() -> rules.forEach(copy.rules::mergeRule))
+        .thenRun(unwitnessedPurges::addRuleChange)
         .thenCompose(_ -> mergePendingLeaves(copy));
   }
 
@@ -536,7 +539,7 @@ public final class CopyWriter {
                 return merge(copy, entry, id);
               }
               checkActive(copy);
-              recordFormerState(copy, previous);
+              recordChange(copy, previous, entry);
               copy.unsyncedChanges.putDocument(previous, entry, null);
               return CompletableFuture.completedFuture(previous);
             });
@@ -548,7 +551,10 @@ public final class CopyWriter {
     }
   }
 
-  private void recordFormerState(ShardCopy copy, Document previous) {
+  private void recordChange(ShardCopy copy, Document previous, Document next) {
+    if (copy.isServing() && !next.covers().equals(previous.covers())) {
+      unwitnessedPurges.addPurge(next.key());
+    }
     long tag = computeTag(copy, previous.computeDigest());
     formerDigests[getSlot(tag)] = tag;
   }

@@ -3,6 +3,7 @@ package io.purgedb.replication.copy;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * values, so one with a higher counter than the store proves a rollback. The store passes that
  * counter only after all its copies have recovered, so until then the latest directory can return
  * unaccused.
+ *
+ * <p>A purge also raises the counter at once, but only for the file; see {@link UnwitnessedPurges}.
  */
 public final class RollbackWitnesses {
   private static final class Witness {
@@ -66,6 +69,9 @@ public final class RollbackWitnesses {
    */
   private static final String PROOF_ATTRIBUTE = "witness_proof";
 
+  /** The store's continuity id at the last time that the file had a counter. */
+  private static final String FILE_ATTRIBUTE = "witness_file";
+
   private static final long NO_ANSWER = -1;
   private static final long UPDATE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -87,6 +93,7 @@ public final class RollbackWitnesses {
   private final Store store;
   private final MetadataService metadata;
   private final LocalCopies copies;
+  private final UnwitnessedPurges purges;
 
   /** The local node's entry is the file. */
   private final Map<Integer, Witness> witnessesByNodeId = new TreeMap<>();
@@ -105,6 +112,10 @@ public final class RollbackWitnesses {
   private @Nullable WitnessDirectory directory;
   private long counter;
   private long syncedCounter;
+
+  /** The part of {@link #syncedCounter} that the other nodes get. */
+  private long publishedCounter;
+
   private long highestReportedCounter;
   private long lastChangeCount = -1;
   private long nextUpdateNanos;
@@ -121,12 +132,14 @@ public final class RollbackWitnesses {
       Store store,
       MetadataService metadata,
       LocalCopies copies,
+      UnwitnessedPurges purges,
       long periodNanos) {
     this.loop = loop;
     this.rpc = rpc;
     this.store = store;
     this.metadata = metadata;
     this.copies = copies;
+    this.purges = purges;
     counterAtStart = WitnessService.readCounter(store, COUNTER_ATTRIBUTE);
     counter = counterAtStart;
     nextUpdateNanos = loop.getNanos();
@@ -144,17 +157,45 @@ public final class RollbackWitnesses {
   /** Blocks, which delays no request, because no copy serves before the first metadata. */
   private void addFile(WitnessDirectory parent) {
     WitnessFile file;
+    long fileCounter;
     try {
       file =
           parent.openFile(
               metadata.getCurrent(), rpc.getLocalNodeId(), copies.identity.workerIndex());
+      fileCounter = file.getCounter() == 0 ? replaceLostCounter(file) : file.getCounter();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
     Witness witness =
         new Witness(rpc.getLocalNodeId(), value -> loop.offload(() -> file.raiseCounter(value)));
     witnessesByNodeId.put(witness.nodeId, witness);
-    handleAnswer(witness, 0, file.getCounter());
+    handleAnswer(witness, 0, fileCounter);
+    purges.startTracking(
+        () -> isLatestDirectory() ? incrementCounter(false) : UnwitnessedPurges.NO_COUNTER);
+  }
+
+  /**
+   * Returns the counter of an empty file. If the file has vanished together with the marker,
+   * nothing shows that the store is current, so it counts as rolled back.
+   */
+  private long replaceLostCounter(WitnessFile file) throws IOException {
+    if (store.getAttribute(FILE_ATTRIBUTE) == null || hasFileSinceLastDiscontinuity()) {
+      return 0;
+    }
+    LOGGER.warn(
+        "Worker {} has lost its file in witness_directory, so its data may have been rolled back",
+        copies.identity.workerIndex());
+    long accusation = Math.max(counterAtStart + 1, copies.getAppliedVersion() << VERSION_SHIFT);
+    try {
+      return file.raiseCounter(accusation);
+    } catch (DiskFullException _) {
+      // The next start finds the file empty again.
+      return accusation;
+    }
+  }
+
+  private boolean hasFileSinceLastDiscontinuity() {
+    return WitnessService.readCounter(store, FILE_ATTRIBUTE) == store.getContinuityId();
   }
 
   /** Call it after the copies match new metadata, and before they continue their recovery. */
@@ -219,14 +260,14 @@ public final class RollbackWitnesses {
       nodeIds.add(file.nodeId);
     }
     // No witness is at fault while this store has not synced the counter.
-    return nodeIds.isEmpty() || syncedCounter >= requestedCounter
+    return nodeIds.isEmpty() || publishedCounter >= requestedCounter
         ? nodeIds
         : List.of(rpc.getLocalNodeId());
   }
 
   private List<Witness> listIndependentWitnesses(@Nullable ShardCopy copy) {
     return witnessesByNodeId.values().stream()
-        .filter(witness -> witness.nodeId != rpc.getLocalNodeId())
+        .filter(witness -> !isFile(witness))
         .filter(
             witness ->
                 copy == null
@@ -252,6 +293,7 @@ public final class RollbackWitnesses {
     recordRecoveries();
     incrementIfRequested();
     callOutdatedWitnesses();
+    purges.releaseBatches(UnwitnessedPurges.NO_COUNTER);
   }
 
   private void updateWitnesses() {
@@ -282,6 +324,10 @@ public final class RollbackWitnesses {
       return;
     }
     isIncrementRequested = false;
+    incrementCounter(true);
+  }
+
+  private long incrementCounter(boolean isPublished) {
     long next =
         Math.max(
             copies.getAppliedVersion() << VERSION_SHIFT,
@@ -293,9 +339,11 @@ public final class RollbackWitnesses {
         .thenRunAsync(
             () -> {
               syncedCounter = Math.max(syncedCounter, next);
+              publishedCounter = isPublished ? syncedCounter : publishedCounter;
               callOutdatedWitnesses();
             },
             loop);
+    return next;
   }
 
   /** A counter of a former directory would make the latest one count as rolled back. */
@@ -318,13 +366,20 @@ public final class RollbackWitnesses {
   }
 
   /** The store may have raised its counter before the proof of its rollback arrived. */
-  private long getCounterToSend() {
-    return isRolledBack() ? 0 : syncedCounter;
+  private long getCounterToSend(Witness witness) {
+    if (isRolledBack()) {
+      return 0;
+    }
+    return isFile(witness) ? syncedCounter : publishedCounter;
+  }
+
+  private boolean isFile(Witness witness) {
+    return witness.nodeId == rpc.getLocalNodeId();
   }
 
   private void callOutdatedWitnesses() {
     for (Witness witness : witnessesByNodeId.values()) {
-      if (witness.reportedCounter < getCounterToSend()) {
+      if (witness.reportedCounter < getCounterToSend(witness)) {
         callWitness(witness);
       }
     }
@@ -336,7 +391,7 @@ public final class RollbackWitnesses {
     }
     witness.isCalling = true;
     // The first call must not overwrite what an earlier process sent.
-    long sentCounter = witness.hasAnswered() ? getCounterToSend() : 0;
+    long sentCounter = witness.hasAnswered() ? getCounterToSend(witness) : 0;
     witness
         .call
         .apply(sentCounter)
@@ -347,6 +402,9 @@ public final class RollbackWitnesses {
                 handleAnswer(witness, sentCounter, reportedCounter);
                 callOutdatedWitnesses();
               }
+              if (isFile(witness)) {
+                purges.releaseBatches(sentCounter);
+              }
             },
             loop);
   }
@@ -354,6 +412,9 @@ public final class RollbackWitnesses {
   private void handleAnswer(Witness witness, long sentCounter, long reportedCounter) {
     long ownCounter = witness.hasAnswered() ? counter : counterAtStart;
     witness.reportedCounter = reportedCounter;
+    if (isFile(witness) && sentCounter > 0 && !hasFileSinceLastDiscontinuity()) {
+      WitnessService.writeCounter(store, FILE_ATTRIBUTE, store.getContinuityId());
+    }
     boolean isHighest = reportedCounter > highestReportedCounter;
     highestReportedCounter = Math.max(highestReportedCounter, reportedCounter);
     if (reportedCounter == sentCounter) {

@@ -243,7 +243,7 @@ final class Proposal implements PeerHealth.Watcher {
     Vote vote = copy.getVote();
     pendingCopies |= 1 << localIndex;
     context.handleOutcome(
-        copy.store.awaitSync(key),
+        services.writer().unwitnessedPurges.awaitWitnessedSync(copy, key),
         _ -> {
           acknowledge(vote);
           finishCall(localIndex);

@@ -203,7 +203,9 @@ final class ProposalReplica {
       ProposalProtocol.Answered answer = createAnswer(true, 0);
       responder.addOutcome(new ProposalProtocol.Applied(index, answer.response().vote()));
       context.handleOutcome(
-          copy.store.awaitSync(request.key()), _ -> responder.addOutcome(answer), this::onFailure);
+          writer.unwitnessedPurges.awaitWitnessedSync(copy, request.key()),
+          _ -> responder.addOutcome(answer),
+          this::onFailure);
     }
 
     private ProposalProtocol.Answered createAnswer(boolean isStored, long promisedStamp) {

@@ -200,9 +200,8 @@ public final class QuorumReplica {
     return new StoreResponse(copy.getVote(), copy.isStale(), isStored, 0, 0);
   }
 
-  private static <R> CompletableFuture<R> respondAfterSync(
-      ShardCopy copy, DocumentKey key, R response) {
-    return copy.store.awaitSync(key).thenApply(_ -> response);
+  private <R> CompletableFuture<R> respondAfterSync(ShardCopy copy, DocumentKey key, R response) {
+    return writer.unwitnessedPurges.awaitWitnessedSync(copy, key).thenApply(_ -> response);
   }
 
   private ShardCopy getServingCopy(ShardId shard) {

@@ -149,7 +149,7 @@ public final class RuleReplica {
     return respondAfterSync(copy, new ReadResponse(copy.getVote(), idCount, rules));
   }
 
-  private static <R> CompletableFuture<R> respondAfterSync(ShardCopy copy, R response) {
-    return copy.store.awaitSync().thenApply(_ -> response);
+  private <R> CompletableFuture<R> respondAfterSync(ShardCopy copy, R response) {
+    return writer.unwitnessedPurges.awaitWitnessedSync(copy).thenApply(_ -> response);
   }
 }

@@ -66,6 +66,12 @@ public enum RemovedRule {
   WITNESS_EVIDENCE(
       "RollbackWitnessTest#otherNodesProveTheRollbackOfAllCopies",
       new Patch("replication/copy/RollbackWitnesses", "reportedCounter > ownCounter", "false")),
+  WITNESSED_PURGE(
+      "RollbackWitnessTest#rollbackAtTheInstantOfASavedPurgeIsDetected",
+      new Patch("replication/copy/UnwitnessedPurges", "batch == null ? sync", "true ? sync")),
+  LOST_WITNESS_FILE(
+      "RollbackWitnessTest#rollbackIsNotServedAfterTheWitnessFilesHaveVanished",
+      new Patch("replication/copy/RollbackWitnesses", "file.getCounter() == 0 ?", "false ?")),
   WITNESS_QUORUM(
       "RollbackWitnessTest#rolledBackCopiesWaitForAStoppedWitness",
       new Patch("replication/sync/CopyRecovery", "witnesses.hasCheckedCopy(copy)", "true")),

@@ -281,15 +281,105 @@ class RollbackWitnessTest {
 
   @SeededTest
   void witnessDirectoriesProveTheRollbackOfEveryNode(long seed) {
-    saveDocumentAndCreateSnapshots(seed, 3);
-    for (SimulatedNode node : holders) {
-      node.crashProcess();
-      node.witnessDisk = new SimulatedFileSystem(scenario.scheduler.createRandom());
-      scenario.startNode(node);
-    }
+    startWithWitnessFiles(seed);
     purgeDocument();
     rollBackHolders();
     assertRefusal();
+  }
+
+  @SeededTest
+  void rollbackAtTheInstantOfASavedPurgeIsDetected(long seed) {
+    startWithWitnessFiles(seed);
+    scenario.saveEdit(scenario.first, createPurge(revision));
+
+    holders.forEach(node -> node.witnessDisk.losePower(0));
+    rollBackHolders();
+
+    assertRefusal();
+  }
+
+  @SeededTest
+  void rollbackAtTheInstantOfARepeatedPurgeIsDetected(long seed) {
+    startWithWitnessFiles(seed);
+    // The first response is lost, and the client repeats the purge at once.
+    scenario.client.sendEdit(scenario.second, createPurge(revision), SimulatedNode::getDocuments);
+    scenario.scheduler.runFor(Duration.ofNanos(250_000 * (seed % 40)));
+    scenario.saveEdit(scenario.first, createPurge(revision));
+
+    holders.forEach(node -> node.witnessDisk.losePower(0));
+    rollBackHolders();
+
+    assertRefusal();
+  }
+
+  @SeededTest
+  void purgeSucceedsWhileNoWitnessFileCanBeCreated(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 3);
+    for (SimulatedNode node : holders) {
+      node.crashProcess();
+      replaceWitnessDisk(node);
+      node.witnessDisk.setCapacityBytes(0);
+      scenario.startNode(node);
+    }
+
+    scenario.saveEdit(scenario.first, createPurge(revision));
+
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void rollbackIsNotServedAfterTheWitnessFilesHaveVanished(long seed) {
+    startWithWitnessFiles(seed);
+    purgeDocument();
+
+    holders.forEach(this::replaceWitnessDisk);
+    rollBackHolders();
+
+    assertRefusal();
+    holders.forEach(SimulatedNode::cutPower);
+    holders.forEach(scenario::startNode);
+    assertRefusal();
+  }
+
+  @SeededTest
+  void rebootedNodeWithoutItsWitnessFileRecoversFromItsPeers(long seed) {
+    startWithWitnessFiles(seed);
+
+    for (SimulatedNode node : holders) {
+      node.cutPower();
+      replaceWitnessDisk(node);
+      scenario.startNode(node);
+      scenario.runForSeconds(5);
+    }
+
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void markersReplaceTheWitnessFilesOfRestartedProcesses(long seed) {
+    startWithWitnessFiles(seed);
+
+    holders.forEach(SimulatedNode::crashProcess);
+    holders.forEach(this::replaceWitnessDisk);
+    holders.forEach(scenario::startNode);
+
+    scenario.assertConvergesTo(revision);
+  }
+
+  /** The snapshots have the counters that the files have. */
+  private void startWithWitnessFiles(long seed) {
+    saveDocumentAndCreateSnapshots(seed, 3);
+    for (SimulatedNode node : holders) {
+      node.crashProcess();
+      replaceWitnessDisk(node);
+      scenario.startNode(node);
+    }
+    scenario.runForSeconds(5);
+    snapshots = holders.stream().map(node -> node.disk.createSnapshot()).toList();
+  }
+
+  private void replaceWitnessDisk(SimulatedNode node) {
+    node.witnessDisk = new SimulatedFileSystem(scenario.scheduler.createRandom());
   }
 
   @SeededTest

@@ -30,6 +30,13 @@ public record NodeLayout(TestNode node) {
     createDirectory(directory);
   }
 
+  /** Lets the witness files roll back with the data, as in a snapshot of the whole machine. */
+  public void moveWitnessIntoData() {
+    moveTree(
+        node.getDirectory().resolve(DATA_NAME + "-witness"), getDataDirectory().resolve("witness"));
+    writeConfiguration(readConfiguration().put("witness_directory", DATA_NAME + "/witness"));
+  }
+
   /** Leaves an empty mount point, and keeps the files outside the node's directory. */
   public void unmountData() {
     moveTree(getDataDirectory(), getUnmountedDirectory());
